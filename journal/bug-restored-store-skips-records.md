@@ -28,8 +28,7 @@ A database failover that loses the first claim *can* be told apart: the worker i
 ## A regression of the first fix
 
 The first fix also started keys without a row at `startLine`. An independent model tester moved the output to a database without the
-store's tables, and billing counted 2,100 of 1,100 charges. Such keys are promised to start at the cluster's cursor, and do so again
-(`GroupRestoreTest.storeWithoutRowsStartsAtTheClustersCursor`).
+store's tables, and billing counted 2,100 of 1,100 charges. Such keys started at the cluster's cursor again, until the last change below.
 
 ## Two restores that still skipped output
 
@@ -44,13 +43,20 @@ a replay, resuming skips it. If not, repeating the reset duplicates it. Only res
 The group therefore keeps the hash of that cursor for its last 16 such resets, and every other backup resumes as before. The reset's marker row keeps the
 replaced cursor, so that a successor can report it if the claiming worker dies first.
 
-**What cannot be fixed.** A backup from before the tables' creation, or before their ID, leaves the store and the cluster exactly as a move of the output to a new database does. That is
-promised to continue at the cluster's cursor, so the worker only logs a warning.
-`GroupRestoreTest.databaseThatIsRestoredFromBeforeTheStoresCreationSkipsNoOutput` shows it, and is expected to fail.
+## A new store is refused too
+
+A backup from before the tables' creation leaves the store and the cluster exactly as a move to a new database does. Release 0.2.0 promised that a move continues at the cluster's
+cursor, so such a restore skipped output with only a warning. No rule can serve both, and the promise was changed: a claim now fails if keys without a row have progress in the
+cluster, or if the store is empty although the group has used one. A move costs one `group reset`.
+
+**Partly claimed moves.** A prototype checked only the claimed keys. A worker whose keys had no progress then succeeded, and reported the new store's ID. The broker moved
+`startLine` to the present cursor, and the other workers' keys started there silently. A worker now reports the ID only once the store has rows for all keys. Removing the broker's rule would be
+simpler, but it would change how a replicated command is applied, and clients of 0.2.0 rely on it.
 
 ## Tests
 
-`GroupRestoreTest` (`storeThatIsRestored…`, `rewindIsReported…`, `workersThatClaimANewStore…`, `lagFollowsARestoredStore`), `JdbcCheckpointStoreIT.backupOfNewTablesIncludesTheStoreId` and `GroupShardTest.storeCursorMovesBackButNotByADelayedHeartbeat`.
+`GroupRestoreTest` (`storeThatIsRestored…`, `rewindIsReported…`, `workersThatClaimANewStore…`, `databaseThatIsRestored…`, `groupContinuesInANewStore…`, `lagFollowsARestoredStore`),
+`CheckpointClaimTest` (`firstClaimInAnotherStore…`, `partlyClaimedStore…`), `JdbcCheckpointStoreIT.backupOfNewTablesIncludesTheStoreId` and `GroupShardTest.storeCursorMovesBackButNotByADelayedHeartbeat`.
 
 ## Cost
 

@@ -31,8 +31,8 @@ public interface CheckpointStore {
 
   /**
    * Returns a random number that was stored when the store was created, and that its backups
-   * include, or 0 if there is none. It tells a store that has lost a group's checkpoints, whose
-   * claims fail, from a new one, which starts at the cluster's cursor. It is called before each
+   * include, or 0 if there is none. With an ID, the cluster remembers that the group has used a
+   * store, so that an empty one is refused even before the first commit. It is called before each
    * {@link #updateCheckpoints}, and may block and throw in the same way.
    */
   default long readStoreId() {

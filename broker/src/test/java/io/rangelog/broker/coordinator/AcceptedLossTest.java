@@ -1,9 +1,8 @@
 package io.rangelog.broker.coordinator;
 
-import io.rangelog.protocol.proto.GetHealth;
-import io.rangelog.broker.cluster.proto.LossDeclarations;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -11,6 +10,7 @@ import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.List;

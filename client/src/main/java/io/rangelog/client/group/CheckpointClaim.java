@@ -39,7 +39,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   private @Nullable Checkpoint result;
   private long replacedCursorHash;
   private long maxStoredGeneration;
-  private boolean usesCopiedProgress;
+  private boolean holdsAllKeys;
 
   /** The timeline of {@code assignment} is at least as recent as {@code supersededTimelines}. */
   CheckpointClaim(
@@ -63,8 +63,12 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     return unknownTimelines;
   }
 
+  /**
+   * Returns 0 until the store has rows for all keys. A broker takes a new ID for a completed move,
+   * after which the keys without a row would seem to have no progress.
+   */
   long getStoreId() {
-    return storeId;
+    return holdsAllKeys ? storeId : 0;
   }
 
   /** Returns the hash of the cursor that the assignment's reset has moved back, or 0. */
@@ -76,15 +80,10 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     return maxStoredGeneration;
   }
 
-  /** Returns whether keys without a row start at the cluster's copy of a store's progress. */
-  boolean usesCopiedProgress() {
-    return usesCopiedProgress;
-  }
-
   @Override
   public List<Checkpoint> apply(List<Checkpoint> checkpoints) {
     result = null;
-    usesCopiedProgress = false;
+    holdsAllKeys = false;
     maxStoredGeneration = checkpoints.stream().mapToLong(Checkpoint::generation).max().orElse(0);
     for (Checkpoint row : checkpoints) {
       // Another worker may have learned of a fork earlier.
@@ -163,16 +162,22 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     }
   }
 
-  /** Only a store that the group has never used may start at the cluster's copy of the progress. */
-  private void checkMissingKeys(List<Checkpoint> checkpoints) {
-    if (storeId != 0
-        && storeId == assignment.storeId()
-        && (usesCopiedProgress || checkpoints.isEmpty())) {
+  /**
+   * A new store cannot be told from one that was restored from before its creation, whose output is
+   * missing. Neither may therefore start at the cluster's copy of the progress.
+   */
+  private void checkMissingKeys(List<Checkpoint> checkpoints, IntervalSet missingKeys) {
+    boolean lacksProgress =
+        !PositionLines.restrictLine(assignment.line(), missingKeys)
+            .equals(PositionLines.restrictLine(assignment.startLine(), missingKeys));
+    boolean lacksEarlierClaim = assignment.storeId() != 0 && checkpoints.isEmpty();
+    if (lacksProgress || lacksEarlierClaim) {
       throw new RangelogException(
           ErrorCode.INVALID_ARGUMENT,
           String.format(
-              "the checkpoint store has lost the rows of %s, as after a restore from before its"
-                  + " first poll. Reset the group to the first record whose output is missing",
+              "the checkpoint store is new, or has lost the rows of %s. If output is missing too,"
+                  + " as after a restore, reset the group to the first record without output. To"
+                  + " continue in a new store, reset it to the cursor that 'group describe' prints",
               group));
     }
   }
@@ -236,14 +241,12 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
         updated.add(new Checkpoint(checkpoint.generation(), toCursor(remainingLine)));
       }
     }
-    usesCopiedProgress =
-        !PositionLines.restrictLine(line, missingKeys)
-            .equals(PositionLines.restrictLine(assignment.startLine(), missingKeys));
     if (assignment.reset() == null) {
-      checkMissingKeys(checkpoints);
+      checkMissingKeys(checkpoints, missingKeys);
     }
     result = new Checkpoint(assignment.generation(), toCursor(line));
     updated.add(result);
+    holdsAllKeys = PositionLines.getKeys(mergeStoredLines(updated)).containsAll(IntervalSet.ALL);
     return updated;
   }
 

@@ -15,12 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The part of a worker that runs on application threads. Thread-safe. */
 final class GroupConsumerHandle implements GroupConsumer {
-  private static final Logger LOG = LoggerFactory.getLogger(GroupConsumerHandle.class);
 
   private final EventLoop loop;
   private final PendingCalls calls;
@@ -82,13 +79,6 @@ final class GroupConsumerHandle implements GroupConsumer {
             new CheckpointClaim(
                 group, unclaimed, store.readStoreId(), worker.getSupersededTimelines());
         store.updateCheckpoints(group.topic(), group.name(), claim);
-        if (claim.usesCopiedProgress()) {
-          LOG.warn(
-              "The checkpoint store has no row for some keys of {}, so they start at the cluster's"
-                  + " cursor, after the records that were committed to an earlier store. If the"
-                  + " output of those records is missing, reset the group.",
-              group);
-        }
         worker.completeClaim(unclaimed, claim);
         loop.execute(session::sendNextRequest);
       }

@@ -20,6 +20,7 @@ class CheckpointClaimTest {
   private static final HashInterval UPPER = HashInterval.ALL.getUpperHalf();
   private static final long CLUSTER_POSITION = 50;
   private static final long COPIED_POSITION = 99;
+  private static final long STORE_ID = 7;
 
   @Test
   void claimSplitsAnOlderCheckpointAndCanBeRepeated() {
@@ -30,21 +31,35 @@ class CheckpointClaimTest {
     assertThat(updated)
         .containsExactly(createCheckpoint(1, LOWER, 10), createCheckpoint(2, UPPER, 10));
     assertThat(claim.getResult()).isEqualTo(createCheckpoint(2, UPPER, 10));
-    assertThat(claim.usesCopiedProgress()).isFalse();
     assertThat(claim.apply(updated)).isEqualTo(updated);
   }
 
   @Test
-  void claimMergesStoredKeysWithKeysThatOnlyTheClusterKnows() {
+  void claimOfKeysWhoseProgressOnlyTheClusterKnowsIsRefused() {
     CheckpointClaim claim = createClaim(2, HashInterval.ALL);
 
-    List<Checkpoint> updated = claim.apply(List.of(createCheckpoint(1, LOWER, 10)));
+    assertThatThrownBy(() -> claim.apply(List.of(createCheckpoint(1, LOWER, 10))))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "reset");
+  }
 
-    IntervalMap<Long> expected =
-        PositionLines.mergeLines(createLine(LOWER, 10), createLine(UPPER, COPIED_POSITION));
-    assertThat(updated)
-        .containsExactly(new Checkpoint(2, GROUP.toCursor(expected, Timeline.INITIAL)));
-    assertThat(claim.usesCopiedProgress()).isTrue();
+  @Test
+  void firstClaimInAnotherStoreIsRefusedAlthoughItsKeysHaveNoProgress() {
+    CheckpointClaim claim = createClaimAtStart(UPPER, /* previousStoreId= */ STORE_ID + 1);
+
+    assertThatThrownBy(() -> claim.apply(List.of()))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "reset");
+  }
+
+  @Test
+  void partlyClaimedStoreDoesNotReportItsId() {
+    CheckpointClaim claim = createClaimAtStart(UPPER, /* previousStoreId= */ 0);
+
+    assertThat(claim.apply(List.of()))
+        .containsExactly(createCheckpoint(2, UPPER, CLUSTER_POSITION));
+    assertThat(claim.getStoreId()).isZero();
+
+    assertThat(claim.apply(List.of(createCheckpoint(1, LOWER, 10)))).hasSize(2);
+    assertThat(claim.getStoreId()).isEqualTo(STORE_ID);
   }
 
   @Test
@@ -138,6 +153,25 @@ class CheckpointClaimTest {
             List.of(),
             Timeline.INITIAL),
         /* storeId= */ 0,
+        /* supersededTimelines= */ Set.of());
+  }
+
+  /** Returns a claim of {@code keys} that have no progress, in the store {@link #STORE_ID}. */
+  private static CheckpointClaim createClaimAtStart(HashInterval keys, long previousStoreId) {
+    IntervalMap<Long> line = createLine(keys, CLUSTER_POSITION);
+    return new CheckpointClaim(
+        GROUP,
+        new Assignment(
+            1,
+            2,
+            line,
+            IntervalSet.EMPTY,
+            line,
+            null,
+            previousStoreId,
+            List.of(),
+            Timeline.INITIAL),
+        STORE_ID,
         /* supersededTimelines= */ Set.of());
   }
 

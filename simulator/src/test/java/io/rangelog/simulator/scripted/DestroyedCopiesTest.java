@@ -146,7 +146,8 @@ class DestroyedCopiesTest {
     BrokerHost holder = cluster.getBroker(replicaIds.getLast());
     FrameRules.Rule repair =
         new FrameRules(network)
-            .hold(Frames.hasType(FrameType.TRANSFER_REQUEST).and(Frames.isTo(holder.getBrokerId())));
+            .hold(
+                Frames.hasType(FrameType.TRANSFER_REQUEST).and(Frames.isTo(holder.getBrokerId())));
     replicaIds.subList(0, 2).forEach(brokerId -> cluster.getBroker(brokerId).destroy());
     acceptLosses(replicaIds.subList(0, 2));
 

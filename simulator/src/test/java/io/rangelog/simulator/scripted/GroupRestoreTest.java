@@ -153,25 +153,28 @@ class GroupRestoreTest {
   }
 
   @Test
-  void storeWithoutRowsStartsAtTheClustersCursor() {
+  void groupContinuesInANewStoreAfterAResetToTheClustersCursor() {
     produceAndProcess();
 
     store.replaceStore();
+    assertThat(catchClaimError()).hasMessageContainingAll("INVALID_ARGUMENT", "group describe");
+    resetGroup(StartPosition.after(describeGroup().cursor()));
     produceAndProcess();
 
     assertThat(output).isEqualTo(produced);
   }
 
   @Test
-  void workersThatClaimANewStoreOneAfterTheOtherStartAtTheClustersCursor() {
+  void workersThatClaimANewStoreOneAfterTheOtherStartAtTheResetCursor() {
     produceAndProcess();
     store.replaceStore();
+    resetGroup(StartPosition.after(describeGroup().cursor()));
     List<Worker> workers = List.of(startStoreWorker(), startStoreWorker());
     cluster.runFor(Duration.ofSeconds(2));
     produceRecord();
 
     processRecords(workers.getFirst());
-    // The new assignment names the new store, which lacks the keys of the second worker.
+    // The second worker has never claimed its keys in the new store.
     cluster.await(workers.getLast().consumer().closeAsync());
     processRecords(workers.getFirst());
 
@@ -242,14 +245,13 @@ class GroupRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-restored-store-skips-records.md",
-      withExceptions = AssertionError.class)
   void databaseThatIsRestoredFromBeforeTheStoresCreationSkipsNoOutput() {
     produceAndProcess();
 
     store.replaceStore();
     output.clear();
+    assertThat(catchClaimError()).hasMessageContainingAll("INVALID_ARGUMENT", "lost the rows");
+    resetGroup(StartPosition.earliest());
     produceAndProcess();
 
     assertThat(output).isEqualTo(produced);

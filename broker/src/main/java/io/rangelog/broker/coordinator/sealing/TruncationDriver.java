@@ -214,7 +214,9 @@ public final class TruncationDriver {
         && isShortCopyAccepted(stream, endPosition);
   }
 
-  /** The acceptance of other disks covers a surviving copy only if it was known to be short then. */
+  /**
+   * The acceptance of other disks covers a surviving copy only if it was known to be short then.
+   */
   private boolean isShortCopyAccepted(ClosedStream stream, long endPosition) {
     DeclaredLosses losses = services.brokers().getLosses();
     return stream.replicas().stream().allMatch(services.brokers()::isLossAccepted)
