@@ -26,6 +26,7 @@ public final class LocalBrokerProcess {
   private @Nullable ProcessHandle startedProcess;
 
   private Duration endedProcessesCpuTime = Duration.ZERO;
+  private long endedProcessesDiskReadBytes;
   private long peakResidentBytes;
 
   /** Lets {@link #hasExitedUnexpectedly} answer while {@link #stop} holds the lock. */
@@ -137,6 +138,12 @@ public final class LocalBrokerProcess {
     return endedProcessesCpuTime.plus(currentCpuTime).toNanos() / 1e9;
   }
 
+  /** Returns the bytes that the same processes read from disks, or 0 if this is not Linux. */
+  public synchronized long getDiskReadBytes() throws IOException {
+    return endedProcessesDiskReadBytes
+        + findProcess().map(ProcessStatus::readDiskReadBytes).orElse(0L);
+  }
+
   /** Returns the highest resident set size of the same processes, or 0 if this is not Linux. */
   public synchronized long getPeakResidentBytes() throws IOException {
     return Math.max(
@@ -201,6 +208,7 @@ public final class LocalBrokerProcess {
 
   private void recordFinalUsage(ProcessHandle process) {
     endedProcessesCpuTime = endedProcessesCpuTime.plus(readCpuTime(process));
+    endedProcessesDiskReadBytes += ProcessStatus.readDiskReadBytes(process);
     peakResidentBytes = Math.max(peakResidentBytes, ProcessStatus.readPeakResidentBytes(process));
   }
 

@@ -6,13 +6,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 
-/** Reads what Linux reports about a process in {@code /proc/<pid>/status}. */
+/** Reads what Linux reports about a process in {@code /proc/<pid>}. */
 final class ProcessStatus {
   private ProcessStatus() {}
 
   /** Returns nothing on other systems, and for a process that no longer exists. */
   static Optional<String> readField(ProcessHandle process, String name) {
-    Path file = Path.of("/proc", Long.toString(process.pid()), "status");
+    return readField(process, "status", name);
+  }
+
+  private static Optional<String> readField(ProcessHandle process, String fileName, String name) {
+    Path file = Path.of("/proc", Long.toString(process.pid()), fileName);
     try {
       return Files.readAllLines(file, StandardCharsets.ISO_8859_1).stream()
           .filter(line -> line.startsWith(name + ":"))
@@ -28,6 +32,10 @@ final class ProcessStatus {
     return !process.isAlive()
         || (readField(process, "State").orElse("").startsWith("Z")
             && readField(process, "Threads").orElse("").equals("1"));
+  }
+
+  static long readDiskReadBytes(ProcessHandle process) {
+    return readField(process, "io", "read_bytes").map(Long::parseLong).orElse(0L);
   }
 
   static long readPeakResidentBytes(ProcessHandle process) {

@@ -13,8 +13,8 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the deliveries of one worker. Its state outlives the worker's restarts, so an inexact
- * resume shows as a duplicate or a loss. Callers synchronize on it, once per batch.
+ * Checks the deliveries of one worker or consumer group. Its state outlives the worker's restarts,
+ * so an inexact resume shows as a duplicate or a loss. Callers synchronize on it, once per batch.
  */
 public final class DeliveryChecker {
   private static final int MAX_GAP_COUNT = 1 << 14;
@@ -54,6 +54,10 @@ public final class DeliveryChecker {
   private final List<Suspicion> suspicions = new ArrayList<>();
   private long skippedCheckCount;
   private long deliveryCount;
+  private boolean defersDuplicateCheck;
+  private long redeliveryCount;
+  private long permittedRedeliveryCount;
+  private String firstRedelivery = "";
   private String lastResume = "never restarted";
 
   public DeliveryChecker(
@@ -89,8 +93,10 @@ public final class DeliveryChecker {
     if (!progress.delivered.add(sequence)) {
       if (sequence < progress.excludedBelow) {
         addSuspicion(progress, Kind.BEFORE_START, stamp, record, "from before its start position");
-      } else {
+      } else if (!defersDuplicateCheck) {
         violations.add(Kind.DUPLICATE, () -> describeDelivery(stamp, record));
+      } else if (redeliveryCount++ == 0) {
+        firstRedelivery = describeDelivery(stamp, record);
       }
       return;
     }
@@ -128,6 +134,34 @@ public final class DeliveryChecker {
         String.format(
             "last resumed %s after %d deliveries from cursor %s",
             isMidBatch ? "in mid-batch" : "at a batch end", deliveryCount, cursor);
+  }
+
+  /**
+   * Leaves duplicates to {@link #checkRedeliveries}. A group repeats the records of a refused
+   * commit, and the repetition can arrive before the refusal.
+   */
+  public synchronized void deferDuplicateCheck() {
+    defersDuplicateCheck = true;
+  }
+
+  public synchronized void permitRedeliveries(long recordCount) {
+    permittedRedeliveryCount += recordCount;
+  }
+
+  synchronized void checkRedeliveries() {
+    if (redeliveryCount > permittedRedeliveryCount) {
+      violations.add(
+          Kind.DUPLICATE,
+          redeliveryCount - permittedRedeliveryCount,
+          () ->
+              String.format(
+                  "%s, the first of %d repeats; refused commits explain only %d",
+                  firstRedelivery, redeliveryCount, permittedRedeliveryCount));
+    }
+  }
+
+  synchronized long getRedeliveryCount() {
+    return redeliveryCount;
   }
 
   /** Turns suspicions about acknowledged records into violations, and drops the disproved ones. */

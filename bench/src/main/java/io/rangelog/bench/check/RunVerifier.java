@@ -83,6 +83,15 @@ public final class RunVerifier {
     return checkers.stream().mapToLong(DeliveryChecker::getSkippedCheckCount).sum();
   }
 
+  public long getRedeliveryCount() {
+    return checkers.stream().mapToLong(DeliveryChecker::getRedeliveryCount).sum();
+  }
+
+  /** Reports the repeats in consumer groups that no refused commit explains. */
+  public void checkRedeliveries() {
+    checkers.forEach(DeliveryChecker::checkRedeliveries);
+  }
+
   public void resolveSuspicions() {
     checkers.forEach(DeliveryChecker::resolveSuspicions);
   }

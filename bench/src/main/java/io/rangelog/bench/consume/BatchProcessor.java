@@ -94,7 +94,7 @@ final class BatchProcessor {
       return;
     }
     checker.checkDelivery(stamp, record);
-    if (replay.isBacklog(stamp.getScheduledNanos())) {
+    if (replay.isBacklog(stamp.getScheduledNanos(), pollNanos)) {
       backlogCount++;
       backlogBytes += record.getKeyLength() + record.getValueLength();
     }

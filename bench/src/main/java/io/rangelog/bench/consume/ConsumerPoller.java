@@ -28,7 +28,7 @@ final class ConsumerPoller {
   private final AtomicLong midBatchRestartCount = new AtomicLong();
   private DriverConsumer consumer;
   private long nextCursorSampleNanos;
-  private long nextRestartNanos;
+  private long nextRestartNanos = Long.MAX_VALUE;
   private long rateLimitNanos;
 
   ConsumerPoller(
@@ -47,11 +47,13 @@ final class ConsumerPoller {
     this.opener = opener;
     this.processor = processor;
     this.random = random;
-    // A random phase spreads the restarts of a class over the interval.
-    nextRestartNanos =
-        spec.restartInterval().isZero()
-            ? Long.MAX_VALUE
-            : spec.joinTime().toNanos() + random.nextLong(spec.restartInterval().toNanos());
+    if (spec.downtime() != null) {
+      nextRestartNanos = spec.downtime().drawStopNanos(random);
+    } else if (spec.restartInterval().isPositive()) {
+      // A random phase spreads the restarts of a class over the interval.
+      nextRestartNanos =
+          spec.joinTime().toNanos() + random.nextLong(spec.restartInterval().toNanos());
+    }
   }
 
   /** Queues a poll on the worker's thread. */
@@ -133,17 +135,24 @@ final class ConsumerPoller {
     int count = isMidBatch ? random.nextInt(1, batchCount) : batchCount;
     processor.processBatch(consumer, count, nowNanos);
     SavedCursor cursor = consumer.saveCursor(count);
-    consumer.close();
     context.cursorMaxBytes.accumulate(cursor.sizeBytes());
     processor.noteResume(isMidBatch, cursor.text());
     restartCount.incrementAndGet();
     midBatchRestartCount.addAndGet(isMidBatch ? 1 : 0);
-    nextRestartNanos = nowNanos + spec.restartDowntime().plus(spec.restartInterval()).toNanos();
+    Duration resumeTime =
+        spec.downtime() == null
+            ? spec.restartDowntime().plusNanos(nowNanos)
+            : spec.downtime().resumeTime();
+    nextRestartNanos =
+        spec.downtime() == null
+            ? resumeTime.plus(spec.restartInterval()).toNanos()
+            : Long.MAX_VALUE;
     context.absentWorkerCount.incrementAndGet();
     context.runBlocking(
         "resume of " + name + " from cursor " + cursor.text(),
         () -> {
-          Thread.sleep(spec.restartDowntime());
+          consumer.close();
+          context.clock.sleepUntil(resumeTime);
           consumer = opener.apply(new StartPoint.AfterCursor(cursor.text()));
           activate();
           context.absentWorkerCount.decrementAndGet();

@@ -15,11 +15,13 @@ import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.measure.Timeline;
 import io.rangelog.bench.scenario.ConsumerClass;
 import io.rangelog.bench.scenario.GeneratorShare;
+import io.rangelog.bench.scenario.GroupSpec;
 import io.rangelog.bench.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +33,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 
 /** Starts every worker at its join time, and owns their threads. */
 public final class ConsumerPool implements AutoCloseable {
@@ -62,6 +63,7 @@ public final class ConsumerPool implements AutoCloseable {
   private final WorkerContext context;
   private final List<ConsumerThread> threads = new ArrayList<>();
   private final Queue<ConsumerPoller> workers = new ConcurrentLinkedQueue<>();
+  private final Map<Integer, DeliveryChecker> checkersByIndex = new ConcurrentHashMap<>();
   private final CountDownLatch clockStarted = new CountDownLatch(1);
   private final CountDownLatch readBackStarted = new CountDownLatch(1);
 
@@ -107,10 +109,7 @@ public final class ConsumerPool implements AutoCloseable {
    */
   public void openWorkers(List<WorkerPlan> allPlans) throws InterruptedException {
     List<WorkerPlan> plans =
-        IntStream.range(0, allPlans.size())
-            .filter(share::ownsItem)
-            .mapToObj(allPlans::get)
-            .toList();
+        allPlans.stream().filter(plan -> share.ownsItem(plan.checkerIndex())).toList();
     CountDownLatch initialWorkers =
         new CountDownLatch((int) plans.stream().filter(ConsumerPool::isInitial).count());
     context.absentWorkerCount.set(plans.size());
@@ -189,12 +188,7 @@ public final class ConsumerPool implements AutoCloseable {
   private ConsumerPoller joinWorker(WorkerPlan plan, int workerIndex) throws InterruptedException {
     ConsumerClass spec = plan.consumerClass();
     TopicLedger ledger = ledgers.get(plan.topicIndex());
-    int clientIndex = workerIndex % share.divideCount(scenario.consumers().clientCount());
-    Function<StartPoint, DriverConsumer> opener =
-        start ->
-            topics
-                .get(plan.topicIndex())
-                .openConsumer(clientIndex, plan.slice(), start, spec.prefetchBytes());
+    Function<StartPoint, DriverConsumer> opener = createOpener(plan, workerIndex);
     if (spec.start() == ConsumerClass.Start.READ_BACK) {
       readBackStarted.await();
     } else if (!isInitial(plan)) {
@@ -236,12 +230,46 @@ public final class ConsumerPool implements AutoCloseable {
             scenario.seed() + 1 + (long) workerIndex * share.count() + share.index()));
   }
 
+  private Function<StartPoint, DriverConsumer> createOpener(WorkerPlan plan, int workerIndex) {
+    Driver.Topic topic = topics.get(plan.topicIndex());
+    int clientIndex = workerIndex % share.divideCount(scenario.consumers().clientCount());
+    int prefetchBytes = plan.consumerClass().prefetchBytes();
+    GroupSpec group = plan.consumerClass().group();
+    if (group == null) {
+      return start -> topic.openConsumer(clientIndex, plan.slice(), start, prefetchBytes);
+    }
+    Driver.GroupMember member =
+        new Driver.GroupMember(
+            "service-" + plan.checkerIndex(),
+            group.hasStableNames() ? "worker-" + workerIndex : "",
+            group.commitInterval(),
+            recordCount ->
+                Objects.requireNonNull(checkersByIndex.get(plan.checkerIndex()))
+                    .permitRedeliveries(recordCount));
+    return _ -> topic.joinGroup(clientIndex, plan.slice(), member, prefetchBytes);
+  }
+
+  private DeliveryChecker createChecker(WorkerPlan plan, StartBounds bounds) {
+    boolean isGroup = plan.consumerClass().group() != null;
+    DeliveryChecker checker =
+        new DeliveryChecker(
+            isGroup ? "the group of " + plan.name() : plan.name(),
+            ledgers.get(plan.topicIndex()),
+            plan.keyHashes(),
+            bounds,
+            context.violations);
+    if (isGroup) {
+      checker.deferDuplicateCheck();
+    }
+    verifier.addChecker(checker);
+    return checker;
+  }
+
   private BatchProcessor createProcessor(
       WorkerPlan plan, StartBounds bounds, ConsumerThread thread) {
     TopicLedger ledger = ledgers.get(plan.topicIndex());
     DeliveryChecker checker =
-        new DeliveryChecker(plan.name(), ledger, plan.keyHashes(), bounds, context.violations);
-    verifier.addChecker(checker);
+        checkersByIndex.computeIfAbsent(plan.checkerIndex(), _ -> createChecker(plan, bounds));
     LatencySeries.Recorder recorder =
         thread
             .recorders()

@@ -9,9 +9,15 @@ import io.rangelog.protocol.IntervalSet;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One worker of one service on one topic, and the key hashes that it must receive. */
+/**
+ * One worker of one service on one topic.
+ *
+ * @param checkerIndex identifies the worker, or the group whose workers are checked together
+ * @param keyHashes what the worker, or its group, must receive
+ */
 public record WorkerPlan(
     String name,
+    int checkerIndex,
     ConsumerClass consumerClass,
     int topicIndex,
     KeySlice slice,
@@ -21,6 +27,7 @@ public record WorkerPlan(
   public static List<WorkerPlan> planWorkers(
       Scenario scenario, List<Driver.Topic> topics, Violations violations) {
     List<WorkerPlan> plans = new ArrayList<>();
+    int checkerIndex = -1;
     for (ConsumerClass spec : scenario.consumers().classes()) {
       for (int topicIndex : spec.topicIndexes()) {
         List<KeySlice> slices = listSlices(spec);
@@ -34,10 +41,17 @@ public record WorkerPlan(
         String topicName = scenario.topics().get(topicIndex).name();
         for (int service = 0; service < spec.serviceCount(); service++) {
           for (int worker = 0; worker < spec.workerCount(); worker++) {
-            int index = (service % spec.sliceCount()) * spec.workerCount() + worker;
+            int index =
+                spec.group() == null
+                    ? (service % spec.sliceCount()) * spec.workerCount() + worker
+                    : 0;
+            if (spec.group() == null || worker == 0) {
+              checkerIndex++;
+            }
             String name = spec.name() + "[" + service + "] worker " + worker + " on " + topicName;
             plans.add(
-                new WorkerPlan(name, spec, topicIndex, slices.get(index), keyHashes.get(index)));
+                new WorkerPlan(
+                    name, checkerIndex, spec, topicIndex, slices.get(index), keyHashes.get(index)));
           }
         }
       }
@@ -46,6 +60,9 @@ public record WorkerPlan(
   }
 
   private static List<KeySlice> listSlices(ConsumerClass spec) {
+    if (spec.group() != null) {
+      return List.of(new KeySlice(0, 1, 0, 1));
+    }
     List<KeySlice> slices = new ArrayList<>();
     for (int slice = 0; slice < spec.sliceCount(); slice++) {
       for (int worker = 0; worker < spec.workerCount(); worker++) {

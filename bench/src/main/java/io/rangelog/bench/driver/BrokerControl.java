@@ -1,9 +1,18 @@
 package io.rangelog.bench.driver;
 
 import java.io.IOException;
+import java.util.List;
 
 /** The broker processes of a cluster that the run started. Thread-safe. */
 public interface BrokerControl {
+  /** What one broker has used so far, killed processes included. */
+  record Usage(double cpuSeconds, long diskReadBytes) {}
+
+  /** Returns the usage of each broker, or an empty list if the cluster does not measure it. */
+  default List<Usage> listUsage() throws IOException {
+    return List.of();
+  }
+
   void addBrokers(int count) throws IOException, InterruptedException;
 
   void killBroker(int brokerIndex) throws IOException, InterruptedException;

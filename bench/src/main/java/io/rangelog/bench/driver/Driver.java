@@ -4,8 +4,10 @@ import io.rangelog.bench.scenario.Event;
 import io.rangelog.bench.scenario.TopicSpec;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 
 /** The clients of one system under test. Thread-safe; calls block and throw unchecked errors. */
 public interface Driver extends AutoCloseable {
@@ -38,6 +40,12 @@ public interface Driver extends AutoCloseable {
     DriverConsumer openConsumer(
         int clientIndex, KeySlice slice, StartPoint start, int prefetchBytes);
 
+    /** Adds a worker to a consumer group, which starts at the earliest record. */
+    default DriverConsumer joinGroup(
+        int clientIndex, KeySlice slice, GroupMember member, int prefetchBytes) {
+      throw new UnsupportedOperationException("this driver has no consumer groups");
+    }
+
     /** Returns when {@code count} operations have completed. */
     void forceOperations(Event.Operation operation, int count);
 
@@ -46,6 +54,19 @@ public interface Driver extends AutoCloseable {
     /** Returns the retained seals after a seal number, oldest first. */
     List<Seal> listSeals(long afterSealNumber);
   }
+
+  /**
+   * One worker of a consumer group.
+   *
+   * @param workerName empty for the client's default
+   * @param refusedCommitListener receives the count of processed records whose commit was refused,
+   *     and which the group may therefore deliver again
+   */
+  record GroupMember(
+      String groupName,
+      String workerName,
+      Duration commitInterval,
+      LongConsumer refusedCommitListener) {}
 
   /** Where a consumer starts. */
   sealed interface StartPoint {

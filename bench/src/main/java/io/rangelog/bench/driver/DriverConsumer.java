@@ -2,7 +2,7 @@ package io.rangelog.bench.driver;
 
 import java.util.function.Consumer;
 
-/** One consumer, used by one thread at a time. No method blocks. */
+/** One consumer, used by one thread at a time. Only {@link #close} may block. */
 public interface DriverConsumer extends AutoCloseable {
   /** Replaces the current batch with the next one, and returns its record count. */
   int poll(int maxRecordCount);

@@ -26,13 +26,24 @@ final class RangelogConsumer implements DriverConsumer {
 
   @Override
   public void readRecords(int recordCount, java.util.function.Consumer<RecordBytes> handler) {
-    Iterator<ConsumerRecord> records = Objects.requireNonNull(batch).iterator();
+    passRecords(Objects.requireNonNull(batch), recordCount, view, handler);
+  }
+
+  /** Passes the first {@code recordCount} records to {@code handler}, and returns the last one. */
+  static @Nullable ConsumerRecord passRecords(
+      Iterable<ConsumerRecord> batch,
+      int recordCount,
+      RecordBytes view,
+      java.util.function.Consumer<RecordBytes> handler) {
+    Iterator<ConsumerRecord> records = batch.iterator();
+    ConsumerRecord record = null;
     for (int i = 0; i < recordCount; i++) {
-      ConsumerRecord record = records.next();
+      record = records.next();
       view.setKey(record.getArray(), record.getKeyOffset(), record.getKeyLength());
       view.setValue(record.getArray(), record.getValueOffset(), record.getValueLength());
       handler.accept(view);
     }
+    return record;
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.rangelog.bench.driver.Driver.TopicCounts;
 import io.rangelog.bench.scenario.Event;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendException;
@@ -71,11 +72,19 @@ final class RangelogTopic implements Driver.Topic {
               restrictStart(client, StartPosition.at(Instant.ofEpochSecond(0, epochNanos)), slice);
           case StartPoint.AfterCursor(String text) -> StartPosition.after(Cursor.parse(text));
         };
-    ConsumerOptions options = consumerOptions;
-    if (prefetchBytes > 0) {
-      options = options.withPrefetchBytes(prefetchBytes);
-    }
-    return new RangelogConsumer(client.createConsumer(name, position, options));
+    return new RangelogConsumer(
+        client.createConsumer(name, position, createOptions(prefetchBytes)));
+  }
+
+  @Override
+  public DriverConsumer joinGroup(
+      int clientIndex, KeySlice slice, Driver.GroupMember member, int prefetchBytes) {
+    GroupOptions options =
+        GroupOptions.createDefault()
+            .withWorkerName(member.workerName())
+            .withConsumerOptions(createOptions(prefetchBytes));
+    return new RangelogGroupConsumer(
+        consumerClients.get(clientIndex).joinGroup(name, member.groupName(), options), member);
   }
 
   @Override
@@ -111,6 +120,10 @@ final class RangelogTopic implements Driver.Topic {
                     HashInterval.fromProto(seal.getInterval()),
                     seal.getPosition()))
         .toList();
+  }
+
+  private ConsumerOptions createOptions(int prefetchBytes) {
+    return prefetchBytes == 0 ? consumerOptions : consumerOptions.withPrefetchBytes(prefetchBytes);
   }
 
   private StartPosition restrictStart(RangelogClient client, StartPosition start, KeySlice slice) {

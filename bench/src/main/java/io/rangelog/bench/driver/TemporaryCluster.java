@@ -167,11 +167,16 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
 
   @Override
   public double getCpuSeconds() throws IOException {
-    double seconds = 0;
+    return listUsage().stream().mapToDouble(Usage::cpuSeconds).sum();
+  }
+
+  @Override
+  public List<Usage> listUsage() throws IOException {
+    List<Usage> usage = new ArrayList<>();
     for (LocalBrokerProcess broker : cluster.getBrokers()) {
-      seconds += broker.getCpuSeconds();
+      usage.add(new Usage(broker.getCpuSeconds(), broker.getDiskReadBytes()));
     }
-    return seconds;
+    return usage;
   }
 
   @Override

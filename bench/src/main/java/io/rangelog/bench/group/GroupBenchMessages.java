@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests to the coordinator, and its replies. */
 final class GroupBenchMessages {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private GroupBenchMessages() {}
 

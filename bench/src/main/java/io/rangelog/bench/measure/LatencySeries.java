@@ -12,7 +12,12 @@ public final class LatencySeries {
    * What one generator process recorded in one window; {@code lastNanos} is the last completion.
    * {@code measured} includes {@code peak}.
    */
-  public record Sample(Histogram warmUp, Histogram measured, Histogram peak, long lastNanos) {}
+  public record Sample(
+      Histogram warmUp,
+      Histogram measured,
+      Histogram peak,
+      long lastNanos,
+      long oldestScheduledNanos) {}
 
   private final long warmUpNanos;
   private final PeakPeriod peakPeriod;
@@ -39,19 +44,22 @@ public final class LatencySeries {
     Histogram measured = LatencySummary.createHistogram();
     Histogram peak = LatencySummary.createHistogram();
     long lastNanos = 0;
+    long oldestScheduledNanos = Long.MAX_VALUE;
     for (Recorder recorder : recorders) {
       synchronized (recorder) {
         warmUp.add(recorder.warmUp);
         measured.add(recorder.measured);
         peak.add(recorder.peak);
         lastNanos = Math.max(lastNanos, recorder.lastNanos);
+        oldestScheduledNanos = Math.min(oldestScheduledNanos, recorder.oldestScheduledNanos);
+        recorder.oldestScheduledNanos = Long.MAX_VALUE;
         recorder.warmUp.reset();
         recorder.measured.reset();
         recorder.peak.reset();
       }
     }
     measured.add(peak);
-    return new Sample(warmUp, measured, peak, lastNanos);
+    return new Sample(warmUp, measured, peak, lastNanos, oldestScheduledNanos);
   }
 
   /** Adds the samples of one window to the total, and returns their sum. */
@@ -95,6 +103,7 @@ public final class LatencySeries {
     private final Histogram measured = LatencySummary.createHistogram();
     private final Histogram peak = LatencySummary.createHistogram();
     private long lastNanos;
+    private long oldestScheduledNanos = Long.MAX_VALUE;
 
     private Recorder() {}
 
@@ -111,6 +120,7 @@ public final class LatencySeries {
     }
 
     private void addLatency(long nowNanos, long scheduledNanos) {
+      oldestScheduledNanos = Math.min(oldestScheduledNanos, scheduledNanos);
       Histogram histogram =
           peakPeriod.containsTime(scheduledNanos)
               ? peak

@@ -4,7 +4,7 @@ import io.rangelog.bench.scenario.ConsumerClass;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
-/** Times one class's reading of the records scheduled before it joined. Thread-safe. */
+/** Times one class's reading of the records scheduled before it joined or resumed. Thread-safe. */
 public final class ReplayMeter {
   /**
    * The replay of a class, and its effect on the headline classes.
@@ -45,11 +45,11 @@ public final class ReplayMeter {
   ReplayMeter(ConsumerClass spec) {
     boolean isTimed =
         spec.start() == ConsumerClass.Start.EARLIEST || spec.start() == ConsumerClass.Start.TIME;
-    joinNanos = isTimed ? spec.joinTime().toNanos() : 0;
+    joinNanos = isTimed ? spec.getBacklogEnd().toNanos() : 0;
   }
 
-  public boolean isBacklog(long scheduledNanos) {
-    return scheduledNanos < joinNanos;
+  public boolean isBacklog(long scheduledNanos, long nowNanos) {
+    return scheduledNanos < joinNanos && nowNanos >= joinNanos;
   }
 
   public synchronized void addBatch(long nowNanos, int batchRecordCount, long batchBytes) {

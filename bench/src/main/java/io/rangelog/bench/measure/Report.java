@@ -45,7 +45,8 @@ public record Report(
     List<Generator> generators,
     StallMeter.@Nullable Result stalls,
     List<EventResult> events,
-    List<Window> windows) {
+    List<Window> windows,
+    List<BrokerUsageMeter.Sample> brokerUsage) {
 
   /** What the checker saw, the warm-up included. */
   public record Verification(
@@ -53,6 +54,7 @@ public record Report(
       long failedSendCount,
       Map<String, Long> failedSendCountsByCode,
       long deliveryCount,
+      long redeliveryCount,
       long skippedCheckCount,
       Map<Violations.Kind, Long> violationCounts,
       List<String> violations) {}
@@ -88,7 +90,13 @@ public record Report(
       long restartCount,
       long midBatchRestartCount,
       LatencySummary deliver,
-      ReplayMeter.@Nullable Result replay) {}
+      ReplayMeter.@Nullable Result replay,
+      LagMeter.@Nullable Result lag) {
+    /** Returns whether the class was still behind when the load ended. */
+    public boolean endsBehind() {
+      return lag != null && lag.catchUpSeconds() == null;
+    }
+  }
 
   /** What has to be stated beside any figure. */
   public record Conditions(

@@ -5,6 +5,7 @@ import io.rangelog.bench.measure.Report.Phase;
 import io.rangelog.bench.measure.Report.Window;
 import io.rangelog.bench.scenario.ConsumerClass;
 import io.rangelog.bench.scenario.PeakPeriod;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** All latency series of a run. One thread closes the windows and reads the totals. */
 public final class Timeline {
@@ -32,6 +34,7 @@ public final class Timeline {
   private final Map<ConsumerClass, LatencySeries> deliveryByClass = new LinkedHashMap<>();
   private final List<Window> windows = new ArrayList<>();
   private final Map<ConsumerClass, ReplayMeter> replayByClass = new LinkedHashMap<>();
+  private final Map<ConsumerClass, LagMeter> lagByClass = new LinkedHashMap<>();
   private final long warmUpNanos;
   private long windowStartNanos;
   private long deliveryCount;
@@ -39,6 +42,7 @@ public final class Timeline {
   public Timeline(List<ConsumerClass> classes, long warmUpNanos, PeakPeriod peak) {
     this.warmUpNanos = warmUpNanos;
     classes.forEach(spec -> replayByClass.put(spec, new ReplayMeter(spec)));
+    classes.forEach(spec -> lagByClass.put(spec, new LagMeter()));
     schedulingDelay = new LatencySeries(warmUpNanos, peak);
     acknowledgement = new LatencySeries(warmUpNanos, peak);
     ownDelivery = new LatencySeries(warmUpNanos, peak);
@@ -86,10 +90,15 @@ public final class Timeline {
       int classIndex = summaries.size();
       samples.forEach(
           sample -> getReplay(entry.getKey()).addSample(sample.replays().get(classIndex)));
-      Histogram histogram =
-          entry
-              .getValue()
-              .addSamples(samples.stream().map(sample -> sample.deliveries().get(classIndex)));
+      List<LatencySeries.Sample> deliveries =
+          samples.stream().map(sample -> sample.deliveries().get(classIndex)).toList();
+      Histogram histogram = entry.getValue().addSamples(deliveries.stream());
+      long oldestScheduledNanos =
+          deliveries.stream()
+              .mapToLong(LatencySeries.Sample::oldestScheduledNanos)
+              .reduce(Long.MAX_VALUE, Math::min);
+      Objects.requireNonNull(lagByClass.get(entry.getKey()))
+          .addWindow(nowNanos, oldestScheduledNanos, phase);
       windowDeliveryCount += histogram.getTotalCount();
       summaries.put(entry.getKey().name(), LatencySummary.summarizeHistogram(histogram));
       if (entry.getKey().isHeadline()) {
@@ -118,6 +127,10 @@ public final class Timeline {
     deliveryCount += windowDeliveryCount;
     windowStartNanos = nowNanos;
     return windows.getLast();
+  }
+
+  public LagMeter.@Nullable Result summarizeLag(ConsumerClass spec, Duration catchUpStart) {
+    return Objects.requireNonNull(lagByClass.get(spec)).summarizeLag(catchUpStart.toNanos());
   }
 
   public List<Window> getWindows() {

@@ -21,6 +21,7 @@ record GeneratorResult(
     Map<String, Long> failedSendCounts,
     long loadEndNanos,
     int cursorMaxBytes,
+    long redeliveryCount,
     long skippedCheckCount,
     Histogram boundaryMicros,
     long lateSealCount,

@@ -1,10 +1,13 @@
 package io.rangelog.bench.run;
 
+import io.rangelog.bench.measure.LagMeter;
 import io.rangelog.bench.measure.LatencySummary;
 import io.rangelog.bench.measure.Report;
 import io.rangelog.bench.measure.StallMeter;
 import java.io.PrintStream;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Prints one table row per time window, with events and violations between the rows. */
 public final class ProgressPrinter {
@@ -74,13 +77,12 @@ public final class ProgressPrinter {
               "Headroom: %,d records/s within p99Limit",
               report.maxRecordsPerSecondWithinP99Limit()));
     }
-    stream.println(
-        report.violationCount() == 0
-            ? "PASSED:   no record was lost, duplicated, corrupted or out of key order"
-            : "FAILED:   "
-                + report.violationCount()
-                + " violations "
-                + verification.violationCounts());
+    report.consumerClasses().forEach((name, result) -> printLag(name, result.lag()));
+    if (verification.redeliveryCount() > 0) {
+      stream.println(
+          "Repeats:  groups delivered " + verification.redeliveryCount() + " records again");
+    }
+    stream.println(formatVerdict(report));
   }
 
   void printNote(String note) {
@@ -112,6 +114,35 @@ public final class ProgressPrinter {
               case MEASURED -> "";
               case DRAIN -> "  (drain)";
             }));
+  }
+
+  private static String formatVerdict(Report report) {
+    if (report.violationCount() > 0) {
+      return "FAILED:   "
+          + report.violationCount()
+          + " violations "
+          + report.verification().violationCounts();
+    }
+    String checkResult = "no record was lost, duplicated, corrupted or out of key order";
+    return report.consumerClasses().values().stream().anyMatch(Report.ClassResult::endsBehind)
+        ? "LAGGING:  consumers caught up only after the load had ended; " + checkResult
+        : "PASSED:   " + checkResult;
+  }
+
+  private void printLag(String className, LagMeter.@Nullable Result lag) {
+    if (lag == null || Objects.equals(lag.catchUpSeconds(), 0.0)) {
+      return;
+    }
+    stream.println(
+        String.format(
+            Locale.ROOT,
+            "Lag:      %s: at most %.1f s, and %.1f s at the end of the load; %s",
+            className,
+            lag.maxSeconds(),
+            lag.finalSeconds(),
+            lag.catchUpSeconds() == null
+                ? "did not catch up"
+                : String.format(Locale.ROOT, "caught up in %.0f s", lag.catchUpSeconds())));
   }
 
   private void printPeak(Report.Peak peak) {

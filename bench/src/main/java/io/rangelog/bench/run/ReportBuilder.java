@@ -5,7 +5,9 @@ import io.rangelog.bench.check.Violations;
 import io.rangelog.bench.consume.ConsumerPool;
 import io.rangelog.bench.driver.BrokerControl;
 import io.rangelog.bench.driver.Driver.TopicCounts;
+import io.rangelog.bench.measure.BrokerUsageMeter;
 import io.rangelog.bench.measure.Hardware;
+import io.rangelog.bench.measure.LagMeter;
 import io.rangelog.bench.measure.LatencySummary;
 import io.rangelog.bench.measure.RangeMonitor;
 import io.rangelog.bench.measure.Report;
@@ -18,6 +20,8 @@ import io.rangelog.bench.scenario.ConsumerClass;
 import io.rangelog.bench.scenario.PeakPeriod;
 import io.rangelog.bench.scenario.Scenario;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +45,7 @@ record ReportBuilder(
     RunClock clock,
     Timeline timeline,
     RangeMonitor ranges,
+    BrokerUsageMeter brokerUsage,
     RunVerifier verifier,
     Violations violations,
     List<GeneratorResult> results) {
@@ -98,6 +103,7 @@ record ReportBuilder(
                     Collectors.toMap(
                         Map.Entry::getKey, Map.Entry::getValue, Long::sum, TreeMap::new)),
             timeline.getDeliveryCount(),
+            results.stream().mapToLong(GeneratorResult::redeliveryCount).sum(),
             results.stream().mapToLong(GeneratorResult::skippedCheckCount).sum(),
             violations.getCounts(),
             violations.getDescriptions()),
@@ -114,7 +120,8 @@ record ReportBuilder(
         generators,
         stalls,
         eventResults,
-        timeline.getWindows());
+        timeline.getWindows(),
+        brokerUsage.getSamples());
   }
 
   private Report.Peak summarizePeak() {
@@ -182,6 +189,7 @@ record ReportBuilder(
               .map(result -> result.classCounts().get(classIndex))
               .reduce(ConsumerPool.ClassCounts::addCounts)
               .orElseThrow();
+      LagMeter.Result lag = summarizeLag(spec);
       classes.put(
           spec.name(),
           new Report.ClassResult(
@@ -190,9 +198,22 @@ record ReportBuilder(
               counts.restartCount(),
               counts.midBatchRestartCount(),
               timeline.getDelivery(spec).summarizeTotal(),
-              timeline.getReplay(spec).summarizeReplay()));
+              lag != null && lag.catchUpSeconds() == null
+                  ? null
+                  : timeline.getReplay(spec).summarizeReplay(),
+              lag));
     }
     return classes;
+  }
+
+  /** A record that never arrived would be missing from the lag, so a failed run has none. */
+  private LagMeter.@Nullable Result summarizeLag(ConsumerClass spec) {
+    if (violations.getTotalCount() > 0 || !spec.shouldCatchUp()) {
+      return null;
+    }
+    Duration catchUpStart =
+        Collections.max(List.of(spec.getBacklogEnd(), scenario.load().getLastBurstEnd()));
+    return timeline.summarizeLag(spec, catchUpStart);
   }
 
   private Report.Conditions describeConditions() throws IOException {

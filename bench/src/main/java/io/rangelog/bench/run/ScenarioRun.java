@@ -12,6 +12,7 @@ import io.rangelog.bench.group.Coordinator;
 import io.rangelog.bench.group.GeneratorGroup;
 import io.rangelog.bench.load.LoadGenerator;
 import io.rangelog.bench.measure.BoundaryLatency;
+import io.rangelog.bench.measure.BrokerUsageMeter;
 import io.rangelog.bench.measure.EventLatency;
 import io.rangelog.bench.measure.LatencySummary;
 import io.rangelog.bench.measure.RangeMonitor;
@@ -63,6 +64,7 @@ public final class ScenarioRun {
   private final BoundaryLatency boundaryLatency;
   private final EventLatency eventLatency = new EventLatency();
   private final RangeMonitor ranges;
+  private final BrokerUsageMeter brokerUsage = new BrokerUsageMeter();
   private final List<WorkerPlan> plans;
   private final RunVerifier verifier;
   private final LoadGenerator generator;
@@ -181,6 +183,7 @@ public final class ScenarioRun {
             clock,
             timeline,
             ranges,
+            brokerUsage,
             verifier,
             violations,
             results)
@@ -210,6 +213,7 @@ public final class ScenarioRun {
       throws IOException, InterruptedException {
     HeapLimit.applySoftLimit();
     Thread rangePoller = Thread.ofVirtual().unstarted(this::pollRanges);
+    Thread usageSampler = Thread.ofVirtual().unstarted(this::sampleBrokerUsage);
     ResourceUsage usage;
     try (consumers;
         events) {
@@ -221,16 +225,19 @@ public final class ScenarioRun {
       if (merger != null) {
         events.start();
         rangePoller.start();
+        usageSampler.start();
       }
       usage = runLoad();
       drainRecords();
     } finally {
       generator.stop();
       rangePoller.interrupt();
+      usageSampler.interrupt();
     }
     rangePoller.join();
     verifier.resolveSuspicions();
     verifier.reportRefusedDeliveries();
+    verifier.checkRedeliveries();
     return usage;
   }
 
@@ -378,6 +385,12 @@ public final class ScenarioRun {
     }
   }
 
+  private void sampleBrokerUsage() {
+    if (brokers != null) {
+      brokerUsage.sampleUsage(brokers, clock, scenario.window());
+    }
+  }
+
   private void pollRanges() {
     try {
       while (true) {
@@ -411,6 +424,7 @@ public final class ScenarioRun {
         generator.getFailedSendCounts(),
         generator.getEndNanos(),
         consumers.getCursorMaxBytes(),
+        verifier.getRedeliveryCount(),
         verifier.getSkippedCheckCount(),
         boundaryMicros,
         boundaryLatency.getLateSealCount(),

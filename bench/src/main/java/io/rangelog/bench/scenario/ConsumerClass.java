@@ -27,7 +27,9 @@ public record ConsumerClass(
     Duration lag,
     int prefetchBytes,
     Duration restartInterval,
-    Duration restartDowntime) {
+    Duration restartDowntime,
+    @Nullable Downtime downtime,
+    @Nullable GroupSpec group) {
 
   /** Keeps the backlog of a slow worker on the brokers instead of in its client. */
   private static final int SLOW_PREFETCH_BYTES = 64 << 10;
@@ -55,6 +57,8 @@ public record ConsumerClass(
     @Nullable Integer prefetchBytes;
     Duration restartEvery = Duration.ZERO;
     Duration restartDowntime = Duration.ZERO;
+    Downtime.@Nullable Json downtime;
+    GroupSpec.@Nullable Json group;
 
     ConsumerClass createClass(
         FieldChecker fields, List<TopicSpec> allTopics, Duration runDuration) {
@@ -82,6 +86,14 @@ public record ConsumerClass(
           restartDowntime.isZero() || restartEvery.isPositive(),
           "restartDowntime",
           "requires restartEvery");
+      fields.check(
+          downtime == null || restartEvery.isZero(),
+          "downtime",
+          "cannot be combined with restartEvery");
+      fields.check(
+          group == null || (slices == 1 && (start == Start.EARLIEST || start == Start.READ_BACK)),
+          "group",
+          "requires slices 1, and start \"earliest\" or \"read-back\"");
       int defaultPrefetchBytes =
           maxRecordsPerSecond > 0 || lag.isPositive() ? SLOW_PREFETCH_BYTES : 0;
       return new ConsumerClass(
@@ -99,7 +111,11 @@ public record ConsumerClass(
               ? defaultPrefetchBytes
               : fields.requireInteger("prefetchBytes", prefetchBytes, 1, Integer.MAX_VALUE),
           restartEvery,
-          restartDowntime);
+          restartDowntime,
+          downtime == null
+              ? null
+              : downtime.createDowntime(fields.enterField("downtime"), joinTime, runDuration),
+          group == null ? null : group.createSpec(fields.enterField("group")));
     }
 
     private List<Integer> findTopicIndexes(FieldChecker fields, List<TopicSpec> allTopics) {
@@ -119,11 +135,23 @@ public record ConsumerClass(
     }
   }
 
-  /** Returns false if the class falls behind by design, which keeps it out of headline latency. */
-  public boolean isHeadline() {
+  /** Returns false if the class stays behind by design until the load has ended. */
+  public boolean shouldCatchUp() {
     return lag.isZero()
         && maxRecordsPerSecond == 0
-        && restartDowntime.isZero()
+        && start != Start.READ_BACK
+        && restartDowntime.isZero();
+  }
+
+  /** Returns the time at which the class joins or, after a downtime, resumes. */
+  public Duration getBacklogEnd() {
+    return downtime == null ? joinTime : downtime.resumeTime();
+  }
+
+  /** Returns false if the class falls behind by design, which keeps it out of headline latency. */
+  public boolean isHeadline() {
+    return shouldCatchUp()
+        && downtime == null
         && (start == Start.LATEST || (start == Start.EARLIEST && joinTime.isZero()));
   }
 }

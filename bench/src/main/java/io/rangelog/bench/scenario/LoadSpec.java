@@ -66,6 +66,15 @@ public record LoadSpec(
     }
   }
 
+  /** Returns the end of the last burst that happens only once, or zero. */
+  public Duration getLastBurstEnd() {
+    return bursts.stream()
+        .filter(burst -> burst.period().isZero())
+        .map(burst -> burst.time().plus(burst.duration()))
+        .max(Duration::compareTo)
+        .orElse(Duration.ZERO);
+  }
+
   static final class Json {
     List<RatePoint.Json> rate = List.of();
     List<Burst.Json> bursts = List.of();

@@ -27,7 +27,7 @@ public record ScenarioOverrides(List<String> assignments, double timeScale, doub
   private static final Pattern PATH = Pattern.compile("[\\w-]+(\\.[\\w-]+|\\[(\\d{1,6}|\\*)])*");
   private static final Pattern STEP = Pattern.compile("[\\w-]+|\\[(\\d+|\\*)]");
   private static final Set<String> TIME_FIELDS =
-      Set.of("duration", "warmUp", "window", "at", "every", "joinAt", "startTime");
+      Set.of("duration", "warmUp", "window", "at", "every", "joinAt", "startTime", "spread");
 
   public ScenarioOverrides {
     if (!(timeScale > 0 && rateScale > 0)) {

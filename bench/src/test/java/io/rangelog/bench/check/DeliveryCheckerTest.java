@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Compares the checker with a model that keeps the whole history and state for every key. */
@@ -120,7 +121,26 @@ class DeliveryCheckerTest {
     return kinds;
   }
 
+  @Test
+  void permitsOnlyRedeliveriesThatRefusedCommitsExplain() {
+    Sent record = new Sent(0, 0, Stamp.NO_PREDECESSOR, SendOutcome.ACKNOWLEDGED);
+    Consumer<DeliveryChecker> refuseOneCommit =
+        checker -> {
+          checker.deferDuplicateCheck();
+          checker.permitRedeliveries(1);
+        };
+
+    assertThat(runChecker(List.of(record), List.of(record, record), refuseOneCommit)).isEmpty();
+    assertThat(runChecker(List.of(record), List.of(record, record, record), refuseOneCommit))
+        .containsExactly(Kind.DUPLICATE);
+  }
+
   private static Set<Kind> runChecker(List<Sent> sent, List<Sent> delivered) {
+    return runChecker(sent, delivered, _ -> {});
+  }
+
+  private static Set<Kind> runChecker(
+      List<Sent> sent, List<Sent> delivered, Consumer<DeliveryChecker> setup) {
     Violations violations = new Violations(_ -> {});
     TopicLedger ledger = new TopicLedger(0, 1, List.of());
     Lane lane = ledger.findLane(0, 0);
@@ -128,6 +148,7 @@ class DeliveryCheckerTest {
         new DeliveryChecker(
             "worker", ledger, IntervalSet.ALL, StartBounds.createEarliest(ledger), violations);
     RunVerifier verifier = new RunVerifier(List.of(ledger), violations);
+    setup.accept(checker);
     verifier.addChecker(checker);
     Stamp stamp = new Stamp(ValueFormat.RANDOM);
     RecordBytes view = new RecordBytes();
@@ -143,6 +164,7 @@ class DeliveryCheckerTest {
     verifier.resolveSuspicions();
     verifier.reportOmissions();
     verifier.reportRefusedDeliveries();
+    verifier.checkRedeliveries();
     return violations.getCounts().keySet();
   }
 }

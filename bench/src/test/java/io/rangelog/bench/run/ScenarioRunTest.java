@@ -30,6 +30,10 @@ class ScenarioRunTest {
       {"at": "3ms", "action": "restart", "broker": 0},
       {"at": "4ms", "action": "join", "count": 2}
       """;
+  private static final String STOPPED_SERVICES =
+      """
+      {"name": "stopped", "services": 5, "downtime": {"at": "100ms", "spread": "200ms", "duration": "1s"}}
+      """;
   private static final String ALL_CLASSES =
       """
       {"name": "live"},
@@ -176,6 +180,38 @@ class ScenarioRunTest {
   }
 
   @Test
+  void resumesEachWorkerOnceAfterDowntime() throws Exception {
+    Report report = runScenario(Fault.NONE, "3s", "30s", STOPPED_SERVICES, "");
+
+    assertThat(report.verification().violations()).isEmpty();
+    assertThat(report.consumerClasses().get("stopped").restartCount()).isEqualTo(5);
+    assertThat(report.consumerClasses().get("stopped").headline()).isFalse();
+    assertThat(report.verification().deliveryCount()).isEqualTo(5 * 30_000);
+  }
+
+  @Test
+  void reportsClassThatCatchesUpOnlyInDrain() throws Exception {
+    // The driver delivers at most 500 records/s, and the load sends 2,000 records in 200 ms.
+    String json =
+        """
+        {"name": "test", "duration": "2s", "window": "100ms", "topics": [{"name": "parcels"}],
+         "load": {"arrivals": "uniform", "rate": [
+           {"at": "200ms", "recordsPerSecond": 10000}, {"at": "201ms", "recordsPerSecond": 10}]},
+         "consumers": {"classes": [{"name": "late", "joinAt": "100ms"}]}}
+        """;
+    Report report = runScenario(Fault.SLOW_DELIVERY, json);
+    ByteArrayOutputStream summary = new ByteArrayOutputStream();
+    new ProgressPrinter(new PrintStream(summary, true, UTF_8)).printSummary(report);
+
+    Report.ClassResult late = report.consumerClasses().get("late");
+    assertThat(late.lag().catchUpSeconds()).isNull();
+    assertThat(late.replay()).isNull();
+    assertThat(summary.toString(UTF_8))
+        .contains("LAGGING", "did not catch up")
+        .doesNotContain("PASSED");
+  }
+
+  @Test
   void failsWhenBrokerExitsByItself() throws Exception {
     brokers.hasExited = true;
     Report report = runScenario(Fault.NONE, "1d", "30s", TWO_SERVICES, "");
@@ -203,6 +239,10 @@ class ScenarioRunTest {
         }
         """
             .formatted(duration, drainTimeout, classes, events);
+    return runScenario(fault, json);
+  }
+
+  private Report runScenario(Fault fault, String json) throws Exception {
     ProgressPrinter progress =
         new ProgressPrinter(new PrintStream(OutputStream.nullOutputStream()));
     try (FakeDriver driver = new FakeDriver(fault)) {

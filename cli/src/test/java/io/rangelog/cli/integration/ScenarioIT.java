@@ -26,6 +26,27 @@ class ScenarioIT {
   }
 
   @Test
+  void groupsWithRestartingWorkersHaveNoViolation() {
+    JsonNode report =
+        CommandResult.runCommand(
+                "bench",
+                "run",
+                "../scenarios/group-restarts.json",
+                FAST_START,
+                "--time-scale=0.1",
+                "--rate-scale=0.2",
+                "--set=cluster.coresPerBroker=0",
+                "--set=consumers.clients=2",
+                "--set=consumers.classes[1].services=3",
+                "--set=consumers.classes[1].restartEvery=2s")
+            .requireSuccess()
+            .parseOutput();
+
+    assertThat(report.at("/consumerClasses/groups/restartCount").asLong()).isPositive();
+    assertThat(report.at("/consumerClasses/groups/deliver/count").asLong()).isPositive();
+  }
+
+  @Test
   void triggerThatNeverFiresFailsRun() {
     CommandResult result =
         CommandResult.runCommand(

@@ -38,6 +38,10 @@ public record KafkaRun(Scenario scenario, KafkaSettings settings) {
       throw new IllegalArgumentException(
           sourceName + ": $.cluster: fsyncDelay must be 0s and properties empty on Kafka");
     }
+    if (scenario.consumers().classes().stream().anyMatch(spec -> spec.group() != null)) {
+      throw new IllegalArgumentException(
+          sourceName + ": $.consumers.classes: group cannot run on Kafka");
+    }
     for (Event event : scenario.schedule().events()) {
       if (!isSupported(event)) {
         throw new IllegalArgumentException(
