@@ -25,6 +25,8 @@
     <module>gateway</module>
     <module>consensus</module>
     <module>storage</module>
+    <module>archive</module>
+    <module>s3</module>
     <module>broker</module>
     <module>simulator</module>
     <module>fuzz</module>
@@ -106,6 +108,16 @@
       <dependency>
         <groupId>io.rangelog</groupId>
         <artifactId>rangelog-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-archive</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-s3</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

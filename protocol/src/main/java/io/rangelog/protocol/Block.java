@@ -34,7 +34,7 @@ public final class Block {
   public static final int MIN_FILLER_BYTES = HEADER_BYTES + PADDING_HEADER_BYTES;
 
   /** Version 1 differs only in that it has no automatic producer IDs with send times. */
-  static final int VERSION = 2;
+  public static final int VERSION = 2;
 
   static final int CHECKSUM_OFFSET = 4;
   static final int CONTENT_OFFSET = 8;
@@ -112,6 +112,10 @@ public final class Block {
 
   public int getSizeBytes() {
     return getInt(0);
+  }
+
+  public int getVersion() {
+    return array[offset + CONTENT_OFFSET];
   }
 
   public long getStreamId() {

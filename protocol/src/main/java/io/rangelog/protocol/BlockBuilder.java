@@ -70,15 +70,35 @@ public final class BlockBuilder {
    * the sort, so the position of any record is a valid cursor into the block.
    */
   public Block buildRecordBlock(long minFirstPosition, Collection<ProducerSummary> summaries) {
-    sortByKeyHash();
     summaryWriter.clear();
     for (ProducerSummary summary : summaries) {
       summary.write(summaryWriter);
     }
-    int endOffset = Block.HEADER_BYTES + recordCount * Block.INDEX_ENTRY_BYTES;
     lastRecordPosition = Math.max(minFirstPosition, lastPosition + 1) + recordCount - 1;
+    return encodeBlock(
+        Block.VERSION, lastRecordPosition, summaryWriter.getArray(), summaryWriter.getSize());
+  }
+
+  /** Sets two header fields of the block that {@link #restoreBlock} encodes next. */
+  public void setPositions(long previousPosition, long newLastRecordPosition) {
+    lastPosition = previousPosition;
+    lastRecordPosition = newLastRecordPosition;
+  }
+
+  /**
+   * Encodes the added records, if any, as a block whose positions were assigned before.
+   *
+   * @param trailer the encoded producer summaries or markers
+   */
+  public Block restoreBlock(int version, long newLastPosition, byte[] trailer) {
+    return encodeBlock(version, newLastPosition, trailer, trailer.length);
+  }
+
+  private Block encodeBlock(int version, long newLastPosition, byte[] trailer, int trailerBytes) {
+    sortByKeyHash();
+    int endOffset = Block.HEADER_BYTES + recordCount * Block.INDEX_ENTRY_BYTES;
     WireWriter writer =
-        writeHeader(endOffset + recordBytes + summaryWriter.getSize(), lastRecordPosition);
+        writeHeader(version, endOffset + recordBytes + trailerBytes, newLastPosition);
     for (int i = 0; i < recordCount; i++) {
       int index = getSortedIndex(i);
       endOffset += lengths[index];
@@ -88,7 +108,7 @@ public final class BlockBuilder {
       int index = getSortedIndex(i);
       writer.writeBytes(arrays[index], offsets[index], lengths[index]);
     }
-    writer.writeBytes(summaryWriter.getArray(), 0, summaryWriter.getSize());
+    writer.writeBytes(trailer, 0, trailerBytes);
     Arrays.fill(arrays, 0, recordCount, null);
     recordCount = 0;
     recordBytes = 0;
@@ -102,7 +122,7 @@ public final class BlockBuilder {
     }
     byte[] body = Markers.newBuilder().addAllMarkers(markers).build().toByteArray();
     long position = Math.max(minPosition, lastPosition + 1);
-    return finishBlock(writeHeader(Block.HEADER_BYTES + body.length, position).writeBytes(body));
+    return encodeBlock(Block.VERSION, position, body, body.length);
   }
 
   /** Sorts stably: a sort key is the top 48 hash bits and the arrival index, in signed order. */
@@ -127,9 +147,9 @@ public final class BlockBuilder {
     return (int) (sortKeys[rank] & INDEX_MASK);
   }
 
-  private WireWriter writeHeader(int sizeBytes, long newLastPosition) {
+  private WireWriter writeHeader(int version, int sizeBytes, long newLastPosition) {
     WireWriter writer = new WireWriter(sizeBytes);
-    writer.writeInt(sizeBytes).writeInt(0).writeByte(Block.VERSION).writeLong(streamId);
+    writer.writeInt(sizeBytes).writeInt(0).writeByte(version).writeLong(streamId);
     writer.writeLong(lastPosition).writeLong(newLastPosition).writeLong(lastRecordPosition);
     lastPosition = newLastPosition;
     return writer.writeInt(recordCount);

@@ -1,0 +1,106 @@
+package io.rangelog.archive;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangelog.archive.proto.ArchiveManifest;
+import io.rangelog.archive.proto.KeyFilterEntry;
+import io.rangelog.archive.proto.RowGroupEntry;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.SortedLists;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads one archived stream, on the loop of its {@link StoreClient}. A future fails with {@code
+ * MalformedDataException} or {@code MissingObjectException} if an object is damaged or missing.
+ */
+public final class ArchiveReader {
+  private final StoreClient client;
+  private final ArchiveManifest manifest;
+
+  private ArchiveReader(StoreClient client, ArchiveManifest manifest) {
+    this.client = client;
+    this.manifest = manifest;
+  }
+
+  public static CompletableFuture<ArchiveReader> openStream(
+      StoreClient client, String manifestKey) {
+    return client
+        .submit(store -> store.getObject(manifestKey))
+        .thenApply(
+            bytes -> new ArchiveReader(client, Manifests.decodeManifest(manifestKey, bytes)));
+  }
+
+  public ArchiveManifest getManifest() {
+    return manifest;
+  }
+
+  /** Returns the index of the first row group that ends above the position, or their count. */
+  public int findRowGroup(long afterPosition) {
+    return SortedLists.countAtMost(
+        manifest.getRowGroupsList(), RowGroupEntry::getLastPosition, afterPosition);
+  }
+
+  /** Returns the indexes of the row groups that may have records with {@code keyHash}. */
+  public CompletableFuture<BitSet> findRowGroupsOfKey(long keyHash) {
+    CompletableFuture<BitSet> result = completedFuture(new BitSet());
+    int rowGroupCount = 0;
+    for (KeyFilterEntry filter : manifest.getKeyFiltersList()) {
+      int firstIndex = rowGroupCount;
+      rowGroupCount += filter.getSectionBytesCount();
+      result =
+          result.thenCombine(
+              KeyFilter.findRowGroups(openObject(filter.getObjectIndex()), filter, keyHash),
+              (all, found) -> {
+                found.stream().forEach(index -> all.set(firstIndex + index));
+                return all;
+              });
+    }
+    return result;
+  }
+
+  /**
+   * Returns a row group's records within {@code intervals}, at their positions and in position
+   * order. The blocks are assembled for this result, and have no summaries or markers.
+   */
+  public CompletableFuture<List<Block>> readRecords(int rowGroupIndex, IntervalSet intervals) {
+    return openRowGroup(rowGroupIndex).readRecords(intervals);
+  }
+
+  /** Returns the original blocks of a row group, with their producer summaries and markers. */
+  public CompletableFuture<List<Block>> readBlocks(int rowGroupIndex) {
+    return openRowGroup(rowGroupIndex).readBlocks();
+  }
+
+  /** Fetches each object in turn, and checks that it has not changed since its upload. */
+  public CompletableFuture<Void> verifyObjects() {
+    CompletableFuture<Void> result = completedFuture(null);
+    for (int index = 0; index < manifest.getObjectsCount(); index++) {
+      ObjectReader object = openObject(index);
+      ArchiveManifest.DataObject expected = manifest.getObjects(index);
+      result =
+          result.thenCompose(
+              _ ->
+                  object
+                      .readRange(0, expected.getSizeBytes())
+                      .thenAccept(
+                          bytes ->
+                              object.checkChecksum(
+                                  bytes, 0, bytes.length, expected.getChecksum())));
+    }
+    return result;
+  }
+
+  private RowGroupReader openRowGroup(int index) {
+    RowGroupEntry entry = manifest.getRowGroups(index);
+    return new RowGroupReader(openObject(entry.getObjectIndex()), manifest.getStreamId(), entry);
+  }
+
+  private ObjectReader openObject(int objectIndex) {
+    String key = Manifests.getObjectKey(manifest, objectIndex);
+    return new ObjectReader(
+        key, (offset, size) -> client.submit(store -> store.getRange(key, offset, size)));
+  }
+}

@@ -1,0 +1,120 @@
+package io.rangelog.runtime.file;
+
+import io.rangelog.runtime.MissingObjectException;
+import io.rangelog.runtime.ObjectStore;
+import java.io.FileNotFoundException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** Keeps each object in a file below a directory, which must exist. */
+public final class DirectoryObjectStore implements ObjectStore {
+  private final Path root;
+
+  public DirectoryObjectStore(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+  }
+
+  /** A crash may leave a temporary file, which is listed and deleted like an object. */
+  @Override
+  public void putObject(String key, byte[] content) throws IOException {
+    Path path = resolveKey(key);
+    Files.createDirectories(path.getParent());
+    Path temporaryPath = path.resolveSibling(UUID.randomUUID() + ".tmp");
+    try {
+      // A channel would keep a direct buffer of the object's size for each thread.
+      try (FileOutputStream output = new FileOutputStream(temporaryPath.toFile())) {
+        output.write(content);
+        output.getFD().sync();
+      }
+      Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryPath);
+    }
+    for (Path directory = path.getParent();
+        directory != null && directory.startsWith(root);
+        directory = directory.getParent()) {
+      try (FileChannel channel = FileChannel.open(directory)) {
+        channel.force(true);
+      }
+    }
+  }
+
+  @Override
+  public byte[] getObject(String key) throws IOException {
+    return getRange(key, 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public byte[] getRange(String key, long offsetBytes, int sizeBytes) throws IOException {
+    Path path = resolveKey(key);
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
+      byte[] bytes = new byte[(int) Math.min(sizeBytes, Math.max(0, file.length() - offsetBytes))];
+      file.seek(offsetBytes);
+      file.readFully(bytes);
+      return bytes;
+    } catch (FileNotFoundException e) {
+      throw Files.notExists(path) ? new MissingObjectException(key) : e;
+    }
+  }
+
+  @Override
+  public List<String> listKeys(String prefix) throws IOException {
+    List<String> keys = new ArrayList<>();
+    Files.walkFileTree(
+        resolveKey(prefix),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
+            keys.add(root.relativize(path).toString());
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path path, IOException failure)
+              throws IOException {
+            if (failure instanceof NoSuchFileException) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw failure;
+          }
+        });
+    return keys;
+  }
+
+  @Override
+  public void deleteObject(String key) throws IOException {
+    try {
+      for (Path path = resolveKey(key);
+          path != null && !path.equals(root);
+          path = path.getParent()) {
+        Files.deleteIfExists(path);
+      }
+    } catch (DirectoryNotEmptyException e) {
+      // The directory holds other objects.
+    }
+  }
+
+  private Path resolveKey(String key) throws IOException {
+    if (!Files.isDirectory(root)) {
+      throw new IOException("archive directory " + root + " does not exist");
+    }
+    Path path = root.resolve(key).normalize();
+    if (!path.startsWith(root)) {
+      throw new IOException("object key " + key + " is outside of the archive directory");
+    }
+    return path;
+  }
+}

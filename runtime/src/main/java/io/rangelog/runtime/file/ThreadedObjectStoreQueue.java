@@ -1,0 +1,46 @@
+package io.rangelog.runtime.file;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.ObjectStore;
+import io.rangelog.runtime.ObjectStoreQueue;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Runs each request on one of a bounded count of daemon threads, which end when they are idle. */
+public final class ThreadedObjectStoreQueue implements ObjectStoreQueue {
+  public static final int MAX_THREAD_COUNT = 48;
+
+  private final ObjectStore store;
+  private final ThreadPoolExecutor executor =
+      new ThreadPoolExecutor(
+          MAX_THREAD_COUNT,
+          MAX_THREAD_COUNT,
+          1,
+          TimeUnit.MINUTES,
+          new LinkedBlockingQueue<>(),
+          new DefaultThreadFactory("object-store", /* daemon= */ true));
+
+  public ThreadedObjectStoreQueue(ObjectStore store) {
+    this.store = store;
+    executor.allowCoreThreadTimeOut(true);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> submit(EventLoop loop, ObjectStoreQueue.Request<T> request) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    executor.execute(
+        () -> {
+          try {
+            T result = request.run(store);
+            loop.execute(() -> future.complete(result));
+          } catch (IOException | RuntimeException e) {
+            loop.execute(() -> future.completeExceptionally(e));
+          }
+        });
+    return future;
+  }
+}
