@@ -150,6 +150,7 @@ final class DataNode {
 
   void onBrokers(List<BrokerInfo> brokers) {
     forwarding.setBrokers(brokers);
+    transferClient.setBrokers(brokers);
     producerStates.setBrokers(brokers);
     leaderServices.links().setBrokers(brokers);
     List<BrokerLoad> loads =

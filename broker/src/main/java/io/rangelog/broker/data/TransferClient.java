@@ -1,5 +1,6 @@
 package io.rangelog.broker.data;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.FrameType;
@@ -24,13 +25,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches blocks and producer state from other brokers. It has its own connections, so that a large
  * response never delays replication.
+ *
+ * <p>A stored descriptor or a running operation keeps the address that a broker once had, so a
+ * {@link BrokerEndpoint} is resolved through the registry for each request.
  */
 public final class TransferClient {
   private static final long RESPONSE_TIMEOUT_NANOS = 2_000_000_000;
   private static final long SILENCE_THRESHOLD_NANOS = 300_000_000;
   private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
 
-  private record WindowKey(String address, boolean isRepair) {}
+  private record WindowKey(int brokerId, boolean isRepair) {}
 
   /** Without {@code brokerId}, any broker at {@code address} may answer. */
   private record Target(String address, @Nullable Integer brokerId) {}
@@ -39,10 +43,17 @@ public final class TransferClient {
   private final Map<Target, Link> linksByTarget = new LinkedHashMap<>();
   private final Map<WindowKey, TransferWindow> windows = new HashMap<>();
   private final Set<String> refusingAddresses = new HashSet<>();
+  private final Map<Integer, String> registeredAddressesByBrokerId = new HashMap<>();
   private long nextRequestId = 1;
 
   public TransferClient(DataContext context) {
     this.context = context;
+  }
+
+  public void setBrokers(List<BrokerInfo> brokers) {
+    for (BrokerInfo broker : brokers) {
+      registeredAddressesByBrokerId.put(broker.getBrokerId(), broker.endpoint().getAddress());
+    }
   }
 
   /** Calls {@code callback} exactly once, never inline; after a failure, with an empty response. */
@@ -51,10 +62,19 @@ public final class TransferClient {
     send(new Target(address, null), request, callback);
   }
 
-  /** Like the other form, but fails if another broker has the address of {@code broker}. */
+  /**
+   * Like the other form, but uses the present address of {@code broker}, and no other broker
+   * answers.
+   */
   public void send(
       BrokerEndpoint broker, TransferRequest.Builder request, Consumer<TransferResponse> callback) {
-    send(new Target(broker.getAddress(), broker.getBrokerId()), request, callback);
+    send(resolveTarget(broker), request, callback);
+  }
+
+  private Target resolveTarget(BrokerEndpoint broker) {
+    int brokerId = broker.getBrokerId();
+    String address = registeredAddressesByBrokerId.getOrDefault(brokerId, broker.getAddress());
+    return new Target(address, brokerId);
   }
 
   private void send(
@@ -68,8 +88,9 @@ public final class TransferClient {
   }
 
   /** Keys wait for a recovery, so its requests do not wait behind those of repairs. */
-  public TransferWindow getWindow(String address, boolean isRepair) {
-    return windows.computeIfAbsent(new WindowKey(address, isRepair), _ -> new TransferWindow());
+  public TransferWindow getWindow(BrokerEndpoint broker, boolean isRepair) {
+    return windows.computeIfAbsent(
+        new WindowKey(broker.getBrokerId(), isRepair), _ -> new TransferWindow());
   }
 
   /** Returns whether the broker sent {@code response}, even if it had nothing to return. */
@@ -78,8 +99,8 @@ public final class TransferClient {
   }
 
   /** Returns whether the broker owes a response, and has sent none for an unusually long time. */
-  public boolean isSilent(String address) {
-    Link link = linksByTarget.get(new Target(address, null));
+  public boolean isSilent(BrokerEndpoint broker) {
+    Link link = linksByTarget.get(resolveTarget(broker));
     return link != null && !link.callbacks.isEmpty() && link.silentNanos > SILENCE_THRESHOLD_NANOS;
   }
 

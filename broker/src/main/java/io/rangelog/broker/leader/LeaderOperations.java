@@ -168,10 +168,7 @@ final class LeaderOperations {
         continue;
       }
       if (operation.hasOpen()) {
-        commitWatcher.awaitEnd(
-            operation.getOpen().getPendingEnd(),
-            operation.getOpen().getStartPosition(),
-            () -> requestCoverage(progress));
+        commitWatcher.awaitEnd(operation.getOpen(), () -> requestCoverage(progress));
       } else if (operation.getEnd().getDelayNanos() > 0) {
         endsByDelayNanos
             .computeIfAbsent(operation.getEnd().getDelayNanos(), _ -> new ArrayList<>())

@@ -47,7 +47,7 @@ public final class CoverageFetcher {
   private final long topicId;
   private final ProducerState state;
   private final ProducerStateWriter writer;
-  private final Map<String, Source> sourcesByAddress = new HashMap<>();
+  private final Map<Integer, Source> sourcesByBrokerId = new HashMap<>();
   private final List<Request> requests = new ArrayList<>();
   private final CoalescedTask checkTask;
 
@@ -120,8 +120,8 @@ public final class CoverageFetcher {
    * Imports the whole table of one broker. {@code onEnded} gets true if the broker has sent all of
    * it or replied that it has none, and false after a failure.
    */
-  void copyTable(String address, Consumer<Boolean> onEnded) {
-    Source source = sourcesByAddress.computeIfAbsent(address, Source::new);
+  void copyTable(BrokerEndpoint broker, Consumer<Boolean> onEnded) {
+    Source source = getSource(broker);
     RemoteScanner.PageClient client =
         (scan, callback) ->
             source.requestPage(
@@ -133,6 +133,10 @@ public final class CoverageFetcher {
                       }
                     }));
     new RemoteScanner(context.loop(), client, writer, null).joinScan(_ -> onEnded.accept(true));
+  }
+
+  private Source getSource(BrokerEndpoint broker) {
+    return sourcesByBrokerId.computeIfAbsent(broker.getBrokerId(), _ -> new Source(broker));
   }
 
   private void completeRequests() {
@@ -171,18 +175,18 @@ public final class CoverageFetcher {
         if (endpoint.getBrokerId() == context.getBrokerId()) {
           isLocalSource = true;
         } else {
-          sources.add(sourcesByAddress.computeIfAbsent(endpoint.getAddress(), Source::new));
+          sources.add(getSource(endpoint));
         }
       }
       for (BrokerEndpoint endpoint : operation.getOpen().getFallbackSourcesList()) {
         if (endpoint.getBrokerId() != context.getBrokerId()) {
-          sources.add(sourcesByAddress.computeIfAbsent(endpoint.getAddress(), Source::new));
+          sources.add(getSource(endpoint));
         }
       }
       if (operation.hasOpen()) {
         // The Prepare may have fallen back to another source than the first.
         sources.sort(
-            Comparator.<Source, Boolean>comparing(source -> transferClient.isSilent(source.address))
+            Comparator.<Source, Boolean>comparing(source -> transferClient.isSilent(source.broker))
                 .thenComparing(source -> !source.hasRecentCopy()));
       }
     }
@@ -292,14 +296,14 @@ public final class CoverageFetcher {
    * Another broker's table. Its two scans are independent, so an Open never waits for a Prepare.
    */
   private final class Source {
-    private final String address;
+    private final BrokerEndpoint broker;
     private final RemoteScanner fullScanner;
     private final RemoteScanner blockScanner;
     private @Nullable Long copyNanos;
     private boolean refusalLogged;
 
-    Source(String address) {
-      this.address = address;
+    Source(BrokerEndpoint broker) {
+      this.broker = broker;
       PacedPageClient client =
           new PacedPageClient(context.loop(), this::requestPage, this::isLeaderWaiting);
       this.fullScanner = new RemoteScanner(context.loop(), client, writer, null);
@@ -326,16 +330,16 @@ public final class CoverageFetcher {
         if (!refusalLogged) {
           refusalLogged = true;
           LOG.error(
-              "Not importing producer state of topic {} from {}: the producer tables are full; raise -Xmx",
+              "Not importing producer state of topic {} from broker {}: the producer tables are full; raise -Xmx",
               topicId,
-              address);
+              broker.getBrokerId());
         }
         context.loop().execute(() -> callback.accept(TransferResponse.getDefaultInstance()));
         return;
       }
       TransferRequest.Builder request = TransferRequest.newBuilder();
       request.setFetchProducerState(scan.toBuilder().setTopicId(topicId));
-      transferClient.send(address, request, callback);
+      transferClient.send(broker, request, callback);
     }
   }
 }

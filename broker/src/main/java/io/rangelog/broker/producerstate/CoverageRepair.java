@@ -25,7 +25,7 @@ final class CoverageRepair {
   private final ProducerBudget budget;
   private final CoverageFetcher fetcher;
   private final long topicId;
-  private final Map<String, RemoteScanner> scannersByAddress = new HashMap<>();
+  private final Map<Integer, RemoteScanner> scannersByBrokerId = new HashMap<>();
   private Operation.Open.Repair repair = Operation.Open.Repair.getDefaultInstance();
   private List<Operation> searchedOperations = List.of();
   private int brokerIndex;
@@ -82,9 +82,9 @@ final class CoverageRepair {
       brokerIndex = repair.getBrokersCount();
       stateLost = false;
     } else if (brokerIndex < repair.getBrokersCount()) {
-      scannersByAddress
+      scannersByBrokerId
           .computeIfAbsent(
-              getBroker().getAddress(),
+              getBroker().getBrokerId(),
               _ -> new RemoteScanner(loop, this::requestPage, fetcher.getWriter(), null))
           .startScan(_ -> finishBroker(/* replied= */ true));
     } else {

@@ -5,6 +5,7 @@ import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.BrokerEndpoint;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +23,7 @@ final class LostStateSearch {
   private final ProducerState state;
 
   /** The brokers that have nothing further for {@link #searchedLosses}. */
-  private final Set<String> repliedAddresses = new HashSet<>();
+  private final Set<BrokerEndpoint> repliedBrokers = new HashSet<>();
 
   private List<IntervalMap.Entry<Long>> searchedLosses = List.of();
   private long tickCount;
@@ -46,37 +47,35 @@ final class LostStateSearch {
     }
     if (!losses.equals(searchedLosses)) {
       searchedLosses = losses;
-      repliedAddresses.clear();
+      repliedBrokers.clear();
     }
-    List<String> addresses =
-        lookup.getPeerAddresses().stream()
-            .filter(address -> !repliedAddresses.contains(address))
-            .toList();
-    if (!addresses.isEmpty()) {
-      requestFirstPage(addresses.get(Math.floorMod(requestCount++, addresses.size())));
+    List<BrokerEndpoint> brokers =
+        lookup.getAlivePeers().stream().filter(broker -> !repliedBrokers.contains(broker)).toList();
+    if (!brokers.isEmpty()) {
+      requestFirstPage(brokers.get(Math.floorMod(requestCount++, brokers.size())));
     }
   }
 
   /** The first page has the table's coverage, so only a useful table is copied. */
-  private void requestFirstPage(String address) {
+  private void requestFirstPage(BrokerEndpoint broker) {
     TransferRequest.Builder request = TransferRequest.newBuilder();
     request.getFetchProducerStateBuilder().setTopicId(state.getTopicId());
     requesting = true;
-    transferClient.send(address, request, response -> onFirstPage(address, response));
+    transferClient.send(broker, request, response -> onFirstPage(broker, response));
   }
 
-  private void onFirstPage(String address, TransferResponse response) {
+  private void onFirstPage(BrokerEndpoint broker, TransferResponse response) {
     if (state.canRecoverLoss(response.getPage())) {
-      fetcher.copyTable(address, replied -> finishRequest(address, replied));
+      fetcher.copyTable(broker, replied -> finishRequest(broker, replied));
     } else {
-      finishRequest(address, TransferClient.isReply(response));
+      finishRequest(broker, TransferClient.isReply(response));
     }
   }
 
-  private void finishRequest(String address, boolean replied) {
+  private void finishRequest(BrokerEndpoint broker, boolean replied) {
     requesting = false;
     if (replied) {
-      repliedAddresses.add(address);
+      repliedBrokers.add(broker);
     }
   }
 }

@@ -15,6 +15,7 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -113,6 +114,7 @@ final class ProducerLookup {
 
   private final EventLoop loop;
   private final TransferClient transferClient;
+  private List<BrokerEndpoint> alivePeers = List.of();
   private List<String> peerAddresses = List.of();
   private List<String> downAddresses = List.of();
   private int runningCount;
@@ -124,6 +126,7 @@ final class ProducerLookup {
 
   /** {@code peers} are all other registered brokers. */
   void setPeers(List<BrokerInfo> peers) {
+    alivePeers = peers.stream().filter(BrokerInfo::alive).map(BrokerInfo::endpoint).toList();
     peerAddresses = listAddresses(peers, BrokerInfo::alive);
     downAddresses =
         listAddresses(
@@ -138,8 +141,8 @@ final class ProducerLookup {
     return peers.stream().filter(filter).map(peer -> peer.endpoint().getAddress()).toList();
   }
 
-  List<String> getPeerAddresses() {
-    return peerAddresses;
+  List<BrokerEndpoint> getAlivePeers() {
+    return alivePeers;
   }
 
   /** Returns whether another lookup would exceed the bound on the replies in memory. */

@@ -35,7 +35,7 @@ public final class ScopeRebuilder {
   private final ProducerState state;
 
   /** A copy of one broker's table. It is outdated after a further loss. */
-  private record TableCopy(String address, long lossEpoch) {}
+  private record TableCopy(int brokerId, long lossEpoch) {}
 
   private final Map<TableCopy, Integer> attemptCountsByCopy = new HashMap<>();
 
@@ -110,21 +110,19 @@ public final class ScopeRebuilder {
   private void finishScope(ProducerScope scope, Operation.Open open) {
     HashInterval interval = HashInterval.fromProto(scope.getInterval());
     if (state.getCoveredThrough(interval, 0) < scope.getExpiredPosition()) {
-      List<String> addresses =
+      List<BrokerEndpoint> brokers =
           Stream.concat(
                   Stream.concat(
-                          open.getSourcesList().stream(), open.getFallbackSourcesList().stream())
-                      .map(BrokerEndpoint::getAddress),
-                  lookup.getPeerAddresses().stream())
+                      open.getSourcesList().stream(), open.getFallbackSourcesList().stream()),
+                  lookup.getAlivePeers().stream())
               .toList();
-      for (String address : addresses) {
-        TableCopy copy = new TableCopy(address, scope.getLossEpoch());
-        int maxAttemptCount =
-            lookup.getPeerAddresses().contains(address) ? MAX_COPY_ATTEMPT_COUNT : 1;
+      for (BrokerEndpoint broker : brokers) {
+        TableCopy copy = new TableCopy(broker.getBrokerId(), scope.getLossEpoch());
+        int maxAttemptCount = lookup.getAlivePeers().contains(broker) ? MAX_COPY_ATTEMPT_COUNT : 1;
         if (attemptCountsByCopy.getOrDefault(copy, 0) < maxAttemptCount) {
           requesting = true;
           fetcher.copyTable(
-              address,
+              broker,
               replied -> {
                 attemptCountsByCopy.merge(copy, replied ? MAX_COPY_ATTEMPT_COUNT : 1, Integer::sum);
                 requesting = false;
@@ -151,7 +149,7 @@ public final class ScopeRebuilder {
         .setThroughPosition(source.getEndPosition());
     requesting = true;
     transferClient.send(
-        source.getReplicas(replicaIndex % source.getReplicasCount()).getAddress(),
+        source.getReplicas(replicaIndex % source.getReplicasCount()),
         request,
         response -> onResponse(source, response));
   }

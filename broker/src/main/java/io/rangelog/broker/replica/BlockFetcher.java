@@ -6,6 +6,7 @@ import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.TickDeadline;
@@ -92,14 +93,15 @@ final class BlockFetcher {
         || !hasDiskSpace()) {
       return;
     }
-    List<String> sources = ReplicaSources.listAddresses(replica, services.context().getBrokerId());
+    List<BrokerEndpoint> sources =
+        ReplicaSources.listBrokers(replica, services.context().getBrokerId());
     if (sources.isEmpty()) {
       return;
     }
-    String address = sources.get(sourceIndex % sources.size());
-    TransferWindow window = services.transferClient().getWindow(address, replica.isClosed());
+    BrokerEndpoint source = sources.get(sourceIndex % sources.size());
+    TransferWindow window = services.transferClient().getWindow(source, replica.isClosed());
     if (!window.tryAcquireSlot(sendTask)) {
-      if (services.transferClient().isSilent(address)) {
+      if (services.transferClient().isSilent(source)) {
         switchSource();
       }
       return;
@@ -111,7 +113,7 @@ final class BlockFetcher {
     services
         .transferClient()
         .send(
-            address,
+            source,
             request,
             response -> {
               onResponse(response, sources);
@@ -123,7 +125,7 @@ final class BlockFetcher {
             });
   }
 
-  private void onResponse(TransferResponse response, List<String> sources) {
+  private void onResponse(TransferResponse response, List<BrokerEndpoint> sources) {
     if (replica.isDeleted()) {
       return;
     }

@@ -6,6 +6,7 @@ import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.TickDeadline;
 import io.rangelog.storage.BlockBoundary;
@@ -150,11 +151,11 @@ final class BlockRepair {
   }
 
   private void startFetch() {
-    fetchFrom(ReplicaSources.listAddresses(replica, services.context().getBrokerId()));
+    fetchFrom(ReplicaSources.listBrokers(replica, services.context().getBrokerId()));
   }
 
-  private void fetchFrom(List<String> addresses) {
-    if (addresses.isEmpty()) {
+  private void fetchFrom(List<BrokerEndpoint> sources) {
+    if (sources.isEmpty()) {
       storage.readUnverifiedBlock(
           replica.getStreamId(), getFetchStart().offsetBytes(), this::reconstructBlock);
       return;
@@ -166,9 +167,9 @@ final class BlockRepair {
     services
         .transferClient()
         .send(
-            addresses.getFirst(),
+            sources.getFirst(),
             request,
-            response -> onResponse(response, addresses.subList(1, addresses.size())));
+            response -> onResponse(response, sources.subList(1, sources.size())));
   }
 
   private void reconstructBlock(byte[] ownCopy) {
@@ -212,7 +213,7 @@ final class BlockRepair {
     replica.reportStatus();
   }
 
-  private void onResponse(TransferResponse response, List<String> remainingAddresses) {
+  private void onResponse(TransferResponse response, List<BrokerEndpoint> remainingSources) {
     if (replica.isDeleted()) {
       return;
     }
@@ -222,7 +223,7 @@ final class BlockRepair {
     List<Block> blocks = readReplacements(response.getBlocks().toByteArray());
     if (blocks.isEmpty()) {
       damagedCopies.add(response.getUnverifiedBlock().toByteArray());
-      fetchFrom(remainingAddresses);
+      fetchFrom(remainingSources);
     } else {
       damagedCopies.clear();
       overwriteBlocks(blocks);

@@ -19,21 +19,24 @@ public final class CommitWatcher {
    * Runs {@code onCommitted}, never inline. After a failure it is not run, and the coordinator's
    * next assignment says when the source has ended.
    */
-  public void awaitEnd(Operation.Open.PendingEnd end, long position, Runnable onCommitted) {
+  public void awaitEnd(Operation.Open open, Runnable onCommitted) {
+    long streamId = open.getPendingEnd().getStreamId();
+    long position = open.getStartPosition();
     Consumer<Boolean> callback =
         committed -> {
           if (committed) {
             onCommitted.run();
           }
         };
-    StreamReplica local = store.find(end.getStreamId());
+    StreamReplica local = store.find(streamId);
     if (local != null && local.getRole() != null) {
       local.awaitCommit(position, callback);
       return;
     }
     TransferRequest.Builder request = TransferRequest.newBuilder();
-    request.getAwaitCommitBuilder().setStreamId(end.getStreamId()).setPosition(position);
+    request.getAwaitCommitBuilder().setStreamId(streamId).setPosition(position);
+    // The first source is the leader.
     transferClient.send(
-        end.getLeaderAddress(), request, response -> callback.accept(response.getCommitted()));
+        open.getSources(0), request, response -> callback.accept(response.getCommitted()));
   }
 }

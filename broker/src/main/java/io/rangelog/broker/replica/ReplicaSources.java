@@ -12,11 +12,10 @@ final class ReplicaSources {
   /**
    * Lists the other replicas. The leader comes last, because its failure causes most recoveries.
    */
-  static List<String> listAddresses(StreamReplica replica, int ownBrokerId) {
+  static List<BrokerEndpoint> listBrokers(StreamReplica replica, int ownBrokerId) {
     return replica.getDescriptor().getReplicasList().reversed().stream()
         .map(Replica::getEndpoint)
         .filter(endpoint -> endpoint.getBrokerId() != ownBrokerId)
-        .map(BrokerEndpoint::getAddress)
         .toList();
   }
 

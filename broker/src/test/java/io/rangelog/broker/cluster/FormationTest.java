@@ -412,6 +412,26 @@ class FormationTest {
   }
 
   @Test
+  void wipedBrokerAtANewAddressWaitsWhileGossipListsTheOldOne() {
+    ClusterTimeouts slowDetection =
+        new ClusterTimeouts(
+            TestCluster.toNanos(8_000),
+            TestCluster.toNanos(2_000),
+            TestCluster.toNanos(60_000),
+            TestCluster.toNanos(6_000));
+    TestCluster cluster = new TestCluster(1, 3, 1, slowDetection).startAll();
+    TestBroker original = cluster.addBroker(3);
+    original.startProcess();
+    cluster.waitUntilHealthy(60_000);
+
+    original.losePower();
+    TestBroker replacement = cluster.addBroker(3);
+    replacement.startProcess();
+
+    cluster.waitUntil(replacement::isServing, 120_000);
+  }
+
+  @Test
   void refusesJoinerWithBrokerIdInUse() {
     TestCluster cluster = TestCluster.startFounders(3);
     TestBroker duplicate = cluster.addBroker(1);

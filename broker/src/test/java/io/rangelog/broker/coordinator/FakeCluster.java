@@ -58,6 +58,7 @@ final class FakeCluster {
   double lossProbability;
   DeclaredLosses losses = DeclaredLosses.NONE;
   long commandDelayNanos;
+  List<FakeBroker> brokersDownDuringApply = List.of();
 
   /** The coordinator runs on, but can neither commit nor confirm its leadership. */
   boolean deposed;
@@ -240,7 +241,19 @@ final class FakeCluster {
 
     @Override
     public void propose(byte[] command, Consumer<Effects> onApplied) {
-      confirmLeadership(() -> onApplied.accept(shard.apply(command)));
+      confirmLeadership(
+          () -> {
+            setAliveDuringApply(false);
+            onApplied.accept(shard.apply(command));
+            setAliveDuringApply(true);
+          });
+    }
+
+    private void setAliveDuringApply(boolean alive) {
+      for (FakeBroker broker : brokersDownDuringApply) {
+        broker.aliveInGossip = alive;
+        coordinator.onBrokersChanged();
+      }
     }
 
     @Override

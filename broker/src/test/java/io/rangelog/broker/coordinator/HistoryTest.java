@@ -129,6 +129,48 @@ class HistoryTest {
   }
 
   @Test
+  void emptyDiskIsRefilledIfItsBrokerCountsAsDownWhileTheMarksApply() {
+    cluster.dropsCommand = (_, command) -> command.hasClose();
+    OpenStream stream = createClosedStream();
+    FakeBroker wiped = cluster.getReplica(stream, 1);
+    wiped.restartWithEmptyDisk();
+    cluster.runForSeconds(10);
+
+    applyMarksDuringBriefOutage(stream, List.of(wiped));
+
+    ReplicaId replacement = new ReplicaId(wiped.brokerId, wiped.diskId);
+    cluster.waitUntil(() -> getClosed(stream).completeReplicas().contains(replacement), 10);
+  }
+
+  @Test
+  void returnedRackGetsACopyIfItCountsAsDownWhileTheMarksApply() {
+    List<FakeBroker> rack = List.of(cluster.brokers.get(2), cluster.brokers.get(5));
+    rack.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(1);
+    cluster.dropsCommand = (_, command) -> command.hasClose();
+    OpenStream stream = createClosedStream();
+    rack.forEach(broker -> broker.setAlive(true));
+    cluster.runForSeconds(10);
+
+    applyMarksDuringBriefOutage(stream, rack);
+
+    cluster.waitUntil(
+        () ->
+            getClosed(stream).completeReplicas().stream()
+                .anyMatch(replica -> replica.brokerId() % 3 == 2),
+        10);
+  }
+
+  /** The brokers count as down while each entry applies, and as alive at every interval. */
+  private void applyMarksDuringBriefOutage(OpenStream stream, List<FakeBroker> brokers) {
+    cluster.brokersDownDuringApply = brokers;
+    cluster.dropsCommand = (brokerId, _) -> brokers.contains(cluster.brokers.get(brokerId));
+    cluster.waitUntil(() -> getClosed(stream).completeReplicas().size() >= 2, 30);
+    cluster.dropsCommand = (_, _) -> false;
+    cluster.brokersDownDuringApply = List.of();
+  }
+
+  @Test
   void emptyDiskIsRefilledWithoutDelay() {
     OpenStream stream = createClosedStream();
     FakeBroker wiped = cluster.getReplica(stream, 1);

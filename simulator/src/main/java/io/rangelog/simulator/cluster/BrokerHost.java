@@ -1,6 +1,7 @@
 package io.rangelog.simulator.cluster;
 
 import io.rangelog.broker.BrokerConfig;
+import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.simulated.SimulatedDisk;
@@ -25,6 +26,7 @@ public final class BrokerHost {
   private long lineageId;
   private boolean destroyed;
   private long clockStepNanos;
+  private int moveCount;
 
   BrokerHost(
       SimulatedCluster cluster, BrokerConfig config, SimulatedDisk disk, long clockSkewNanos) {
@@ -151,15 +153,40 @@ public final class BrokerHost {
   /** Restarts the broker with the setting {@code cluster-id}, unless it has that already. */
   public void configureClusterId() {
     if (config.cluster().clusterId() == ClusterIds.NONE) {
-      config =
-          new BrokerConfig(
-              config.cluster().withClusterId(cluster.findClusterId()),
-              config.coordinator(),
-              config.storage(),
-              config.dataPlane());
+      setClusterConfig(config.cluster().withClusterId(cluster.findClusterId()));
       crash();
       start();
     }
+  }
+
+  /** Makes later processes listen on an address that the broker has never had. */
+  public void assignNewAddress() {
+    setAddress(Hosts.formatMovedAddress(getBrokerId(), ++moveCount));
+  }
+
+  /** Makes later processes listen on the first address, which seeds and clients name. */
+  public void assignInitialAddress() {
+    setAddress(Hosts.formatBrokerAddress(getBrokerId()));
+  }
+
+  private void setAddress(String address) {
+    ClusterConfig previous = config.cluster();
+    setClusterConfig(
+        new ClusterConfig(
+            previous.brokerId(),
+            previous.rack(),
+            address,
+            address,
+            previous.seeds(),
+            previous.clusterId(),
+            previous.shardCount(),
+            previous.timeouts(),
+            previous.raft()));
+  }
+
+  private void setClusterConfig(ClusterConfig clusterConfig) {
+    config =
+        new BrokerConfig(clusterConfig, config.coordinator(), config.storage(), config.dataPlane());
   }
 
   /** Kills the process and returns the disk to an earlier state. */

@@ -92,6 +92,10 @@ public final class Faults {
             || history.getRecords().isEmpty())) {
       return null;
     }
+    // Founders must run at their seed addresses.
+    if (kind == FaultKind.ADDRESS_CHANGE && history.getRecords().isEmpty()) {
+      return null;
+    }
     if (!kind.destroysData()) {
       return logFault(kind, applyFault(kind, target, durationNanos), durationNanos);
     }
@@ -178,6 +182,7 @@ public final class Faults {
         yield new Scope(cluster.getBrokers().stream().map(BrokerHost::getHost).toList(), List.of());
       }
       case ADDRESS_REUSE -> impairHost(host, () -> reuseAddress(target, durationNanos));
+      case ADDRESS_CHANGE -> impairHost(host, () -> changeAddress(target, durationNanos));
       case TORN_TAIL -> impairHost(host, () -> diskFaults.tearTail(target, durationNanos));
       case FAILED_WRITE, FAILED_FSYNC ->
           impairHost(
@@ -341,6 +346,18 @@ public final class Faults {
           foreignCluster = null;
         });
     holds.holdBroker(target, durationNanos);
+  }
+
+  /** Streams that are created meanwhile keep an address at which no broker will listen again. */
+  private void changeAddress(BrokerHost broker, long durationNanos) {
+    broker.assignNewAddress();
+    stopBrokers(List.of(broker), random.nextBoolean(), random.nextLong(durationNanos / 4 + 1));
+    scheduler.schedule(
+        durationNanos,
+        () -> {
+          broker.assignInitialAddress();
+          stopBrokers(List.of(broker), random.nextBoolean(), 0);
+        });
   }
 
   /** Kills or reboots the broker up to six times, often before its start-up has finished. */

@@ -14,6 +14,11 @@ public final class Hosts {
     return formatBrokerHost(brokerId) + ":7400";
   }
 
+  /** Returns the address of a broker's move number {@code moveCount}, which no other one has. */
+  public static String formatMovedAddress(int brokerId, int moveCount) {
+    return formatBrokerHost(brokerId) + ":" + (7400 + moveCount);
+  }
+
   public static boolean isBrokerHost(String host) {
     return host.startsWith(BROKER_PREFIX);
   }

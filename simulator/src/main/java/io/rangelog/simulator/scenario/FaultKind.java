@@ -51,6 +51,8 @@ public enum FaultKind {
   BROKER_LOSS,
   /** A second cluster with the same topic names runs at the address of a killed broker. */
   ADDRESS_REUSE,
+  /** A broker restarts at a new address, and at the fault's end at its initial one. */
+  ADDRESS_CHANGE,
   GRACEFUL_STOP,
   ROLLING_RESTART,
   CLOCK_STEP,

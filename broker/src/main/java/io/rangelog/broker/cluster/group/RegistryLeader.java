@@ -273,12 +273,15 @@ final class RegistryLeader implements GroupService.Role {
     if (address.equals(request.getEndpoint().getAddress()) || previous.getAbsent()) {
       return true;
     }
-    RegistrationRefusal.Builder refusal =
-        RegistrationRefusal.newBuilder()
-            .setRegisteredAddress(address)
-            .setAlive(directory.isAlive(brokerId));
-    links.send(
-        request.getEndpoint().getAddress(), PeerFrame.newBuilder().setRegistrationRefusal(refusal));
+    // The sender exits after repeated refusals for a live broker, so each needs a reply from it.
+    boolean isAlive = directory.isAlive(brokerId);
+    if (!isAlive || directory.repeatProbe(brokerId)) {
+      RegistrationRefusal.Builder refusal =
+          RegistrationRefusal.newBuilder().setRegisteredAddress(address).setAlive(isAlive);
+      links.send(
+          request.getEndpoint().getAddress(),
+          PeerFrame.newBuilder().setRegistrationRefusal(refusal));
+    }
     return false;
   }
 

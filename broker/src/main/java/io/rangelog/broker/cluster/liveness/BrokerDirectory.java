@@ -63,6 +63,8 @@ public final class BrokerDirectory {
 
     long lastSenderNanos = Long.MIN_VALUE;
 
+    boolean hasSentSinceProbe;
+
     /** Another address than the registered one, from which the registered disk has sent. */
     @Nullable String movedAddress;
 
@@ -273,7 +275,17 @@ public final class BrokerDirectory {
       }
       entry.movedAddress = sender.getAddress();
     }
+    entry.hasSentSinceProbe = true;
     setDirect(entry, new Presence(sender.getIdentity(), sender.getServing()));
+  }
+
+  /** Probes a registered broker, and returns whether it has sent a frame since the last call. */
+  public boolean repeatProbe(int brokerId) {
+    Entry entry = Objects.requireNonNull(entries.get(brokerId));
+    boolean hasSent = entry.hasSentSinceProbe || brokerId == local.getBrokerId();
+    entry.hasSentSinceProbe = false;
+    links.probe(getAddress(entry));
+    return hasSent;
   }
 
   /** Returns the unregistered addresses from which registered disks have sent. */

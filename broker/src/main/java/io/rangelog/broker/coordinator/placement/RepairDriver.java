@@ -26,6 +26,9 @@ import java.util.function.IntPredicate;
  * fewest surviving copies first. A lost replica stays listed until its replacement is complete,
  * since it may return with the only copy. So does the replica of a broker that is being
  * decommissioned.
+ *
+ * <p>A slow <i>sweep</i> compares every closed stream with the present state of the brokers,
+ * without end, so no missed event can prevent a repair. Events only make repair start sooner.
  */
 public final class RepairDriver {
   private record Candidate(int survivingCount, long streamId) {}
@@ -43,6 +46,8 @@ public final class RepairDriver {
   /** A week of history takes 0.5 s to scan, which must not be one task of the control loop. */
   private static final int MAX_STREAMS_PER_TASK = 2048;
 
+  private static final int MAX_SWEPT_STREAMS_PER_INTERVAL = 256;
+
   private static final long TASK_INTERVAL_NANOS = 5_000_000;
 
   private final Services services;
@@ -54,9 +59,10 @@ public final class RepairDriver {
               .thenComparingLong(Candidate::streamId));
   private final Map<Long, RunningRepair> repairsByStreamId = new LinkedHashMap<>();
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
+  private final ArrayDeque<ClosedStream> unsweptStreams = new ArrayDeque<>();
   private final PollTimer pollTimer;
 
-  /** The history is scanned only when these change. */
+  /** A change of these starts a fast scan of the whole history. */
   private List<BrokerCondition> scannedConditions = List.of();
 
   public RepairDriver(Services services, HandoffScheduler scheduler) {
@@ -73,6 +79,7 @@ public final class RepairDriver {
     if (!isCopying) {
       repairsByStreamId.remove(stream.streamId());
     }
+    invalidateScanIfConditionsChanged();
     addIfDegraded(stream);
     if (unscannedStreams.isEmpty()) {
       startRepairs();
@@ -99,9 +106,9 @@ public final class RepairDriver {
     if (unscannedStreams.isEmpty() && !conditions.equals(scannedConditions)) {
       scannedConditions = conditions;
       candidates.clear();
-      for (Topic topic : services.metadata().getTopics()) {
-        unscannedStreams.addAll(topic.getClosedStreams());
-      }
+      addClosedStreams(unscannedStreams);
+    } else if (unscannedStreams.isEmpty() && candidates.isEmpty()) {
+      advanceSweep();
     }
     // A copy that is stuck or was deleted must not hold its slot.
     long minStartNanos = services.getElapsedNanos() - config.repairDelayNanos();
@@ -112,6 +119,32 @@ public final class RepairDriver {
                 entry.getValue().startNanos() < minStartNanos
                     || services.metadata().findClosedStream(entry.getKey()) == null);
     startRepairs();
+  }
+
+  private void addClosedStreams(ArrayDeque<ClosedStream> queue) {
+    for (Topic topic : services.metadata().getTopics()) {
+      queue.addAll(topic.getClosedStreams());
+    }
+  }
+
+  private void advanceSweep() {
+    if (unsweptStreams.isEmpty()) {
+      addClosedStreams(unsweptStreams);
+    }
+    for (int i = Math.min(unsweptStreams.size(), MAX_SWEPT_STREAMS_PER_INTERVAL); i > 0; i--) {
+      long streamId = unsweptStreams.remove().streamId();
+      ClosedStream stream = services.metadata().findClosedStream(streamId);
+      if (stream != null && !repairsByStreamId.containsKey(streamId)) {
+        addIfDegraded(stream);
+      }
+    }
+  }
+
+  /** A stream may be missed or dropped for a condition that is over by the next interval. */
+  private void invalidateScanIfConditionsChanged() {
+    if (!scannedConditions.isEmpty() && !getConditions().equals(scannedConditions)) {
+      scannedConditions = List.of();
+    }
   }
 
   private List<BrokerCondition> getConditions() {
@@ -152,11 +185,8 @@ public final class RepairDriver {
 
   /** Does a bounded part of the scan, then of the planning. Returns whether more can be done. */
   private boolean advanceRepairs() {
-    // A candidate may be missed or dropped for a condition that is over by the next scan, which
-    // must then run.
-    if (!(unscannedStreams.isEmpty() && candidates.isEmpty())
-        && !getConditions().equals(scannedConditions)) {
-      scannedConditions = List.of();
+    if (!unscannedStreams.isEmpty() || !candidates.isEmpty()) {
+      invalidateScanIfConditionsChanged();
     }
     int remainingCount = MAX_STREAMS_PER_TASK;
     // A stream that has changed since the start of the scan was added at that change.
