@@ -37,7 +37,7 @@ class ReleasedFormatsIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "ab1abc30"})
+  @ValueSource(strings = {"0.1.0", "ab1abc30", "0.2.0"})
   void opensEverythingThatAReleaseStored(String release) throws Throwable {
     runOnRelease(
         release,

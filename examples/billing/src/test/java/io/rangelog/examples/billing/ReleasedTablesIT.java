@@ -1,5 +1,7 @@
 package io.rangelog.examples.billing;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.rangelog.examples.billing.PostgresServer.executeStatement;
 import static io.rangelog.examples.billing.PostgresServer.queryColumn;
 import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
@@ -26,10 +28,11 @@ class ReleasedTablesIT {
   private static final String SELECT_TOTALS =
       "SELECT concat_ws(' ', sum(charge_count), sum(total_cents)) FROM account_totals";
 
-  @Test
-  void billsExactlyTheChargesAfterTheReleasedCheckpoints(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"ab1abc30", "0.2.0"})
+  void billsExactlyTheChargesAfterTheReleasedCheckpoints(String release, @TempDir Path directory) throws Exception {
     Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
-    Path archive = Path.of(getClass().getResource("/released/ab1abc30.tar.gz").toURI());
+    Path archive = Path.of(getClass().getResource("/released/" + release + ".tar.gz").toURI());
     Process tar =
         new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", clusterDirectory.toString())
             .start();
