@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.rangelog</groupId>
     <artifactId>rangelog-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>rangelog-broker</artifactId>
   <description>Replication, producer state, delivery, metadata and coordinator.</description>
@@ -41,6 +41,13 @@
           <importPaths>
             <importPath>${project.basedir}/../protocol/src/main/proto</importPath>
           </importPaths>
+          <importDependencies>
+            <importDependency>
+              <groupId>com.google.protobuf</groupId>
+              <artifactId>protobuf-java</artifactId>
+              <version>${protobuf.version}</version>
+            </importDependency>
+          </importDependencies>
         </configuration>
       </plugin>
     </plugins>

@@ -29,6 +29,8 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.SharedConnection;
@@ -48,6 +50,7 @@ public final class Broker {
   private final BrokerRuntime runtime;
   private final Network network;
   private final Storage storage;
+  private final FeatureGate features;
   private final FlushPolicy flushPolicy = new FlushPolicy();
   private final DeliveryService delivery;
   private final ClusterNode clusterNode;
@@ -71,6 +74,8 @@ public final class Broker {
     this.runtime = runtime;
     network = trafficMeter.wrapNetwork(runtime.network());
     this.storage = storage;
+    features =
+        new FeatureGate(FeatureVersion.fromWireVersion(runtime.network().getMaxWireVersion()));
     MachineWatermarks.includeStoredPositions(storage);
     delivery =
         new DeliveryService(
@@ -82,6 +87,7 @@ public final class Broker {
             network,
             trafficMeter,
             storage,
+            features,
             new DataLoopAdapter(),
             shard -> new GroupShard<>(shardFactory.apply(shard), this::routeRequest));
     accessControl =
@@ -137,6 +143,10 @@ public final class Broker {
   /** Returns {@link ClusterIds#NONE} until the broker has a cluster. Any thread may call this. */
   public long getClusterId() {
     return clusterNode.getClusterId();
+  }
+
+  public FeatureGate getFeatures() {
+    return features;
   }
 
   /** Returns the peers' upper bound of the present Unix time. Any thread may call this. */
@@ -264,6 +274,7 @@ public final class Broker {
               runtime.dataLoop(),
               network,
               storage,
+              features,
               clusterId,
               identity,
               controlPlane);

@@ -10,6 +10,7 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
@@ -37,6 +38,11 @@ class ConnectionStateTest extends DataPlaneFixture {
 
         @Override
         public void send(FrameType type, byte[] array, int offset, int length) {}
+
+        @Override
+        public int getWireVersion() {
+          return WireVersion.CURRENT;
+        }
 
         @Override
         public long getQueuedBytes() {

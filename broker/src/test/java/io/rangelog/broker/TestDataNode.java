@@ -18,6 +18,8 @@ import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
@@ -80,7 +82,15 @@ final class TestDataNode implements ControlPlane {
             config, flushPolicy, loop, List.of(process.createLoop("delivery")), storage);
     node =
         new DataNode(
-            new DataContext(config, loop, network, storage, 1, identity, this),
+            new DataContext(
+                config,
+                loop,
+                network,
+                storage,
+                FeatureGate.createAt(FeatureVersion.NEWEST),
+                1,
+                identity,
+                this),
             new ClusterClock(),
             delivery,
             flushPolicy,

@@ -35,6 +35,12 @@ public interface Connection {
     send(type, payload);
   }
 
+  /**
+   * Returns the negotiated {@link WireVersion}. The connecting side gets the lowest version until
+   * {@link ConnectionHandler#onOpen}.
+   */
+  int getWireVersion();
+
   /** Returns the bytes that were sent but that the operating system has not accepted yet. */
   long getQueuedBytes();
 

@@ -1,5 +1,6 @@
 package io.rangelog.runtime;
 
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import java.util.List;
@@ -37,6 +38,11 @@ public interface Network {
   /** Returns whether some connections are refused to keep file descriptors free. Thread-safe. */
   default boolean isShortOfDescriptors() {
     return false;
+  }
+
+  /** Returns the highest version offered. Only a simulated process of an old release has less. */
+  default int getMaxWireVersion() {
+    return WireVersion.CURRENT;
   }
 
   /** The listener's answer to a handshake. */

@@ -218,6 +218,11 @@ public final class SharedConnection implements ConnectionHandler {
 
     /** Leaves out what follows this session's last frame, so a replay cannot starve the others. */
     @Override
+    public int getWireVersion() {
+      return connection.getWireVersion();
+    }
+
+    @Override
     public long getQueuedBytes() {
       return Math.max(0, connection.getQueuedBytes() - (sentBytes - lastFrameEndBytes));
     }

@@ -1,5 +1,6 @@
 package io.rangelog.simulated;
 
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -221,8 +222,17 @@ public final class SimulatedNetwork {
       SimulatedLoop simulatedLoop = (SimulatedLoop) loop;
       simulatedLoop.checkAccess();
       ConnectionInfo info =
-          new ConnectionInfo(nextConnectionId++, process.getHost(), parseHost(address), hello);
+          new ConnectionInfo(
+              nextConnectionId++,
+              process.getHost(),
+              parseHost(address),
+              WireVersion.addOffer(hello, getMaxWireVersion()));
       return SimulatedSocket.connect(SimulatedNetwork.this, info, address, simulatedLoop, handler);
+    }
+
+    @Override
+    public int getMaxWireVersion() {
+      return process.getMaxWireVersion();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.rangelog.simulated;
 
+import io.rangelog.protocol.WireVersion;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +16,7 @@ public final class SimulatedProcess {
   private final SimulatedCpu cpu = new SimulatedCpu();
   private long wallClockOffsetNanos;
   private long maxPassDelayNanos;
+  private int maxWireVersion = WireVersion.CURRENT;
   private boolean paused;
   private boolean alive = true;
 
@@ -66,6 +68,15 @@ public final class SimulatedProcess {
 
   long getMaxPassDelayNanos() {
     return maxPassDelayNanos;
+  }
+
+  /** Makes the process act as the release whose highest wire version is {@code version}. */
+  public void setMaxWireVersion(int version) {
+    maxWireVersion = version;
+  }
+
+  public int getMaxWireVersion() {
+    return maxWireVersion;
   }
 
   public boolean isAlive() {

@@ -3,7 +3,9 @@ package io.rangelog.simulated;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.HelloResponse;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -36,6 +38,7 @@ final class SimulatedSocket implements Connection {
   private @Nullable ConnectionHandler handler;
   private long unreadOutputBytes;
   private long lastWritePass = -1;
+  private int wireVersion = WireVersion.MIN_CLIENT;
   private boolean established;
   private boolean readEnabled = true;
   private boolean readRequested;
@@ -110,6 +113,11 @@ final class SimulatedSocket implements Connection {
       output.write(packet);
     }
     network.notifyObservers(observer -> observer.onSend(frame));
+  }
+
+  @Override
+  public int getWireVersion() {
+    return wireVersion;
   }
 
   @Override
@@ -211,7 +219,18 @@ final class SimulatedSocket implements Connection {
       return;
     }
     bindProcess(listener.loop().getProcess());
-    listener.loop().execute(() -> applyAdmission(listener.acceptor().apply(info.hello())));
+    HelloResponse response =
+        WireVersion.negotiateVersion(
+            info.hello(), listener.loop().getProcess().getMaxWireVersion());
+    wireVersion = response.getVersion();
+    listener
+        .loop()
+        .execute(
+            () ->
+                applyAdmission(
+                    response.hasFailure()
+                        ? new Network.Refuse(response.getFailure())
+                        : listener.acceptor().apply(info.hello())));
   }
 
   private void applyAdmission(Network.Admission admission) {
@@ -278,6 +297,7 @@ final class SimulatedSocket implements Connection {
       markClosed();
       target.onClose(close.failure());
     } else {
+      wireVersion = peer.wireVersion;
       established = true;
       if (!closeSent) {
         awaitingHandshake.forEach(output::write);

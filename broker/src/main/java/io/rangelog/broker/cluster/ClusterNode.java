@@ -13,6 +13,7 @@ import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
@@ -31,6 +32,7 @@ public final class ClusterNode {
   private final Network network;
   private final PeerTrafficMeter trafficMeter;
   private final Storage storage;
+  private final FeatureGate features;
   private final DataPlane dataPlane;
   private final IntFunction<ShardStateMachine<?>> shardFactory;
   private final ClusterClock clock = new ClusterClock();
@@ -50,6 +52,7 @@ public final class ClusterNode {
       Network network,
       PeerTrafficMeter trafficMeter,
       Storage storage,
+      FeatureGate features,
       DataPlane dataPlane,
       IntFunction<ShardStateMachine<?>> shardFactory) {
     this.config = config;
@@ -57,6 +60,7 @@ public final class ClusterNode {
     this.network = network;
     this.trafficMeter = trafficMeter;
     this.storage = storage;
+    this.features = features;
     this.dataPlane = dataPlane;
     this.shardFactory = shardFactory;
   }
@@ -152,7 +156,7 @@ public final class ClusterNode {
   /** Creates the state on first use, since a connection may arrive before {@link #start}. */
   private ControlLoopState getState() {
     if (state == null) {
-      LocalBroker local = new LocalBroker(config, loop, storage, trafficMeter, clock);
+      LocalBroker local = new LocalBroker(config, loop, storage, trafficMeter, clock, features);
       state = new ControlLoopState(local, network, dataPlane, shardFactory);
     }
     return state;

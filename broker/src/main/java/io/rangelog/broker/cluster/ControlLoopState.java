@@ -12,6 +12,7 @@ import io.rangelog.broker.cluster.loss.LossTable;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.RelayedFrame;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.FeatureRules;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.broker.cluster.registry.StateSync;
 import io.rangelog.broker.cluster.routing.Failures;
@@ -23,6 +24,7 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.Network;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -196,7 +198,10 @@ final class ControlLoopState implements PeerLinks.Listener {
 
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (member != null) {
-      member.routeRequest(request, responder);
+      FeatureRules.findRefusal(request, local.getFeatures())
+          .ifPresentOrElse(
+              failure -> responder.accept(ControlResponse.newBuilder().setFailure(failure).build()),
+              () -> Objects.requireNonNull(member).routeRequest(request, responder));
     } else {
       String reason =
           store.hasCluster()

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
@@ -11,6 +12,12 @@ import java.util.function.Consumer;
  */
 public interface ShardContext<R> {
   EventLoop getLoop();
+
+  /**
+   * Returns the version whose changes may be proposed. It never falls within a term, and is at
+   * least that of the shard's state.
+   */
+  FeatureVersion getFeatureVersion();
 
   /** Returns all registered brokers in ID order. A formed cluster includes all its founders. */
   List<BrokerInfo> getBrokers();

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.consensus.proto.Watermarks;
+import io.rangelog.protocol.version.FeatureVersion;
 
 /**
  * The replicated state of one shard, on each of its Raft members. Used on the control loop.
@@ -35,6 +36,11 @@ public interface ShardStateMachine<R> {
   /** Returns the highest generation of a consumer group so far, or 0. */
   default long getLastGeneration() {
     return 0;
+  }
+
+  /** Returns the newest version of any command so far. */
+  default FeatureVersion getFeatureVersion() {
+    return FeatureVersion.OLDEST;
   }
 
   byte[] createSnapshot();

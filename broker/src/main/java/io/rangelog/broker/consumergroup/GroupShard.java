@@ -14,6 +14,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<R>> {
   private static final int MAGIC = 0x00475250;
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
+  private static final byte V0_2_FORMAT_VERSION = 2;
   private static final byte MIN_FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES;
 
@@ -58,6 +60,9 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   private final RequestSender sender;
   private GroupTable table = new GroupTable(GroupSnapshot.getDefaultInstance());
 
+  /** The newest version of any group command so far. */
+  private FeatureVersion groupVersion = FeatureVersion.OLDEST;
+
   public GroupShard(ShardStateMachine<R> topics, RequestSender sender) {
     this.topics = topics;
     this.sender = sender;
@@ -70,6 +75,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     }
     GroupCommand groupCommand =
         Messages.parse(GroupCommand.parser(), command, HEADER_BYTES, readLength(command));
+    groupVersion = FeatureVersion.selectNewer(groupVersion, readFeatureVersion(command));
     return new Result<>(null, table.applyCommand(groupCommand));
   }
 
@@ -94,6 +100,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   }
 
   @Override
+  public FeatureVersion getFeatureVersion() {
+    return FeatureVersion.selectNewer(groupVersion, topics.getFeatureVersion());
+  }
+
+  @Override
   public void onEntriesLost(long term) {
     // Generations and worker IDs fence commits, so those of the lost entries are skipped.
     table.getGenerations().skipLostGenerations(RaftNode.countElections(term));
@@ -105,17 +116,21 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   public byte[] createSnapshot() {
     byte[] groupBytes = table.toSnapshot().toByteArray();
     byte[] topicBytes = topics.createSnapshot();
-    return groupBytes.length == 0 ? topicBytes : createEnvelope(groupBytes, topicBytes);
+    return groupBytes.length == 0 && groupVersion == FeatureVersion.OLDEST
+        ? topicBytes
+        : createEnvelope(groupVersion, groupBytes, topicBytes);
   }
 
   @Override
   public void restoreSnapshot(byte[] snapshot) {
     if (!hasEnvelope(snapshot)) {
       table = new GroupTable(GroupSnapshot.getDefaultInstance());
+      groupVersion = FeatureVersion.OLDEST;
       topics.restoreSnapshot(snapshot);
       return;
     }
     int length = readLength(snapshot);
+    groupVersion = readFeatureVersion(snapshot);
     table = new GroupTable(Messages.parse(GroupSnapshot.parser(), snapshot, HEADER_BYTES, length));
     topics.restoreSnapshot(Arrays.copyOfRange(snapshot, HEADER_BYTES + length, snapshot.length));
   }
@@ -128,17 +143,18 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     ShardContext<List<Outcome>> groupContext =
         new PartContext<>(
             context,
-            command -> createEnvelope(command, new byte[0]),
+            command -> createEnvelope(context.getFeatureVersion(), command, new byte[0]),
             result -> result.groupOutcomes);
     GroupCoordinator groups = new GroupCoordinator(groupContext, table, sender);
     groups.start();
     return new Coordinators(topics.startCoordinator(topicContext), groups);
   }
 
-  private static byte[] createEnvelope(byte[] groupBytes, byte[] trailingBytes) {
+  private static byte[] createEnvelope(
+      FeatureVersion version, byte[] groupBytes, byte[] trailingBytes) {
     return ByteBuffer.allocate(HEADER_BYTES + groupBytes.length + trailingBytes.length)
         .putInt(MAGIC)
-        .put(FORMAT_VERSION)
+        .put(version.isAtLeast(FeatureVersion.V0_3) ? FORMAT_VERSION : V0_2_FORMAT_VERSION)
         .putInt(groupBytes.length)
         .put(groupBytes)
         .put(trailingBytes)
@@ -147,6 +163,12 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
 
   private static boolean hasEnvelope(byte[] bytes) {
     return bytes.length >= HEADER_BYTES && ByteBuffer.wrap(bytes).getInt() == MAGIC;
+  }
+
+  private static FeatureVersion readFeatureVersion(byte[] envelope) {
+    return envelope[Integer.BYTES] > V0_2_FORMAT_VERSION
+        ? FeatureVersion.V0_3
+        : FeatureVersion.V0_2;
   }
 
   private static int readLength(byte[] envelope) {
@@ -164,6 +186,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   private record PartContext<W, P>(
       ShardContext<W> shard, UnaryOperator<byte[]> wrapCommand, Function<W, P> unwrapResult)
       implements ShardContext<P> {
+    @Override
+    public FeatureVersion getFeatureVersion() {
+      return shard.getFeatureVersion();
+    }
+
     @Override
     public EventLoop getLoop() {
       return shard.getLoop();

@@ -70,7 +70,7 @@ public final class ChangeProposer {
     }
     Command command =
         Command.newBuilder()
-            .setFormatVersion(ShardMetadata.FORMAT_VERSION)
+            .setFormatVersion(ShardMetadata.getFormatVersion(context.getFeatureVersion()))
             .setElapsedNanos(getElapsedNanos())
             .setWallClockNanos(loop.getWallClockNanos())
             .addAllChanges(changes)

@@ -11,6 +11,7 @@ import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,11 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   @Override
   public void onEntriesLost(long term) {
     getMetadata().applyLossOfEntries(RaftNode.countElections(term));
+  }
+
+  @Override
+  public FeatureVersion getFeatureVersion() {
+    return getMetadata().getFeatureVersion();
   }
 
   @Override

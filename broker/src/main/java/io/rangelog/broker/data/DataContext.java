@@ -6,6 +6,7 @@ import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.Storage;
@@ -17,6 +18,7 @@ public record DataContext(
     EventLoop loop,
     Network network,
     Storage storage,
+    FeatureGate features,
     long clusterId,
     BrokerIdentity identity,
     ControlPlane controlPlane) {

@@ -146,7 +146,8 @@ public final class ForwardingService {
   /** Admits a channel that ends at this broker as a produce connection with {@code hello}. */
   void admitChannel(Link link, long channelId, Hello hello) {
     switch (acceptor.apply(hello.toBuilder().setKind(ConnectionKind.CLIENT_PRODUCE).build())) {
-      case Network.Accept accept -> new LeaderChannel(link, channelId).start(accept);
+      case Network.Accept accept ->
+          new LeaderChannel(link, channelId, hello.getMaxVersion()).start(accept);
       case Network.Refuse refuse -> link.refuseChannel(channelId, refuse.failure());
     }
   }

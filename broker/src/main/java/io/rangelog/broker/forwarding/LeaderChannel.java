@@ -22,11 +22,19 @@ final class LeaderChannel extends ChannelEndpoint {
   private static final long MIN_GRANT_BYTES = WINDOW_BYTES / 4;
 
   private final ChannelCredit credit = new ChannelCredit();
+  private final int clientWireVersion;
   private @Nullable ConnectionHandler handler;
   private boolean readEnabled = true;
 
-  LeaderChannel(Link link, long channelId) {
+  LeaderChannel(Link link, long channelId, int clientWireVersion) {
     super(link, channelId);
+    this.clientWireVersion = clientWireVersion;
+  }
+
+  /** Returns the highest version of the client, the forwarder and this broker together. */
+  @Override
+  public int getWireVersion() {
+    return Math.min(clientWireVersion, getLink().getWireVersion());
   }
 
   /** Grants the first credit, unless the new handler closes the channel. */

@@ -8,6 +8,7 @@ import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,9 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one topic shard. */
 public final class ShardMetadata {
-  /** The version of commands and snapshots. */
-  public static final int FORMAT_VERSION = 3;
+  /** The newest version of commands and snapshots. */
+  public static final int FORMAT_VERSION = 4;
 
+  private static final int V0_2_FORMAT_VERSION = 3;
   private static final int MIN_FORMAT_VERSION = 1;
 
   private static final int MAX_SKIPPED_RANGE_COUNT = 1024;
@@ -39,6 +41,7 @@ public final class ShardMetadata {
   final TreeMap<Long, CheckedLineage> checkedLineagesByDiskId = new TreeMap<>();
   final TreeMap<String, PendingDeletion> pendingDeletionsByName = new TreeMap<>();
   final ReplicaLists replicaLists = new ReplicaLists();
+  private FeatureVersion featureVersion = FeatureVersion.OLDEST;
   long elapsedNanos;
 
   /** The latest command's wall clock minus the elapsed time, or 0. */
@@ -68,8 +71,21 @@ public final class ShardMetadata {
     this.shard = shard;
   }
 
+  /** Returns the version of the commands and snapshots that {@code version} writes. */
+  public static int getFormatVersion(FeatureVersion version) {
+    return version.isAtLeast(FeatureVersion.V0_3) ? FORMAT_VERSION : V0_2_FORMAT_VERSION;
+  }
+
+  /**
+   * Returns the newest version of any command so far, including one that is being applied. It is
+   * equal on all members at the same log index, so it may decide how a change is applied.
+   */
+  public FeatureVersion getFeatureVersion() {
+    return featureVersion;
+  }
+
   public Effects apply(Command command) {
-    checkFormatVersion("command", command.getFormatVersion());
+    acceptFormatVersion("command", command.getFormatVersion());
     elapsedNanos = Math.max(elapsedNanos, command.getElapsedNanos());
     StreamEditor editor = new StreamEditor(this, command.getWallClockNanos());
     TopicChanges topics = new TopicChanges(this, editor);
@@ -276,11 +292,14 @@ public final class ShardMetadata {
     topicsById.put(topic.getTopicId(), topic);
   }
 
-  static void checkFormatVersion(String subject, int formatVersion) {
+  void acceptFormatVersion(String subject, int formatVersion) {
     if (formatVersion < MIN_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
       throw new MalformedDataException(
           "metadata %s has format version %d, expected %d to %d"
               .formatted(subject, formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
+    }
+    if (formatVersion > V0_2_FORMAT_VERSION) {
+      featureVersion = FeatureVersion.V0_3;
     }
   }
 }

@@ -41,8 +41,8 @@ public final class SnapshotDecoder {
             extractFields(
                 UnsafeByteOperations.unsafeWrap(bytes),
                 Map.of(Snapshot.TOPICS_FIELD_NUMBER, topics::add)));
-    ShardMetadata.checkFormatVersion("snapshot", snapshot.getFormatVersion());
     metadata = new ShardMetadata(shard);
+    metadata.acceptFormatVersion("snapshot", snapshot.getFormatVersion());
     snapshot
         .getCheckedLineagesList()
         .forEach(lineage -> metadata.checkedLineagesByDiskId.put(lineage.getDiskId(), lineage));

@@ -34,7 +34,7 @@ public final class SnapshotEncoder {
     SnapshotEncoder encoder = new SnapshotEncoder(metadata);
     encoder.writer.writeFields(
         Snapshot.newBuilder()
-            .setFormatVersion(ShardMetadata.FORMAT_VERSION)
+            .setFormatVersion(ShardMetadata.getFormatVersion(metadata.getFeatureVersion()))
             .addAllCheckedLineages(metadata.checkedLineagesByDiskId.values())
             .setElapsedNanos(metadata.elapsedNanos)
             .setLastStreamNumber(metadata.lastStreamNumber)

@@ -18,6 +18,8 @@ import io.rangelog.protocol.SendClock;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.time.Instant;
 import java.util.List;
@@ -39,7 +41,9 @@ public final class ProducerState {
    * Format 2 has no lowest unresolved sequences. Format 1 also has no automatic IDs, send time
    * floor or watermarks.
    */
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
+
+  private static final int V0_2_FORMAT_VERSION = 3;
 
   /**
    * A page that a seal waits for is this many times larger, to save round trips and loop passes.
@@ -52,6 +56,7 @@ public final class ProducerState {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerState.class);
 
   private final EventLoop loop;
+  private final FeatureGate features;
   private final SendClock sendClock = new SendClock();
   private final ExpiryClock expiryClock = new ExpiryClock();
   private final int pageBytes;
@@ -74,11 +79,13 @@ public final class ProducerState {
 
   ProducerState(
       DataPlaneConfig config,
+      FeatureGate features,
       ProducerBudget budget,
       long topicId,
       EventLoop loop,
       Runnable onCoverageAdded) {
     this.loop = loop;
+    this.features = features;
     this.topicId = topicId;
     this.minIdleTimeoutNanos = config.producerIdleTimeoutNanos();
     this.pageBytes = config.producerPageBytes();
@@ -305,7 +312,8 @@ public final class ProducerState {
   ProducerStatePage.Builder createPage(WireWriter entries) {
     long sendSeconds = getSendSeconds();
     return ProducerStatePage.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
+        .setFormatVersion(
+            features.isEnabled(FeatureVersion.V0_3) ? FORMAT_VERSION : V0_2_FORMAT_VERSION)
         .setTableId(tableId)
         .setRetentionMillis(retentionMillis)
         .setSendClockSeconds(sendSeconds)

@@ -99,6 +99,11 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public int getWireVersion() {
+    return connection.getWireVersion();
+  }
+
+  @Override
   public long getQueuedBytes() {
     return connection.getQueuedBytes();
   }

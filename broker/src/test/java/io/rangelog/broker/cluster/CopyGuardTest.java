@@ -11,6 +11,8 @@ import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,7 +29,8 @@ class CopyGuardTest implements PeerLinks.Listener {
             broker.process.createLoop("guard"),
             broker.storage,
             new PeerTrafficMeter(),
-            new ClusterClock());
+            new ClusterClock(),
+            new FeatureGate(FeatureVersion.NEWEST));
     CopyGuard guard =
         new CopyGuard(local, new PeerLinks(local, cluster.network.attach(broker.process), this));
     Sender original = createSender(1);

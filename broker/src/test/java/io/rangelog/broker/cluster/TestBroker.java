@@ -7,6 +7,8 @@ import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
@@ -103,6 +105,7 @@ final class TestBroker implements DataPlane {
             network,
             new PeerTrafficMeter(),
             storage,
+            new FeatureGate(FeatureVersion.fromWireVersion(process.getMaxWireVersion())),
             this,
             this::createShard);
     network.listen(config.listenAddress(), node::admit);

@@ -31,6 +31,7 @@ import io.rangelog.protocol.proto.GroupStatus;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.WorkerAssignment;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedProcess;
@@ -390,6 +391,11 @@ class GroupShardTest {
   }
 
   private final class Context implements ShardContext<GroupShard.Result<Effects>> {
+    @Override
+    public FeatureVersion getFeatureVersion() {
+      return FeatureVersion.NEWEST;
+    }
+
     @Override
     public EventLoop getLoop() {
       return loop;

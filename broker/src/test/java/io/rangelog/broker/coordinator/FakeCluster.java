@@ -21,6 +21,7 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.CreateTopic;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedProcess;
@@ -227,6 +228,11 @@ final class FakeCluster {
 
     Context(int contextTerm) {
       this.contextTerm = contextTerm;
+    }
+
+    @Override
+    public FeatureVersion getFeatureVersion() {
+      return FeatureVersion.NEWEST;
     }
 
     @Override

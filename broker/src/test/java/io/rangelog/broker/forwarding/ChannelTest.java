@@ -12,6 +12,7 @@ import io.rangelog.broker.security.Grant;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Tokens;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import java.util.List;
@@ -180,7 +181,13 @@ class ChannelTest {
 
     assertThat(leader.hello)
         .isEqualTo(
-            hello.setKind(ConnectionKind.CLIENT_PRODUCE).setToken("own").setClusterId(7).build());
+            hello
+                .setKind(ConnectionKind.CLIENT_PRODUCE)
+                .setToken("own")
+                .setClusterId(7)
+                .setMinVersion(WireVersion.MIN_CLIENT)
+                .setMaxVersion(WireVersion.CURRENT)
+                .build());
   }
 
   @Test

@@ -112,6 +112,11 @@ final class ForwardingFixture {
     }
 
     @Override
+    public int getWireVersion() {
+      return connection.getWireVersion();
+    }
+
+    @Override
     public long getQueuedBytes() {
       return connection.getQueuedBytes();
     }

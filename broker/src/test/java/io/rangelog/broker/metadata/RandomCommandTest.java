@@ -64,11 +64,11 @@ class RandomCommandTest {
 
   @Test
   void unknownFormatVersionIsRefused() {
-    byte[] snapshot = Snapshot.newBuilder().setFormatVersion(4).build().toByteArray();
+    byte[] snapshot = Snapshot.newBuilder().setFormatVersion(5).build().toByteArray();
 
     assertThatThrownBy(() -> new SnapshotDecoder(0, snapshot))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("format version 4");
+        .hasMessageContaining("format version 5");
   }
 
   private ShardMetadata copyState(boolean usesGeneratedEncoding) {

@@ -7,6 +7,8 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import java.time.Duration;
@@ -22,7 +24,9 @@ class SendClockJumpTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final EventLoop loop = scheduler.createProcess("broker").createLoop("data");
   private final ProducerBudget budget = new ProducerBudget(CONFIG);
-  private ProducerState state = new ProducerState(CONFIG, budget, 1, loop, () -> {});
+  private ProducerState state =
+      new ProducerState(
+          CONFIG, FeatureGate.createAt(FeatureVersion.NEWEST), budget, 1, loop, () -> {});
 
   @BeforeEach
   void reachIdLimit() {
@@ -55,7 +59,9 @@ class SendClockJumpTest {
     state.synchronizeSendClock(state.getSendSeconds() + JUMP_SECONDS);
 
     ProducerState original = state;
-    state = new ProducerState(CONFIG, budget, 1, loop, () -> {});
+    state =
+        new ProducerState(
+            CONFIG, FeatureGate.createAt(FeatureVersion.NEWEST), budget, 1, loop, () -> {});
     importState(original);
 
     assertExpiresAfterTwoMinutes(record);
@@ -71,7 +77,9 @@ class SendClockJumpTest {
       value = "journal/bug-send-clock-jump-expires-new-ids.md",
       withExceptions = AssertionError.class)
   void newRecordIsNotBelowTheImportedFloorOfABrokerWhoseClockIsAhead() {
-    ProducerState behind = new ProducerState(CONFIG, budget, 1, loop, () -> {});
+    ProducerState behind =
+        new ProducerState(
+            CONFIG, FeatureGate.createAt(FeatureVersion.NEWEST), budget, 1, loop, () -> {});
     storeRecord(state.getSendSeconds(), Duration.ZERO);
     sweepFor(135);
     ProducerState ahead = state;

@@ -7,21 +7,26 @@ import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.RequestFeatures;
+import io.rangelog.protocol.version.VersionFailures;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +198,7 @@ public final class ControlClient {
       Link attemptLink = getOrOpenLink();
       link = attemptLink;
       attemptStartNanos = loop.getMonotonicNanos();
-      attemptLink.connection.send(FrameType.CONTROL_REQUEST, request);
+      attemptLink.sendRequest(request);
       attemptTimer =
           loop.schedule(
               computeAttemptTimeoutNanos(),
@@ -216,7 +221,7 @@ public final class ControlClient {
       setTicket(ticket);
       if (isPinnedToLink()) {
         lastError = "no response from " + source.address;
-        source.connection.send(FrameType.CONTROL_REQUEST, request);
+        source.sendRequest(request);
       } else {
         startAttempt();
       }
@@ -314,6 +319,10 @@ public final class ControlClient {
   private final class Link implements ConnectionHandler {
     private final String address;
     private final Connection connection;
+
+    /** They wait for the handshake, which shows the broker's version. */
+    private final List<ControlRequest> unsentRequests = new ArrayList<>();
+
     private boolean open;
     private boolean retired;
     private int unavailableCount;
@@ -345,6 +354,34 @@ public final class ControlClient {
         slowHandshakeCount = 0;
       }
       context.brokers().markReachable(address);
+      unsentRequests.forEach(this::sendRequest);
+      unsentRequests.clear();
+    }
+
+    void sendRequest(ControlRequest request) {
+      if (!open) {
+        unsentRequests.add(request);
+        return;
+      }
+      Optional<String> missingFeature =
+          connection.getWireVersion() < WireVersion.CURRENT
+              ? RequestFeatures.findNewFeature(request)
+              : Optional.empty();
+      if (missingFeature.isPresent()) {
+        loop.execute(() -> refuseRequest(request, missingFeature.get()));
+      } else {
+        connection.send(FrameType.CONTROL_REQUEST, request);
+      }
+    }
+
+    private void refuseRequest(ControlRequest request, String feature) {
+      Call call = calls.get(request.getRequestId());
+      if (call != null && call.link == this) {
+        call.handleFailure(
+            address,
+            VersionFailures.createBrokerTooOld(address, feature),
+            /* isTicketConsumed= */ false);
+      }
     }
 
     @Override

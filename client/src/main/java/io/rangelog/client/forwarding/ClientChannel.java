@@ -3,6 +3,7 @@ package io.rangelog.client.forwarding;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.ConnectionHandler;
@@ -35,6 +36,12 @@ public final class ClientChannel extends ChannelEndpoint {
   /** Returns whether the channel has closed because a standby has replaced its forwarder. */
   public boolean isForwarderReplaced() {
     return link.isReplaced();
+  }
+
+  /** The leader does not tell a channel its version, so the client assumes the lowest. */
+  @Override
+  public int getWireVersion() {
+    return WireVersion.MIN_CLIENT;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.rangelog.fuzz.ParserCheck;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.HelloResponse;
@@ -52,7 +53,8 @@ class FrameFuzzTest {
                 type = decoder.readFrame(chunk)) {
               byte[] payload = decoder.takePayload();
               if (payloads.isEmpty() && isListener) {
-                Handshake.negotiateVersion(Handshake.parseHello(type, payload));
+                WireVersion.negotiateVersion(
+                    Handshake.parseHello(type, payload), WireVersion.CURRENT);
               } else if (payloads.isEmpty()) {
                 Handshake.parseResponse(type, payload);
               }

@@ -135,6 +135,10 @@ public abstract class Link implements ConnectionHandler {
     return channels.size();
   }
 
+  public final int getWireVersion() {
+    return getConnection().getWireVersion();
+  }
+
   public final long getQueuedBytes() {
     return getConnection().getQueuedBytes();
   }

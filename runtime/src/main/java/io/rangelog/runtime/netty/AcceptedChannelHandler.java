@@ -9,6 +9,7 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.HelloResponse;
@@ -118,7 +119,7 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
   private void answerHello(Hello hello) {
     answered = true;
     channel.config().setAutoRead(false);
-    HelloResponse response = Handshake.negotiateVersion(hello);
+    HelloResponse response = WireVersion.negotiateVersion(hello, WireVersion.CURRENT);
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
     if (listener.tls() != null && tlsHandler == null) {
       sendRefusal(
@@ -126,7 +127,7 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
     } else if (response.hasFailure()) {
       sendRefusal(response.getFailure());
     } else if (tlsHandler != null
-        && !isClient(hello)
+        && !WireVersion.isClient(hello.getKind())
         && !TlsContext.hasPeerCertificate(tlsHandler)) {
       sendRefusal(
           StatusCode.UNAUTHENTICATED,
@@ -141,26 +142,12 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
     }
   }
 
-  static boolean isClient(Hello hello) {
-    return switch (hello.getKind()) {
-      case CLIENT_CONTROL, CLIENT_PRODUCE, CLIENT_CONSUME, CLIENT_FORWARDING -> true;
-      case PEER_CONTROL,
-          PEER_REPLICATION,
-          PEER_TRANSFER,
-          PEER_FORWARDING,
-          PEER_REQUESTS,
-          CONNECTION_KIND_UNSPECIFIED,
-          UNRECOGNIZED ->
-          false;
-    };
-  }
-
   private void acceptChannel(Hello hello, Network.Accept accept, HelloResponse response) {
     NettyLoop servingLoop = (NettyLoop) accept.loop();
     NettyConnection connection =
         new NettyConnection(
             servingLoop, String.valueOf(channel.remoteAddress()), decoder, listener.log());
-    if (isClient(hello)) {
+    if (WireVersion.isClient(hello.getKind())) {
       String clientName =
           accept.tokenName().isEmpty() ? "address " + host : "token '" + accept.tokenName() + "'";
       if (!SocketBudget.PROCESS.tryAdmitClient(channel, hello.getKind() + " " + clientName)) {

@@ -7,26 +7,20 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireVersion;
-import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.HelloResponse;
-import io.rangelog.protocol.proto.StatusCode;
 
-/** The first bytes of each direction, and version negotiation. */
+/** The first bytes of each direction. */
 final class Handshake {
   /** "RLOG". */
   static final int MAGIC = 0x524c4f47;
 
   static final int MAX_PAYLOAD_BYTES = 4096;
-  static final int MIN_VERSION = WireVersion.CURRENT;
-  static final int MAX_VERSION = WireVersion.CURRENT;
 
   private Handshake() {}
 
   static ByteBuf encodeHello(Hello hello) {
-    return encode(
-        FrameType.HELLO,
-        hello.toBuilder().setMinVersion(MIN_VERSION).setMaxVersion(MAX_VERSION).build());
+    return encode(FrameType.HELLO, WireVersion.addOffer(hello, WireVersion.CURRENT));
   }
 
   static ByteBuf encodeResponse(HelloResponse response) {
@@ -42,30 +36,11 @@ final class Handshake {
     requireType(FrameType.HELLO_RESPONSE, type);
     HelloResponse response = Messages.parse(HelloResponse.parser(), payload);
     int version = response.getVersion();
-    if (!response.hasFailure() && (version < MIN_VERSION || version > MAX_VERSION)) {
+    if (!response.hasFailure()
+        && (version < WireVersion.MIN_CLIENT || version > WireVersion.CURRENT)) {
       throw new MalformedDataException("the peer selected version " + version + ", not offered");
     }
     return response;
-  }
-
-  /** Selects the highest version that both sides support. */
-  static HelloResponse negotiateVersion(Hello hello) {
-    int version = Math.min(MAX_VERSION, hello.getMaxVersion());
-    if (version >= Math.max(MIN_VERSION, hello.getMinVersion())) {
-      return HelloResponse.newBuilder().setVersion(version).build();
-    }
-    String message =
-        String.format(
-            "protocol versions %d to %d were offered, but the broker supports %d to %d: upgrade %s",
-            hello.getMinVersion(),
-            hello.getMaxVersion(),
-            MIN_VERSION,
-            MAX_VERSION,
-            hello.getMaxVersion() < MIN_VERSION ? "the connecting client or broker" : "the broker");
-    return HelloResponse.newBuilder()
-        .setFailure(
-            Failure.newBuilder().setCode(StatusCode.UNSUPPORTED_VERSION).setMessage(message))
-        .build();
   }
 
   private static ByteBuf encode(FrameType type, MessageLite message) {

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
@@ -58,6 +59,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Whether the most recently granted frame has not outlasted its turn. */
   private boolean lastFrameWasFast;
 
+  private int wireVersion = WireVersion.MIN_CLIENT;
   private boolean handshakeComplete;
   private boolean closed;
   private boolean readEnabled = true;
@@ -133,6 +135,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       Transport.limitUnsentBytes(acceptedChannel);
     }
     var unused = acceptedChannel.write(Handshake.encodeResponse(response));
+    wireVersion = response.getVersion();
     handshakeComplete = true;
     ConnectionHandler createdHandler = handlerFactory.apply(this);
     if (!closed) {
@@ -189,6 +192,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     queuedBytes += frame.readableBytes();
     requestFlush();
+  }
+
+  @Override
+  public int getWireVersion() {
+    return wireVersion;
   }
 
   @Override
@@ -412,6 +420,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       if (response.hasFailure()) {
         fail(response.getFailure());
       } else {
+        wireVersion = response.getVersion();
         completeHandshake(receiver);
       }
     } else if (type == FrameType.HELLO || type == FrameType.HELLO_RESPONSE) {

@@ -14,6 +14,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
@@ -239,7 +240,7 @@ final class NettyNetwork implements Network {
     // Registration completes inline on the channel's own loop; if it fails, so does the connect.
     var unused = loop.getExecutor().register(channel);
     if (!SocketBudget.PROCESS.tryAddSocket(channel)
-        || (AcceptedChannelHandler.isClient(hello)
+        || (WireVersion.isClient(hello.getKind())
             && !SocketBudget.PROCESS.tryAdmitClient(channel, "outgoing " + hello.getKind()))) {
       TlsContext.closeChannel(channel);
       connection.fail(StatusCode.RESOURCE_EXHAUSTED, SocketBudget.PROCESS.describeShortage());

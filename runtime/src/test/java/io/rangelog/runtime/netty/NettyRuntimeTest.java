@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
@@ -210,7 +211,7 @@ class NettyRuntimeTest {
         socket
             .getOutputStream()
             .write(ByteBufUtil.getBytes(Handshake.encodeHello(isPeer ? PEER_HELLO : HELLO)));
-        assertThat(readResponse(socket).getVersion()).isEqualTo(Handshake.MAX_VERSION);
+        assertThat(readResponse(socket).getVersion()).isEqualTo(WireVersion.CURRENT);
         socket.getOutputStream().write(input);
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
         assertThat(serverFailures.take().getMessage()).contains("malformed frame");

@@ -9,6 +9,7 @@ import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,6 +52,11 @@ record ObservedCoordinator(ClusterModel model, int brokerId, ShardCoordinator de
 
   private record ObservedContext<R>(ClusterModel model, int coordinatorId, ShardContext<R> delegate)
       implements ShardContext<R> {
+    @Override
+    public FeatureVersion getFeatureVersion() {
+      return delegate.getFeatureVersion();
+    }
+
     @Override
     public EventLoop getLoop() {
       return delegate.getLoop();

@@ -7,6 +7,7 @@ import io.rangelog.broker.coordinator.TopicShard;
 import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import java.util.ArrayList;
@@ -101,6 +102,11 @@ public final class ShardObserver {
     public void onEntriesLost(long term) {
       delegate.onEntriesLost(term);
       recordCommand(new WireWriter().writeLong(term).toByteArray());
+    }
+
+    @Override
+    public FeatureVersion getFeatureVersion() {
+      return delegate.getFeatureVersion();
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.observation.Hosts;
@@ -110,6 +111,11 @@ final class HistoryRun {
   }
 
   private final class Context implements ShardContext<Effects> {
+    @Override
+    public FeatureVersion getFeatureVersion() {
+      return FeatureVersion.NEWEST;
+    }
+
     @Override
     public EventLoop getLoop() {
       return loop;

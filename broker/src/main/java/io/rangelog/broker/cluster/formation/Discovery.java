@@ -159,6 +159,7 @@ public final class Discovery {
           .getFounderBuilder()
           .setConfigurationHash(configurationHash)
           .setFormationRequested(formationRequested)
+          .setSupportedFeatureVersion(local.getFeatures().getSupportedVersion().getNumber())
           .getRegistrationBuilder()
           .setEndpoint(local.getEndpoint())
           .setFounderLineageId(local.getMemberId().lineageId())
@@ -267,13 +268,21 @@ public final class Discovery {
       }
     }
     long configuredId = local.getConfig().clusterId();
+    int featureVersion =
+        seeds.stream()
+            .mapToInt(seed -> getAnswer(seed).getFounder().getSupportedFeatureVersion())
+            .min()
+            .orElseThrow();
     ClusterState state =
         GroupPlanner.createInitialState(
-            configuredId == ClusterIds.NONE
-                ? LocalBroker.createRandomId(local.getLoop())
-                : configuredId,
-            List.copyOf(founders.values()),
-            local.getConfig().shardCount());
+                configuredId == ClusterIds.NONE
+                    ? LocalBroker.createRandomId(local.getLoop())
+                    : configuredId,
+                List.copyOf(founders.values()),
+                local.getConfig().shardCount())
+            .toBuilder()
+            .setFeatureVersion(featureVersion)
+            .build();
     store.adoptCluster(FormedCluster.newBuilder().setInitialState(state).setState(state).build());
     LOG.info("Formed cluster {} with {} founders", formatClusterId(), founders.size());
     listener.onClusterFound(true);

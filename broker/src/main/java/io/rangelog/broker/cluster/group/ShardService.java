@@ -18,6 +18,7 @@ import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,6 +92,12 @@ final class ShardService<R> implements GroupService<R> {
 
     TermContext(RaftNode<R> node) {
       this.node = node;
+    }
+
+    @Override
+    public FeatureVersion getFeatureVersion() {
+      return FeatureVersion.selectNewer(
+          environment.local().getFeatures().getVersion(), stateMachine.getFeatureVersion());
     }
 
     @Override

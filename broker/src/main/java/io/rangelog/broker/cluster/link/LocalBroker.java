@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.Storage;
 
@@ -19,6 +20,7 @@ public final class LocalBroker {
   private final Storage storage;
   private final PeerTrafficMeter trafficMeter;
   private final ClusterClock clock;
+  private final FeatureGate features;
   private final ResponseThrottle responseThrottle;
   private Sender sender;
   private DeclaredLosses losses = DeclaredLosses.NONE;
@@ -39,7 +41,9 @@ public final class LocalBroker {
       EventLoop loop,
       Storage storage,
       PeerTrafficMeter trafficMeter,
-      ClusterClock clock) {
+      ClusterClock clock,
+      FeatureGate features) {
+    this.features = features;
     this.config = config;
     this.loop = loop;
     this.storage = storage;
@@ -77,6 +81,10 @@ public final class LocalBroker {
 
   public ClusterClock getClock() {
     return clock;
+  }
+
+  public FeatureGate getFeatures() {
+    return features;
   }
 
   public Storage getStorage() {

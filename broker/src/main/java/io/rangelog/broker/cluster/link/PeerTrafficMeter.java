@@ -138,6 +138,11 @@ public final class PeerTrafficMeter {
     }
 
     @Override
+    public int getWireVersion() {
+      return connection.getWireVersion();
+    }
+
+    @Override
     public long getQueuedBytes() {
       return connection.getQueuedBytes();
     }

@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +38,10 @@ public final class ClusterView {
 
   public long getVersion() {
     return state.getVersion();
+  }
+
+  public FeatureVersion getFeatureVersion() {
+    return FeatureVersion.fromNumber(state.getFeatureVersion());
   }
 
   /** Returns the ID of the last restore of the whole cluster, or 0. */

@@ -8,6 +8,7 @@ import io.rangelog.broker.cluster.proto.LocalMembership;
 import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,10 @@ public final class MembershipStore {
   /** The membership at the last start. Without one, no other file of the directory can be used. */
   private static final String COPY_LOG_NAME = "membership-copy";
 
-  private static final int FORMAT_VERSION = 1;
+  /** Written until the upgrade is finalized. Release 0.2 refuses to start on any other version. */
+  private static final int ROLLBACK_FORMAT_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
 
   private final LocalBroker local;
   private final StateLog log;
@@ -54,9 +58,9 @@ public final class MembershipStore {
   }
 
   private void recover(LocalMembership membership) {
-    if (membership.getFormatVersion() != FORMAT_VERSION) {
+    if (membership.getFormatVersion() < 1 || membership.getFormatVersion() > FORMAT_VERSION) {
       throw new MembershipException(
-          "the data directory has membership format %d, but this broker reads only format %d"
+          "the data directory has membership format %d, but this broker reads only formats 1 to %d"
               .formatted(membership.getFormatVersion(), FORMAT_VERSION));
     }
     if (membership.getBrokerId() != local.getBrokerId()) {
@@ -67,6 +71,7 @@ public final class MembershipStore {
     if (membership.getStorageDiskId() == local.getStorage().getDiskId()) {
       local.setDiskId(membership.getDiskId());
     }
+    local.getFeatures().raiseVersion(FeatureVersion.fromNumber(membership.getFeatureVersion()));
     adoptCluster(membership.getCluster());
     markDurable(view);
   }
@@ -167,6 +172,7 @@ public final class MembershipStore {
   private void setState(ClusterState state) {
     view = new ClusterView(state);
     local.setCluster(state.getClusterId(), view.getRestoreId(), state.getVersion());
+    local.getFeatures().raiseVersion(view.getFeatureVersion());
   }
 
   private void writeNewerState() {
@@ -188,8 +194,11 @@ public final class MembershipStore {
   }
 
   private byte[] encodeMembership() {
+    FeatureVersion version = local.getFeatures().getVersion();
     return LocalMembership.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
+        .setFormatVersion(
+            version.isAtLeast(FeatureVersion.V0_3) ? FORMAT_VERSION : ROLLBACK_FORMAT_VERSION)
+        .setFeatureVersion(version.getNumber())
         .setBrokerId(local.getBrokerId())
         .setStorageDiskId(local.getStorage().getDiskId())
         .setDiskId(local.getDiskId())

@@ -7,8 +7,11 @@ import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.broker.cluster.proto.GroupMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
@@ -30,6 +33,11 @@ class FrameChannelTest {
     @Override
     public void send(FrameType type, byte[] array, int offset, int length) {
       queuedBytes += length;
+    }
+
+    @Override
+    public int getWireVersion() {
+      return WireVersion.CURRENT;
     }
 
     @Override
@@ -87,6 +95,7 @@ class FrameChannelTest {
             new SimulatedDisk(scheduler.splitRandom()).mount(loop, Assertions::fail),
             loop),
         new PeerTrafficMeter(),
-        new ClusterClock());
+        new ClusterClock(),
+        new FeatureGate(FeatureVersion.NEWEST));
   }
 }

@@ -1,7 +1,5 @@
 package io.rangelog.examples.billing;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.rangelog.examples.billing.PostgresServer.executeStatement;
 import static io.rangelog.examples.billing.PostgresServer.queryColumn;
 import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
@@ -12,10 +10,11 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.examples.testing.ExampleFixture;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Continues from the cluster and the tables that {@code bin/record-billing-fixture} recorded with a
@@ -30,7 +29,8 @@ class ReleasedTablesIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"ab1abc30", "0.2.0"})
-  void billsExactlyTheChargesAfterTheReleasedCheckpoints(String release, @TempDir Path directory) throws Exception {
+  void billsExactlyTheChargesAfterTheReleasedCheckpoints(String release, @TempDir Path directory)
+      throws Exception {
     Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
     Path archive = Path.of(getClass().getResource("/released/" + release + ".tar.gz").toURI());
     Process tar =
