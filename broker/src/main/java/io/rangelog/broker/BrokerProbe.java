@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.cluster.CatchUpCheck;
 import io.rangelog.broker.cluster.ClusterNode;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.routing.HealthCollector;
@@ -41,6 +42,12 @@ public final class BrokerProbe {
     return runOn(
         runtime.controlLoop(),
         callback -> callback.accept(Optional.ofNullable(clusterNode.getMemberStatus())));
+  }
+
+  public CatchUpCheck startCatchUpCheck() {
+    CatchUpCheck check = new CatchUpCheck(brokerId, runtime.controlLoop(), clusterNode);
+    check.start();
+    return check;
   }
 
   public int getBrokerId() {

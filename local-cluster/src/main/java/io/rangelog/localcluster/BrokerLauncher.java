@@ -1,5 +1,6 @@
 package io.rangelog.localcluster;
 
+import io.rangelog.runtime.file.StateDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,6 +44,14 @@ public final class BrokerLauncher {
     arguments.addAll(List.of(MAIN_CLASS, "broker", "run", "--config", configFile.toString()));
     ProcessBuilder builder = prepareJvm(brokerId, directory, settings.coresPerBroker(), arguments);
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    // In a container, the cluster's directory may be the only persistent one.
+    if (StateDirectory.findRefusal(StateDirectory.getStateHome(), directory.resolve("data"))
+        .isPresent()) {
+      builder
+          .environment()
+          .put(
+              StateDirectory.HOME_VARIABLE, directory.resolve("state").toAbsolutePath().toString());
+    }
     return builder;
   }
 

@@ -7,6 +7,7 @@ import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.rangelog.broker.BrokerProbe;
 import io.rangelog.broker.DataStatistics;
+import io.rangelog.broker.cluster.CatchUpCheck;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Response;
@@ -38,6 +39,7 @@ final class MonitoringRoutes {
   private static final String TEXT_TYPE = "text/plain; charset=utf-8";
 
   private final BrokerProbe probe;
+  private final CatchUpCheck catchUpCheck;
   private final DelayMonitor delayMonitor;
   private final Path dataDirectory;
 
@@ -52,6 +54,7 @@ final class MonitoringRoutes {
   MonitoringRoutes(BrokerProbe probe, DelayMonitor delayMonitor, Path dataDirectory) {
     this.delayMonitor = delayMonitor;
     this.probe = probe;
+    this.catchUpCheck = probe.startCatchUpCheck();
     this.dataDirectory = dataDirectory;
   }
 
@@ -86,10 +89,10 @@ final class MonitoringRoutes {
   }
 
   /**
-   * Depends on no other broker, so that a lost quorum does not take all brokers out of a load
-   * balancer.
+   * Depends on other brokers only until this one has caught up, so that a lost quorum does not take
+   * all brokers out of a load balancer.
    */
-  private static Optional<String> findObstacle(
+  private Optional<String> findObstacle(
       Optional<MemberStatus> member, Optional<DataStatistics> data) {
     if (member.isEmpty() || data.isEmpty()) {
       return Optional.of("starting");
@@ -102,7 +105,7 @@ final class MonitoringRoutes {
       return Optional.of("disk hung");
     }
     return status.mode() == BrokerMode.ACTIVE
-        ? Optional.empty()
+        ? catchUpCheck.findObstacle().map(reason -> "catching up: " + reason)
         : Optional.of(status.mode().name().toLowerCase(Locale.ROOT));
   }
 

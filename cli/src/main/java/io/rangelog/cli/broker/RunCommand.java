@@ -12,6 +12,7 @@ import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.runtime.file.FileDisk;
+import io.rangelog.runtime.file.StateDirectory;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
 import io.rangelog.runtime.netty.SocketBudget;
@@ -52,6 +53,7 @@ final class RunCommand implements Callable<Integer> {
     security.requireProtection(config.cluster().listenAddress());
     TlsContext tls = security.loadTls(config.cluster().advertisedAddress());
     TokenTable tokens = security.loadTokens();
+    StateDirectory.requireSafeLocation(options.getDataDirectory());
     SocketBudget.PROCESS.setMaxSocketCount(limits.computeMaxSocketCount());
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     try (FileDisk disk =

@@ -119,6 +119,18 @@ class BrokerProcessIT {
   }
 
   @Test
+  void stateInsideTheDataDirectoryIsRefusedBeforeAnyWrite() throws Exception {
+    ProcessBuilder builder = prepareProcess("broker run --data-dir=unsafe --listen=" + address);
+    builder.environment().put("XDG_STATE_HOME", directory.resolve("unsafe/state").toString());
+
+    Process process = builder.start();
+
+    assertThat(process.inputReader().readAllAsString()).contains("is inside data-dir");
+    assertThat(process.waitFor()).isEqualTo(2);
+    assertThat(directory.resolve("unsafe")).doesNotExist();
+  }
+
+  @Test
   void refusedMembershipIsAConfigurationError() throws Exception {
     Process process =
         startProcess(

@@ -53,7 +53,7 @@ class OperationsIT {
     CLUSTER.runCommand("topic create measured --ranges 2 --no-autoscale");
     CLUSTER.tryCommand("produce measured", NumberedRecords.createInput(0, 500)).requireSuccess();
     assertThat(sendGet(0, "/healthz").body()).isEqualTo("ok\n");
-    assertThat(sendGet(0, "/readyz").body()).isEqualTo("ready\n");
+    waitUntil("broker 0 is ready", () -> sendGet(0, "/readyz").body().equals("ready\n"));
     assertThat(sumMetric("rangelog_appended_records_total")).isEqualTo(500);
     List<String> series = listSeries();
 

@@ -51,22 +51,16 @@ final class MappedMemory implements MachineMemory, Closeable {
   }
 
   /**
-   * Uses the state directory of the XDG Base Directory Specification, which ignores a relative
-   * path.
+   * Uses the {@link StateDirectory}.
    *
    * @throws IOException if the file is unusable, since restored brokers could then fork the cluster
    */
   static MappedMemory openPersistentMemory(long diskId) throws IOException {
-    Path stateHome = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
-    return openPersistentMemory(
-        stateHome.isAbsolute()
-            ? stateHome
-            : Path.of(System.getProperty("user.home"), ".local/state"),
-        diskId);
+    return openPersistentMemory(StateDirectory.getStateHome(), diskId);
   }
 
   static MappedMemory openPersistentMemory(Path stateHome, long diskId) throws IOException {
-    Path directory = stateHome.resolve("rangelog");
+    Path directory = StateDirectory.getDirectory(stateHome);
     MappedMemory memory = new MappedMemory();
     try {
       memory.mapFile(Files.createDirectories(directory).resolve("disk-%016x".formatted(diskId)));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The part of a health report that describes a Raft group's members. */
 final class RaftHealth {
@@ -61,7 +62,10 @@ final class RaftHealth {
     List<Integer> placement = environment.store().getView().getPlacement(shard.getShard());
     boolean hasMajority = 2 * missingIds.size() < voters.size();
     boolean isComplete = hasMajority && voters.size() - missingIds.size() >= placement.size();
-    if (!isComplete && (stoppedIds.isEmpty() || isMember || blockedMembership.isPresent())) {
+    List<Integer> joiningIds =
+        stoppedIds.isEmpty() ? listJoiningBrokerIds(leader, placement, isComplete) : List.of();
+    if (!joiningIds.isEmpty()
+        || (!isComplete && (stoppedIds.isEmpty() || isMember || blockedMembership.isPresent()))) {
       health
           .addFindingsBuilder()
           .setKind(
@@ -69,7 +73,8 @@ final class RaftHealth {
                   ? Finding.Kind.METADATA_UNDER_REPLICATED
                   : Finding.Kind.METADATA_UNAVAILABLE)
           .setShard(shard.getShard())
-          .addAllMissingBrokerIds(missingIds);
+          .addAllMissingBrokerIds(
+              Stream.concat(missingIds.stream(), joiningIds.stream()).distinct().toList());
     } else if (stoppedIds.isEmpty()
         && hasAvoidableRackMajority(
             environment.directory().getBrokers(), workingVoters, placement.size())) {
@@ -79,6 +84,16 @@ final class RaftHealth {
           .setShard(shard.getShard())
           .setError("the loss of one rack would leave no majority of members");
     }
+  }
+
+  /** Returns the brokers of {@code placement} that the group lacks as committed voters. */
+  private static List<Integer> listJoiningBrokerIds(
+      RaftNode<?> leader, List<Integer> placement, boolean isComplete) {
+    return leader.listQuorumMemberships().stream()
+        .map(membership -> membership.voters().stream().map(MemberId::brokerId).toList())
+        .filter(voterIds -> !isComplete || voterIds.size() < placement.size())
+        .flatMap(voterIds -> placement.stream().filter(id -> !voterIds.contains(id)))
+        .toList();
   }
 
   /** Returns whether the group needs one rack, although the active brokers allow a safe spread. */

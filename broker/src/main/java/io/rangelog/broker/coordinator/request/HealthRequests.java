@@ -37,7 +37,7 @@ public final class HealthRequests {
 
   private @Nullable Health cachedHealth;
   private long cachedNanos;
-  private List<Integer> cachedAliveIds = List.of();
+  private List<Long> cachedIncarnations = List.of();
 
   public HealthRequests(
       Services services,
@@ -78,7 +78,7 @@ public final class HealthRequests {
   private void readGeneralHealth(Consumer<Health> callback) {
     if (cachedHealth != null
         && services.getElapsedNanos() - cachedNanos < CACHE_LIFETIME_NANOS
-        && cachedAliveIds.equals(listAliveBrokerIds())) {
+        && cachedIncarnations.equals(listAliveIncarnations())) {
       callback.accept(cachedHealth);
       return;
     }
@@ -88,13 +88,16 @@ public final class HealthRequests {
     }
   }
 
-  private List<Integer> listAliveBrokerIds() {
+  private List<Long> listAliveIncarnations() {
     PlacementView cluster = services.brokers().getView();
-    return cluster.getBrokerIds().stream().filter(cluster::isAlive).toList();
+    return cluster.getBrokerIds().stream()
+        .filter(cluster::isAlive)
+        .map(services.brokers()::getIncarnation)
+        .toList();
   }
 
   private void startGeneralScan() {
-    List<Integer> aliveIds = listAliveBrokerIds();
+    List<Long> incarnations = listAliveIncarnations();
     long unsettledNanos = waitsKnownNanos - services.getElapsedNanos();
     startScan(
         List.of(),
@@ -105,7 +108,7 @@ public final class HealthRequests {
             return;
           }
           cachedHealth = health;
-          cachedAliveIds = aliveIds;
+          cachedIncarnations = incarnations;
           cachedNanos = services.getElapsedNanos();
           generalCallbacks.forEach(waiting -> waiting.accept(health));
           generalCallbacks.clear();

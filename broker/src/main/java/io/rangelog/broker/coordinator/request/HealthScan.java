@@ -23,6 +23,7 @@ import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.storage.Lineage;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -210,7 +211,11 @@ final class HealthScan {
     List<Integer> statelessIds = listStatelessBrokerIds(stream);
     List<Integer> downIds =
         stream.getReplicas().stream()
-            .filter(replica -> !isRunning(replica) || failedIds.contains(replica.brokerId()))
+            .filter(
+                replica ->
+                    !isRunning(replica)
+                        || failedIds.contains(replica.brokerId())
+                        || needsSuccessorAfterRestart(stream, replica.brokerId()))
             .map(ReplicaId::brokerId)
             .toList();
     List<Integer> incompleteIds =
@@ -241,6 +246,16 @@ final class HealthScan {
       finding.addStream(List.of()).addIntervals(stream.getOwnedIntervals());
       finding.setError(SHARED_RACK_ERROR);
     }
+  }
+
+  /** Returns whether a restart keeps the running broker from working in {@code stream}. */
+  private boolean needsSuccessorAfterRestart(OpenStream stream, int brokerId) {
+    long namedIncarnation = stream.getIncarnation(brokerId);
+    long incarnation = services.brokers().getIncarnation(brokerId);
+    return incarnation != namedIncarnation
+        && (brokerId == stream.getLeaderId()
+            || assignments.isRecovering(stream)
+            || !Lineage.isSameLineage(incarnation, namedIncarnation));
   }
 
   /** Returns whether the copies span fewer racks than the active brokers allow. */
