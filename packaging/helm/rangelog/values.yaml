@@ -1,0 +1,47 @@
+image:
+  # Where you have pushed the image of bin/build-image.
+  repository: rangelog
+  # The default is the chart's appVersion.
+  tag: ""
+  pullSecrets: []
+
+# Before you lower this, run "broker decommission" for the brokers with the highest IDs.
+brokers: 3
+
+# Set this to the ID that "cluster init" prints. The brokers then join no other cluster.
+clusterId: ""
+
+security:
+  # A secret with the keys tls.crt, tls.key and ca.crt.
+  tlsSecret: ""
+  # A secret with the key tokens.
+  tokensSecret: ""
+  # Runs without TLS and tokens, so that every pod can read and change everything. For trials only.
+  insecure: false
+
+# Further broker properties, such as delivery-threads: 3.
+properties: {}
+# Further environment variables, as in a container's env.
+env: []
+
+resources:
+  requests:
+    cpu: "4"
+    memory: 16Gi
+  limits:
+    memory: 16Gi
+
+# An empty storageClass selects the default one.
+data:
+  size: 500Gi
+  storageClass: ""
+# What a broker remembers about its data volume. Leave it out of snapshots and restores.
+state:
+  size: 1Gi
+  storageClass: ""
+
+clusterDomain: cluster.local
+serviceAccountName: ""
+podAnnotations: {}
+nodeSelector: {}
+tolerations: []
