@@ -2,6 +2,9 @@
 
 # Where bin/install-tools puts a JDK.
 cached_jdk_prefix=${XDG_CACHE_HOME:-${HOME:-}/.cache}/rangelog/openjdk-25
+# Where it puts Helm and Prometheus.
+deployment_tools_prefix=${cached_jdk_prefix%/*}/deployment-tools
+deployment_tools_path=$deployment_tools_prefix/bin:$deployment_tools_prefix/usr/bin
 
 is_jdk_25() {
   [[ -x $1/bin/javac ]] && grep -qs '^JAVA_VERSION="25[."]' "$1/release"

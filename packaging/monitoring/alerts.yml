@@ -1,0 +1,63 @@
+# Prometheus alert rules. docs/operations.md has the scrape jobs that they expect.
+groups:
+  - name: rangelog
+    rules:
+      - alert: RangelogAllBrokersDown
+        expr: absent(up{job="rangelog"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No broker answers.
+      - alert: RangelogBrokerDown
+        expr: up{job="rangelog"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Broker {{ $labels.instance }} does not answer.
+      - alert: RangelogOutage
+        expr: sum(rangelog_unavailable) > 0 or max(rangelog_shards_without_coordinator) > 0 or sum(rangelog_registry_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Keys, history or metadata are unavailable. See cluster status.
+      - alert: RangelogLostRedundancy
+        expr: sum(rangelog_under_replicated) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Some data has fewer than three copies. See cluster status.
+      - alert: RangelogBrokerImpaired
+        expr: rangelog_impaired == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Broker {{ $labels.instance }} is impaired.
+      - alert: RangelogGroupBehind
+        expr: rangelog_group_lag_seconds > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Group {{ $labels.group }} of topic {{ $labels.topic }} is over 5 minutes behind.
+      - alert: RangelogBrokerDelayed
+        expr: rangelog_delay_seconds > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Broker {{ $labels.instance }} has delays with the cause {{ $labels.cause }}.
+      - alert: RangelogDiskFilling
+        expr: rangelog_disk_free_bytes / rangelog_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of broker {{ $labels.instance }} is over 85% full.
+      - alert: RangelogRepairPaused
+        expr: rangelog_disk_low == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Broker {{ $labels.instance }} is too full to receive copies.
+      - alert: RangelogProducersRefused
+        expr: max(rangelog_producer_id_limit_reached) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A broker refuses new producer IDs.
