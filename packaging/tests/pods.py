@@ -127,7 +127,9 @@ class Pod:
                 value = expand_variables(variable["value"], environment)
             else:
                 field_path = variable["valueFrom"]["fieldRef"]["fieldPath"]
-                value = self.labels.get(re.fullmatch(r"metadata.labels\['(.+)']", field_path)[1], "")
+                value = self.labels.get(
+                    re.fullmatch(r"metadata.labels\['(.+)']", field_path)[1], ""
+                )
             environment[variable["name"]] = value
         return environment
 

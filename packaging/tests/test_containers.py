@@ -70,7 +70,9 @@ class ContainerClusterTest(unittest.TestCase):
         stateful_set = render_stateful_set(SECURE_VALUES, "--set=properties.warm-up=0s")
         self.network = Network(self.directory)
         self.pods = [
-            Pod(stateful_set, i, f"parcels-{i}.{BROKER_DOMAIN}", image, self.network, self.directory)
+            Pod(
+                stateful_set, i, f"parcels-{i}.{BROKER_DOMAIN}", image, self.network, self.directory
+            )
             for i in range(3)
         ]
 
