@@ -258,7 +258,7 @@ final class DefaultClient implements RangelogClient {
             ioLoop.control(),
             start,
             options,
-            () -> resolveEndLine(start),
+            this::resolveEndLine,
             this::removeConsumer);
     synchronized (consumers) {
       consumers.add(consumer);

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Settings of one worker of a consumer group.
  *
  * @param start where the group starts if this worker creates it; it must cover all keys
- * @param workerName identifies the worker in descriptions; it need not be unique. An empty name
- *     selects the process ID and host
+ * @param workerName identifies the worker in descriptions, and gives a restarted worker its keys
+ *     back; it need not be unique. An empty name selects the process ID and host
  * @param sessionTimeout how long the worker may be out of contact before it is replaced, from 1
  *     second to 5 minutes. An I/O thread sends the heartbeats.
  * @param processingTimeout how long the application may go without a poll, or delay a move of keys

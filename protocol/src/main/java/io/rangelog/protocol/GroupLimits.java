@@ -11,6 +11,9 @@ public final class GroupLimits {
   public static final int MAX_WORKERS_PER_SHARD = 8192;
   public static final int MAX_GROUPS_PER_SHARD = 1024;
 
+  /** A coordinator holds a watch for this long, which is within a broker's forwarding timeout. */
+  public static final Duration MAX_WATCH_TIME = Duration.ofSeconds(4);
+
   /** A step is an interval of keys with one position. A cursor has about one per run and worker. */
   public static final int MAX_CURSOR_STEPS_PER_GROUP = 1 << 14;
 

@@ -19,6 +19,9 @@ public final class Limits {
   /** Bounds the subscribed intervals of a consumer at one broker, plus the gaps between them. */
   public static final int MAX_SUBSCRIPTION_STEP_COUNT = 1 << 16;
 
+  /** A broker stops reading a control connection while this many requests are unanswered. */
+  public static final int MAX_UNANSWERED_CONTROL_REQUESTS = 256;
+
   /** A broker sends HEARTBEAT on a produce or consume connection that was idle for this long. */
   public static final long CLIENT_HEARTBEAT_INTERVAL_NANOS = 250_000_000;
 

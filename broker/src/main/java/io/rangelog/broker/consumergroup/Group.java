@@ -2,7 +2,6 @@ package io.rangelog.broker.consumergroup;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
-import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
@@ -179,6 +178,15 @@ final class Group {
     return needsTargets;
   }
 
+  boolean hasUntargetedKeys() {
+    return needsTargets && !uniteKeys(GroupMember::targetKeys).equals(IntervalSet.ALL);
+  }
+
+  /** Returns the target of each of {@link #getWorkers}. */
+  List<IntervalSet> getTargets() {
+    return workers.values().stream().map(GroupMember::targetKeys).toList();
+  }
+
   boolean isRebalancing() {
     return needsTargets
         || workers.values().stream()
@@ -303,9 +311,7 @@ final class Group {
   }
 
   private IntervalSet uniteKeys(Function<GroupMember, IntervalSet> getKeys) {
-    List<HashInterval> intervals = new ArrayList<>();
-    workers.values().forEach(worker -> intervals.addAll(getKeys.apply(worker).getIntervals()));
-    return IntervalSet.copyOf(intervals);
+    return GroupMember.uniteKeys(workers.values(), getKeys);
   }
 
   private ByteString encodeLine(IntervalMap<Long> positions) {

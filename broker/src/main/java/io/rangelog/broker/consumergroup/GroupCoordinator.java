@@ -24,6 +24,7 @@ final class GroupCoordinator {
 
   private final EventLoop loop;
   private final GroupTable table;
+  private final AssignmentWatches watches;
   private final GroupProposer proposer;
   private final SessionTracker sessions;
   private final TopicWatcher topics;
@@ -35,7 +36,8 @@ final class GroupCoordinator {
   GroupCoordinator(ShardContext<List<Outcome>> context, GroupTable table, RequestSender sender) {
     this.loop = context.getLoop();
     this.table = table;
-    this.proposer = new GroupProposer(context);
+    this.watches = new AssignmentWatches(loop, table);
+    this.proposer = new GroupProposer(context, watches::answerChangedWatches);
     this.sessions = new SessionTracker(loop, proposer, TICK_INTERVAL_NANOS);
     this.topics = new TopicWatcher(loop, sender);
     this.planner = new SlicePlanner(loop, table, proposer, topics);
@@ -110,6 +112,7 @@ final class GroupCoordinator {
     Consumer<Outcome> outcomeResponder = outcome -> responder.accept(outcome.toResponse());
     switch (body.getBodyCase()) {
       case HEARTBEAT -> handleHeartbeat(key, body.getHeartbeat(), responder);
+      case WATCH -> watches.addWatch(key, body.getWatch(), responder);
       case JOIN ->
           proposer.proposeChange(
               change.setJoin(body.getJoin()),
@@ -148,6 +151,9 @@ final class GroupCoordinator {
         key.createChange().setHeartbeat(heartbeat),
         outcome -> {
           if (outcome.isOk() && !heartbeat.getLeave()) {
+            if (!heartbeat.getCursor().isEmpty()) {
+              planner.recordCommit(key, workerId);
+            }
             assignmentResponder.run();
             return;
           }
@@ -228,7 +234,7 @@ final class GroupCoordinator {
 
   private void runTick() {
     tickTimer = null;
-    sessions.expireSessions();
+    sessions.expireSessions(planner::recordExpiry);
     planner.planGroups();
     scheduleTick();
   }

@@ -2,6 +2,8 @@ package io.rangelog.broker.consumergroup;
 
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.protocol.IntervalSet;
+import java.util.Collection;
+import java.util.function.Function;
 
 /**
  * A member of a group.
@@ -30,6 +32,11 @@ record GroupMember(
         worker.getCursorSequence(),
         IntervalSet.fromProto(worker.getOwnedKeysList()),
         IntervalSet.fromProto(worker.getTargetKeysList()));
+  }
+
+  static IntervalSet uniteKeys(
+      Collection<GroupMember> workers, Function<GroupMember, IntervalSet> getKeys) {
+    return SliceLayout.uniteSlices(workers.stream().map(getKeys).toList());
   }
 
   GroupSnapshot.Worker toSnapshot() {

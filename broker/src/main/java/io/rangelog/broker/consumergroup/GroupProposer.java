@@ -22,6 +22,7 @@ final class GroupProposer {
 
   private final ShardContext<List<Outcome>> context;
   private final EventLoop loop;
+  private final Consumer<GroupKey> onKeysMoved;
   private GroupCommand.Builder command = GroupCommand.newBuilder();
   private List<Consumer<Outcome>> changeCallbacks = new ArrayList<>();
   private List<Runnable> readCallbacks = new ArrayList<>();
@@ -29,7 +30,8 @@ final class GroupProposer {
   private long nextFlushNanos;
   private long unappliedBytes;
 
-  GroupProposer(ShardContext<List<Outcome>> context) {
+  GroupProposer(ShardContext<List<Outcome>> context, Consumer<GroupKey> onKeysMoved) {
+    this.onKeysMoved = onKeysMoved;
     this.context = context;
     this.loop = context.getLoop();
     this.nextFlushNanos = loop.getMonotonicNanos();
@@ -49,6 +51,11 @@ final class GroupProposer {
         outcome -> {
           unappliedBytes -= sizeBytes;
           onApplied.accept(outcome);
+          if (!change.hasHeartbeat()
+              || change.getHeartbeat().getRelease()
+              || change.getHeartbeat().getLeave()) {
+            onKeysMoved.accept(GroupKey.fromChange(change));
+          }
         });
     scheduleFlush();
   }

@@ -38,7 +38,7 @@ final class GroupRequestValidator {
               ? Optional.empty()
               : findCursorError(key, body.getHeartbeat().getCursor(), /* needsAllKeys= */ false);
       case RESET -> findCursorError(key, body.getReset().getCursor(), /* needsAllKeys= */ true);
-      case DESCRIBE, LIST_GROUPS, DELETE -> Optional.empty();
+      case DESCRIBE, LIST_GROUPS, DELETE, WATCH -> Optional.empty();
       case BODY_NOT_SET -> Optional.of("the group request has no body that this broker knows");
     };
   }

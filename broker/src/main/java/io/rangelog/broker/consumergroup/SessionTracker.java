@@ -6,6 +6,7 @@ import io.rangelog.runtime.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Removes the workers that miss their session timeout. The deadlines are not replicated: a new
@@ -58,12 +59,13 @@ final class SessionTracker {
     sessionsByWorkerId.remove(workerId);
   }
 
-  void expireSessions() {
+  void expireSessions(ObjLongConsumer<GroupKey> onExpiry) {
     clock.updateTime();
     sessionsByWorkerId.forEach(
         (workerId, session) -> {
           if (!session.expired && clock.getNanos() > session.deadlineNanos) {
             session.expired = true;
+            onExpiry.accept(session.groupKey, workerId);
             GroupRequest.Heartbeat.Builder leave =
                 GroupRequest.Heartbeat.newBuilder().setWorkerId(workerId).setLeave(true);
             proposer.proposeChange(

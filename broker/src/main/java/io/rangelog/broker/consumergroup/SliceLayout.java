@@ -5,6 +5,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Routes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ final class SliceLayout {
 
   /** A slice boundary moves by at most this fraction of a slice to meet a broker's boundary. */
   private static final int ALIGNMENT_DIVISOR = 16;
+
+  /** Exactly equal shares would make each join or leave cut every slice. */
+  private static final double MAX_IMBALANCE = 2.0 / ALIGNMENT_DIVISOR;
 
   static final SliceLayout WITHOUT_ROUTES = new SliceLayout(Routes.getDefaultInstance());
 
@@ -40,22 +44,25 @@ final class SliceLayout {
     return (double) countUnits(keys) / UNIT_COUNT;
   }
 
+  static IntervalSet uniteSlices(Collection<IntervalSet> slices) {
+    return IntervalSet.copyOf(
+        slices.stream().flatMap(slice -> slice.getIntervals().stream()).toList());
+  }
+
   /**
-   * Returns equal slices that cover all keys. Only keys outside the disjoint {@code slices}, and
-   * the excess of slices that are too large, change their index.
+   * Returns slices that cover {@code keys}, each within an eighth of the equal share. Only keys
+   * outside the disjoint {@code slices}, and the excess of a few large ones, change their index.
    */
-  List<IntervalSet> rebalanceSlices(List<IntervalSet> slices) {
+  List<IntervalSet> rebalanceSlices(List<IntervalSet> slices, IntervalSet keys) {
+    int[] quotas = computeQuotas(slices, countUnits(keys));
     List<IntervalSet> balanced = new ArrayList<>();
-    List<HashInterval> keptIntervals = new ArrayList<>();
     for (IntervalSet slice : slices) {
       // A worker keeps the brokers of which it has most, and so drops whole connections.
-      int quota = computeQuota(balanced.size(), slices.size());
-      balanced.add(takeUnits(sortBySize(groupByBroker(slice)), quota));
-      keptIntervals.addAll(balanced.getLast().getIntervals());
+      balanced.add(takeUnits(sortBySize(groupByBroker(slice)), quotas[balanced.size()]));
     }
-    IntervalSet freeKeys = IntervalSet.copyOf(keptIntervals).getComplement();
+    IntervalSet freeKeys = keys.subtract(uniteSlices(balanced));
     for (int i = 0; i < balanced.size(); i++) {
-      int missingCount = computeQuota(i, slices.size()) - countUnits(balanced.get(i));
+      int missingCount = quotas[i] - countUnits(balanced.get(i));
       if (missingCount > 0) {
         IntervalSet added = takeUnits(rankFreeKeys(freeKeys, balanced.get(i)), missingCount);
         freeKeys = freeKeys.subtract(added);
@@ -203,8 +210,39 @@ final class SliceLayout {
     return IntervalSet.copyOf(selected);
   }
 
-  private static int computeQuota(int index, int sliceCount) {
-    return UNIT_COUNT / sliceCount + (index < UNIT_COUNT % sliceCount ? 1 : 0);
+  /**
+   * Returns the new size of each slice. The slices that are out of bounds share their units and the
+   * free ones equally, with as few of the largest or smallest others as brings them within bounds.
+   */
+  private static int[] computeQuotas(List<IntervalSet> slices, int totalUnitCount) {
+    int[] quotas = slices.stream().mapToInt(SliceLayout::countUnits).toArray();
+    double equalCount = (double) totalUnitCount / quotas.length;
+    long minCount = (long) Math.floor(equalCount * (1 - MAX_IMBALANCE));
+    long maxCount = (long) Math.ceil(equalCount * (1 + MAX_IMBALANCE));
+    List<Integer> changedIndexes = new ArrayList<>();
+    List<Integer> keptIndexes = new ArrayList<>();
+    for (int i = 0; i < quotas.length; i++) {
+      (quotas[i] < minCount || quotas[i] > maxCount ? changedIndexes : keptIndexes).add(i);
+    }
+    keptIndexes.sort(Comparator.comparingInt(index -> quotas[index]));
+    int sharedCount = totalUnitCount - keptIndexes.stream().mapToInt(index -> quotas[index]).sum();
+    while (sharedCount < minCount * changedIndexes.size()
+        || sharedCount > maxCount * changedIndexes.size()) {
+      int index =
+          sharedCount < minCount * changedIndexes.size()
+              ? keptIndexes.removeLast()
+              : keptIndexes.removeFirst();
+      sharedCount += quotas[index];
+      changedIndexes.add(index);
+    }
+    // The larger slices get the remainder, so that a join gives no unit to an existing worker.
+    changedIndexes.sort(Comparator.comparingInt(index -> -quotas[index]));
+    int changedCount = changedIndexes.size();
+    for (int i = 0; i < changedCount; i++) {
+      quotas[changedIndexes.get(i)] =
+          sharedCount / changedCount + (i < sharedCount % changedCount ? 1 : 0);
+    }
+    return quotas;
   }
 
   private static int countIntervals(List<IntervalSet> slices) {

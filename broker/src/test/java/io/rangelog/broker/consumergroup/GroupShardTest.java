@@ -190,7 +190,7 @@ class GroupShardTest {
   }
 
   @Test
-  void rollingDeploymentMovesKeysBetweenRemainingWorkersOnlyOnceInFifteenSeconds() {
+  void rollingDeploymentNeitherMovesKeysBetweenRemainingWorkersNorFragmentsSlices() {
     ControlRequest.Builder join = createJoin("group").toBuilder();
     join.getGroupRequestBuilder().getJoinBuilder().setSessionTimeoutMillis(60_000);
     ArrayDeque<WorkerAssignment> workers = new ArrayDeque<>();
@@ -214,7 +214,10 @@ class GroupShardTest {
       }
     }
 
-    assertThat(alignmentCount).isEqualTo(1);
+    assertThat(alignmentCount).isZero();
+    assertThat(getTargetsByWorkerId().values())
+        .flatMap(IntervalSet::getIntervals)
+        .hasSizeLessThanOrEqualTo(3 * workers.size());
   }
 
   @Test

@@ -18,11 +18,12 @@ class SliceLayoutTest {
   @Test
   void joinMovesOnlyTheShareOfTheNewWorker() {
     SliceLayout layout = createLayout(6, 16);
-    List<IntervalSet> slices = layout.rebalanceSlices(Collections.nCopies(7, IntervalSet.EMPTY));
+    List<IntervalSet> slices =
+        layout.rebalanceSlices(Collections.nCopies(7, IntervalSet.EMPTY), IntervalSet.ALL);
     List<IntervalSet> before = new ArrayList<>(slices);
     before.add(IntervalSet.EMPTY);
 
-    List<IntervalSet> after = layout.rebalanceSlices(before);
+    List<IntervalSet> after = layout.rebalanceSlices(before, IntervalSet.ALL);
 
     assertPartition(after, 0.001);
     assertThat(IntStream.range(0, 7)).allMatch(i -> before.get(i).containsAll(after.get(i)));
@@ -32,19 +33,41 @@ class SliceLayoutTest {
   void leaveMovesOnlyTheKeysOfTheLeavingWorker() {
     SliceLayout layout = createLayout(6, 16);
     List<IntervalSet> before =
-        layout.rebalanceSlices(Collections.nCopies(8, IntervalSet.EMPTY)).subList(1, 8);
+        layout
+            .rebalanceSlices(Collections.nCopies(8, IntervalSet.EMPTY), IntervalSet.ALL)
+            .subList(1, 8);
 
-    List<IntervalSet> after = layout.rebalanceSlices(before);
+    List<IntervalSet> after = layout.rebalanceSlices(before, IntervalSet.ALL);
 
-    assertPartition(after, 0.001);
+    assertPartition(after, 0.126);
     assertThat(IntStream.range(0, 7)).allMatch(i -> after.get(i).containsAll(before.get(i)));
+    assertThat(after).filteredOn(slice -> !before.contains(slice)).hasSize(4);
+  }
+
+  @Test
+  void joinOrLeaveInALargeGroupChangesAtMostEightOtherSlices() {
+    SliceLayout layout = createLayout(6, 16);
+    List<IntervalSet> before =
+        layout.rebalanceSlices(Collections.nCopies(200, IntervalSet.EMPTY), IntervalSet.ALL);
+    List<IntervalSet> joined = new ArrayList<>(before);
+    joined.add(IntervalSet.EMPTY);
+
+    for (List<IntervalSet> slices : List.of(joined, before.subList(0, 199))) {
+      List<IntervalSet> after = layout.rebalanceSlices(slices, IntervalSet.ALL);
+
+      assertPartition(after, 0.13);
+      assertThat(after.subList(0, 199))
+          .filteredOn(slice -> !before.contains(slice))
+          .hasSizeBetween(1, 8);
+    }
   }
 
   @Test
   void slicesFollowBrokersWhoseRunsAreInterleaved() {
     SliceLayout layout = createLayout(8, 64);
     List<IntervalSet> contiguous =
-        SliceLayout.WITHOUT_ROUTES.rebalanceSlices(Collections.nCopies(4, IntervalSet.EMPTY));
+        SliceLayout.WITHOUT_ROUTES.rebalanceSlices(
+            Collections.nCopies(4, IntervalSet.EMPTY), IntervalSet.ALL);
     assertThat(layout.countConnections(contiguous)).isEqualTo(32);
 
     List<IntervalSet> aligned = layout.alignSlices(contiguous);
@@ -65,7 +88,9 @@ class SliceLayoutTest {
       } else {
         slices.add(IntervalSet.EMPTY);
       }
-      slices = new ArrayList<>(layout.defragmentSlices(layout.rebalanceSlices(slices), 0));
+      slices =
+          new ArrayList<>(
+              layout.defragmentSlices(layout.rebalanceSlices(slices, IntervalSet.ALL), 0));
 
       assertPartition(slices, 0.13);
       assertPartition(layout.alignSlices(slices), 0.13);

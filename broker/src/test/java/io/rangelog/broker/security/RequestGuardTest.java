@@ -66,6 +66,7 @@ class RequestGuardTest {
   @CsvSource({
     "JOIN, CONSUME",
     "HEARTBEAT, CONSUME",
+    "WATCH, CONSUME",
     "DESCRIBE, CONSUME ADMIN",
     "LIST_GROUPS, CONSUME ADMIN",
     "RESET, ADMIN",

@@ -8,6 +8,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.client.consume.PrefetchQueue.Advance;
 import io.rangelog.client.consume.PrefetchQueue.Item;
+import io.rangelog.client.consume.PrefetchQueue.Move;
 import io.rangelog.client.consume.PrefetchQueue.Rebase;
 import io.rangelog.client.consume.PrefetchQueue.Records;
 import io.rangelog.protocol.Delivery;
@@ -15,6 +16,8 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.TopicCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +39,9 @@ final class BatchReader {
 
   /** The records already read from the first taken item. */
   private int readRecordCount;
+
+  /** For each move whose item has not been read, the keys that it and all later moves have kept. */
+  private final List<IntervalSet> keptKeysByMove = new ArrayList<>();
 
   private CursorHistory cursor;
   private @Nullable RangelogException failure;
@@ -66,6 +72,20 @@ final class BatchReader {
     return cursor.computeCursor();
   }
 
+  /** Sets the cursor of a consumer without an end, and returns the keys that were there already. */
+  synchronized IntervalSet moveTo(IntervalMap<Long> line) {
+    TopicCursor current = cursor.computeTopicCursor();
+    IntervalSet keptKeys = PositionLines.findEqualKeys(current.positions(), line);
+    keptKeysByMove.replaceAll(keptKeys::intersect);
+    keptKeysByMove.add(keptKeys);
+    cursor = new CursorHistory(current.withPositions(line), null);
+    return keptKeys;
+  }
+
+  synchronized boolean hasUnappliedMove() {
+    return !keptKeysByMove.isEmpty();
+  }
+
   synchronized boolean isAtEnd() {
     return failure == null && takenItems.isEmpty() && queue.isExhausted();
   }
@@ -73,6 +93,7 @@ final class BatchReader {
   synchronized void close(RangelogException reason) {
     failure = reason;
     takenItems.clear();
+    keptKeysByMove.clear();
   }
 
   private RecordBatch decodeBatch(int maxRecordCount) {
@@ -86,8 +107,12 @@ final class BatchReader {
       Item item = takenItems.peekFirst();
       if (item instanceof Advance advance) {
         for (IntervalMap.Entry<Long> entry : advance.positions().getEntries()) {
-          cursor = cursor.advanceIntervals(IntervalSet.of(entry.interval()), entry.value());
+          cursor =
+              cursor.advanceIntervals(
+                  removeMovedKeys(IntervalSet.of(entry.interval())), entry.value());
         }
+      } else if (item instanceof Move) {
+        keptKeysByMove.remove(0);
       } else if (item instanceof Rebase rebase) {
         cursor = cursor.rebaseOnto(rebase.start());
         endLine = findComparableEndLine(rebase.start());
@@ -115,20 +140,23 @@ final class BatchReader {
       return false;
     }
     Delivery delivery = item.delivery();
-    PolledRecord.Origin origin =
-        new PolledRecord.Origin(batchToken, cursor, delivery.getIntervals());
+    IntervalSet intervals = removeMovedKeys(delivery.getIntervals());
+    boolean hasMovedKeys = hasUnappliedMove() && !intervals.equals(delivery.getIntervals());
+    PolledRecord.Origin origin = new PolledRecord.Origin(batchToken, cursor, intervals);
     while (readRecordCount < delivery.getRecordCount() && records.size() < maxRecordCount) {
       if (!delivery.readRecord()) {
         throw new MalformedDataException(
             "expected " + delivery.getRecordCount() + " records, found " + readRecordCount);
       }
       readRecordCount++;
-      if ((!item.crossesEnd() || !isAboveEnd(delivery)) && matchesKey(delivery.getRecord())) {
+      if ((!item.crossesEnd() || !isAboveEnd(delivery))
+          && matchesKey(delivery.getRecord())
+          && (!hasMovedKeys || intervals.contains(delivery.getRecord().computeKeyHash()))) {
         records.add(new PolledRecord(origin, delivery.getPosition(), delivery.getRecord()));
       }
     }
     if (readRecordCount < delivery.getRecordCount()) {
-      cursor = cursor.advanceIntervals(delivery.getIntervals(), delivery.getPosition());
+      cursor = cursor.advanceIntervals(intervals, delivery.getPosition());
       return false;
     }
     if (delivery.readRecord()) {
@@ -136,8 +164,12 @@ final class BatchReader {
           "found more than the expected " + readRecordCount + " records");
     }
     readRecordCount = 0;
-    cursor = cursor.advanceIntervals(delivery.getIntervals(), delivery.getThroughPosition());
+    cursor = cursor.advanceIntervals(intervals, delivery.getThroughPosition());
     return true;
+  }
+
+  private IntervalSet removeMovedKeys(IntervalSet intervals) {
+    return keptKeysByMove.isEmpty() ? intervals : intervals.intersect(keptKeysByMove.get(0));
   }
 
   /** Without its key, a record cannot be compared with the end line. */

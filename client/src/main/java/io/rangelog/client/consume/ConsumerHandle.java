@@ -1,6 +1,5 @@
 package io.rangelog.client.consume;
 
-import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
@@ -9,15 +8,16 @@ import io.rangelog.client.RecordBatch;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a consumer that runs on application threads. Thread-safe. */
-public final class ConsumerHandle implements Consumer {
+public final class ConsumerHandle implements MovableConsumer {
   private final EventLoop loop;
   private final PrefetchQueue queue;
   private final BatchReader reader;
@@ -26,15 +26,13 @@ public final class ConsumerHandle implements Consumer {
   private final java.util.function.Consumer<ConsumerHandle> onClose;
   private volatile boolean closed;
 
-  /**
-   * {@code endResolver} finds the present end of the consumer's keys, and any thread may call it.
-   */
+  /** {@code endResolver} finds the present end of a start's keys, and any thread may call it. */
   public ConsumerHandle(
       LoopContext context,
       ControlClient control,
       ResolvedStart start,
       ConsumerOptions options,
-      Supplier<CompletableFuture<IntervalMap<Long>>> endResolver,
+      Function<ResolvedStart, CompletableFuture<IntervalMap<Long>>> endResolver,
       java.util.function.Consumer<ConsumerHandle> onClose) {
     // Half of the limit is for fetched deliveries, and half for credit that brokers may still use.
     long halfBytes = Math.max(1, options.prefetchBytes() / 2);
@@ -80,6 +78,21 @@ public final class ConsumerHandle implements Consumer {
             callback.run();
           }
         });
+  }
+
+  @Override
+  public boolean tryMoveTo(IntervalMap<Long> line) {
+    if (start.endLine() != null) {
+      return false;
+    }
+    IntervalSet keptKeys = reader.moveTo(line);
+    loop.execute(() -> fetcher.moveTo(line, keptKeys));
+    return true;
+  }
+
+  @Override
+  public boolean hasUnappliedMove() {
+    return reader.hasUnappliedMove();
   }
 
   @Override

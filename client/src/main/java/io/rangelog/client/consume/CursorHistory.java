@@ -85,7 +85,7 @@ final class CursorHistory {
     return toCursor(computeTopicCursor());
   }
 
-  private TopicCursor computeTopicCursor() {
+  TopicCursor computeTopicCursor() {
     IntervalMap<Long> positions = new IntervalMap<>(base.positions());
     for (CursorHistory step = this; step != null; step = step.previous) {
       raisePositions(positions, step.intervals, step.position);

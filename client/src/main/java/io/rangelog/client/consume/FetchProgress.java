@@ -4,6 +4,7 @@ import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.util.List;
@@ -50,18 +51,20 @@ final class FetchProgress {
     queue.addRebase(start);
   }
 
+  /** Fetches the keys of {@code line} from there, except that {@code keptKeys} just continue. */
+  void moveTo(IntervalMap<Long> line, IntervalSet keptKeys) {
+    positions = PositionLines.overlayLine(line, getPositions(keptKeys));
+    start = start.withPositions(line);
+    unfinishedIntervals = PositionLines.getKeys(line);
+    queue.addMove();
+  }
+
   IntervalSet getUnfinishedIntervals() {
     return unfinishedIntervals;
   }
 
   IntervalMap<Long> getPositions(IntervalSet intervals) {
-    IntervalMap<Long> selected = new IntervalMap<>();
-    for (HashInterval interval : intervals) {
-      positions
-          .getEntries(interval)
-          .forEach(entry -> selected.put(entry.interval(), entry.value()));
-    }
-    return selected;
+    return PositionLines.restrictLine(positions, intervals);
   }
 
   void addDelivery(Delivery delivery, int payloadBytes) {

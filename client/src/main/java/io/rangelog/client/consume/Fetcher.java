@@ -21,8 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +63,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final boolean positionsOnly;
   private final FetchProgress progress;
   private final Locator locator;
-  private final Supplier<CompletableFuture<IntervalMap<Long>>> endResolver;
+  private final Function<ResolvedStart, CompletableFuture<IntervalMap<Long>>> endResolver;
   private final Map<String, ReplicaConnection> connections = new LinkedHashMap<>();
   private final ReadReplicaSelector selector;
   private final IntervalMap<Source> sources = new IntervalMap<>();
@@ -77,7 +78,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
       LoopContext context,
       ControlClient control,
       ResolvedStart start,
-      Supplier<CompletableFuture<IntervalMap<Long>>> endResolver,
+      Function<ResolvedStart, CompletableFuture<IntervalMap<Long>>> endResolver,
       PrefetchQueue queue,
       long totalCreditBytes,
       boolean compression) {
@@ -117,6 +118,20 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     locator.stop();
     context.ticker().removeListener(this);
     closeConnections();
+  }
+
+  /** Continues {@code keptKeys}, starts the other keys of {@code line}, and drops the rest. */
+  void moveTo(IntervalMap<Long> line, IntervalSet keptKeys) {
+    if (stopped) {
+      return;
+    }
+    IntervalSet droppedKeys = keptKeys.getComplement();
+    progress.moveTo(line, keptKeys);
+    losses = new LossTracker(progress.getStart(), progress);
+    selector.setSlice(progress.getUnfinishedIntervals());
+    unsubscribeIntervals(droppedKeys);
+    locator.forgetIntervals(droppedKeys);
+    locator.scheduleLocate();
   }
 
   @Override
@@ -243,6 +258,36 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     }
   }
 
+  /** Replaces each session that has any of {@code intervals} with one for its other intervals. */
+  private void unsubscribeIntervals(IntervalSet intervals) {
+    List<ReplicaConnection> affected =
+        groupSources(intervals, source -> true).keySet().stream()
+            .flatMap(source -> Stream.ofNullable(source.connection()))
+            .filter(ReplicaConnection::isOpen)
+            .distinct()
+            .toList();
+    sources.put(intervals, null);
+    for (ReplicaConnection replaced : affected) {
+      connections.remove(replaced.getAddress());
+      groupSources(IntervalSet.ALL, source -> source.connection() == replaced)
+          .forEach(
+              (source, kept) ->
+                  sources.put(
+                      kept,
+                      new Source(
+                          getOrConnect(replaced.getAddress()),
+                          source.route(),
+                          source.triedAddresses())));
+      // Closing it last keeps the socket open.
+      replaced.close();
+    }
+  }
+
+  private ReplicaConnection getOrConnect(String address) {
+    return connections.computeIfAbsent(
+        address, unused -> new ReplicaConnection(context, address, compression, this));
+  }
+
   private void moveToOtherReplicas(ReplicaConnection connection) {
     context.brokers().markSuspected(connection.getAddress());
     reassignSources(connection);
@@ -267,9 +312,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
       unassignSource(unfinished, route);
       return;
     }
-    ReplicaConnection connection =
-        connections.computeIfAbsent(
-            selected.get(), address -> new ReplicaConnection(context, address, compression, this));
+    ReplicaConnection connection = getOrConnect(selected.get());
     List<String> nowTriedAddresses = new ArrayList<>(triedAddresses);
     nowTriedAddresses.add(selected.get());
     sources.put(unfinished, new Source(connection, route, nowTriedAddresses));
@@ -345,13 +388,14 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     }
   }
 
-  private void onEndResolved(@Nullable IntervalMap<Long> endLine, @Nullable Throwable error) {
+  private void onEndResolved(
+      LossTracker requester, @Nullable IntervalMap<Long> endLine, @Nullable Throwable error) {
     resolvingEnd = false;
     if (stopped) {
       return;
     }
     if (endLine != null) {
-      losses.setTopicEndLine(endLine);
+      requester.setTopicEndLine(endLine);
     } else if (error instanceof RangelogException failure
         && failure.getCode() != ErrorCode.TIMEOUT) {
       onFailure(failure);
@@ -363,11 +407,13 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private void stopIfFinished() {
     if (!resolvingEnd && losses.needsTopicEndLine()) {
       resolvingEnd = true;
+      LossTracker requester = losses;
       var unused =
           endResolver
-              .get()
+              .apply(progress.getStart())
               .whenComplete(
-                  (endLine, error) -> context.loop().execute(() -> onEndResolved(endLine, error)));
+                  (endLine, error) ->
+                      context.loop().execute(() -> onEndResolved(requester, endLine, error)));
     }
     losses.findError().ifPresent(this::onFailure);
     if (progress.getUnfinishedIntervals().isEmpty()) {

@@ -101,6 +101,11 @@ final class Locator {
     }
   }
 
+  /** Makes the next request for {@code intervals} a first one, which does not back off. */
+  void forgetIntervals(IntervalSet intervals) {
+    locatedPositions.put(intervals, null);
+  }
+
   void stop() {
     stopped = true;
   }

@@ -27,6 +27,9 @@ final class PrefetchQueue {
   /** The later items belong to the timeline of {@code start}. */
   record Rebase(ResolvedStart start) implements Item {}
 
+  /** The later items were fetched after the next {@link MovableConsumer#tryMoveTo}. */
+  record Move() implements Item {}
+
   private final EventLoop loop;
   private final long limitBytes;
   private final ReentrantLock lock = new ReentrantLock();
@@ -74,6 +77,10 @@ final class PrefetchQueue {
 
   void addRebase(ResolvedStart start) {
     runLocked(() -> items.add(new Rebase(start)));
+  }
+
+  void addMove() {
+    runLocked(() -> items.add(new Move()));
   }
 
   /** Says that no item follows, because the end was reached or, if not null, {@code error}. */

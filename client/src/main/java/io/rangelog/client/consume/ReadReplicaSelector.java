@@ -25,13 +25,17 @@ final class ReadReplicaSelector {
 
   private final LoopContext context;
   private final Predicate<String> isConnected;
-  private final double sliceFraction;
   private final Map<Integer, Long> ranksByBrokerId = new HashMap<>();
+  private double sliceFraction;
 
   ReadReplicaSelector(LoopContext context, IntervalSet slice, Predicate<String> isConnected) {
     this.context = context;
     this.isConnected = isConnected;
-    this.sliceFraction =
+    setSlice(slice);
+  }
+
+  void setSlice(IntervalSet slice) {
+    sliceFraction =
         slice.getIntervals().stream()
             .mapToDouble(
                 interval -> Math.scalb((double) ((interval.last() - interval.first()) >>> 1), -63))

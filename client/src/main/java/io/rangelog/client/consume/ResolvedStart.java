@@ -25,6 +25,11 @@ public record ResolvedStart(
     this(topicName, cursor, endLine, /* positionsOnly= */ false, /* stopsAtFork= */ false);
   }
 
+  ResolvedStart withPositions(IntervalMap<Long> line) {
+    return new ResolvedStart(
+        topicName, cursor.withPositions(line), endLine, positionsOnly, stopsAtFork);
+  }
+
   ResolvedStart rebaseOnto(Timeline timeline) {
     return new ResolvedStart(
         topicName,

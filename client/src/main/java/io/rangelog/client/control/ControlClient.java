@@ -5,6 +5,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireVersion;
@@ -301,6 +302,7 @@ public final class ControlClient {
           request.hasGetRoutes() || request.hasLocate() || request.getGroupRequest().hasHeartbeat();
       return (isLookup ? LOOKUP_ATTEMPT_TIMEOUT_NANOS : ADMIN_ATTEMPT_TIMEOUT_NANOS)
               * Math.min(3, 1 + silentAttemptCount / 4)
+          + (request.getGroupRequest().hasWatch() ? GroupLimits.MAX_WATCH_TIME.toNanos() : 0)
           + getNetworkDelayNanos();
     }
 

@@ -1,13 +1,13 @@
 package io.rangelog.client.group;
 
 import com.google.protobuf.ByteString;
-import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
+import io.rangelog.client.consume.MovableConsumer;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.ControlClient;
@@ -25,7 +25,7 @@ public record GroupContext(
     ControlClient control,
     PendingCalls calls,
     BarrierRequester barriers,
-    BiFunction<ResolvedStart, ConsumerOptions, Consumer> consumerFactory) {
+    BiFunction<ResolvedStart, ConsumerOptions, MovableConsumer> consumerFactory) {
   EventLoop getLoop() {
     return loopContext.loop();
   }

@@ -1,13 +1,14 @@
 package io.rangelog.client.group;
 
 import com.google.protobuf.ByteString;
-import io.rangelog.client.Consumer;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
+import io.rangelog.client.consume.MovableConsumer;
 import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.TopicCursor;
@@ -17,15 +18,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the workers of one client, and ends them with it. Used on the loop. */
 public final class GroupJoiner {
   private final GroupContext context;
+  private final ControlClientPool controlClients;
   private final Set<GroupSession> sessions = new LinkedHashSet<>();
 
   public GroupJoiner(GroupContext context) {
     this.context = context;
+    this.controlClients = new ControlClientPool(context);
   }
 
   public void joinGroup(
@@ -67,6 +71,7 @@ public final class GroupJoiner {
   /** Ends all workers without telling their coordinators. */
   public void stopWorkers(RangelogException reason) {
     List.copyOf(sessions).forEach(session -> session.stop(reason));
+    controlClients.closeClients();
   }
 
   private void startWorker(
@@ -80,7 +85,15 @@ public final class GroupJoiner {
                 startConsumer(group, options, group.toTopicCursor(line, timeline), end),
             options.checkpointStore() != null);
     Worker worker = new Worker(context.getLoop(), reader, options);
-    GroupSession session = new GroupSession(context, group, options, worker);
+    ControlClient control = controlClients.acquireClient();
+    GroupSession session = new GroupSession(context, control, group, options, worker);
+    var unusedRelease =
+        session.getStopFuture().thenRun(() -> controlClients.releaseClient(control));
+    Consumer<RangelogException> onFailure =
+        error -> {
+          session.stop(error);
+          future.completeExceptionally(error);
+        };
     Runnable onJoined =
         () -> {
           sessions.add(session);
@@ -97,18 +110,18 @@ public final class GroupJoiner {
         onJoined,
         error -> {
           if (error.getCode() != ErrorCode.GROUP_NOT_FOUND) {
-            future.completeExceptionally(error);
+            onFailure.accept(error);
             return;
           }
           context.resolveCursor(
               group,
               options.start(),
-              cursor -> session.joinGroup(cursor, onJoined, future::completeExceptionally),
-              future::completeExceptionally);
+              cursor -> session.joinGroup(cursor, onJoined, onFailure),
+              onFailure);
         });
   }
 
-  private Consumer startConsumer(
+  private MovableConsumer startConsumer(
       GroupId group, GroupOptions options, TopicCursor cursor, @Nullable TopicCursor end) {
     IntervalMap<Long> endLine =
         end == null

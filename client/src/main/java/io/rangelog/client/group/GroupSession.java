@@ -7,6 +7,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
+import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -41,6 +42,8 @@ final class GroupSession implements Ticker.Listener {
   private final GroupId group;
   private final GroupOptions options;
   private final Worker worker;
+  private final ControlClient control;
+  private final AssignmentWatcher watcher;
   private final CompletableFuture<Void> stopFuture = new GuardedFuture<>();
   private final List<Commit> queuedCommits = new ArrayList<>();
   private final List<Commit> sentCommits = new ArrayList<>();
@@ -56,12 +59,19 @@ final class GroupSession implements Ticker.Listener {
   private boolean requesting;
   private boolean closing;
 
-  GroupSession(GroupContext context, GroupId group, GroupOptions options, Worker worker) {
+  GroupSession(
+      GroupContext context,
+      ControlClient control,
+      GroupId group,
+      GroupOptions options,
+      Worker worker) {
     this.context = context;
     this.loop = context.getLoop();
     this.group = group;
     this.options = options;
     this.worker = worker;
+    this.control = control;
+    this.watcher = new AssignmentWatcher(loop, control, group, this::onGenerationEnded);
   }
 
   /** Completes when the session has ended. Any thread may call this. */
@@ -123,6 +133,7 @@ final class GroupSession implements Ticker.Listener {
   /** Ends the session without telling the coordinator. */
   void stop(RangelogException reason) {
     context.loopContext().ticker().removeListener(this);
+    watcher.stop();
     worker.stop(reason);
     stopFuture.complete(null);
     failCommits(sentCommits, reason);
@@ -131,7 +142,17 @@ final class GroupSession implements Ticker.Listener {
 
   @Override
   public void onTick() {
+    if (worker.isJoined()) {
+      watcher.watchGeneration(membership.getWorkerId(), membership.getGeneration());
+    }
     sendNextRequest();
+  }
+
+  private void onGenerationEnded(long generation) {
+    if (generation == membership.getGeneration()) {
+      nextRequestNanos = loop.getMonotonicNanos();
+      sendNextRequest();
+    }
   }
 
   void sendNextRequest() {
@@ -250,20 +271,18 @@ final class GroupSession implements Ticker.Listener {
       Consumer<GroupResponse> onResponse,
       Consumer<RangelogException> onFailure) {
     requesting = true;
-    context
-        .control()
-        .sendRequest(
-            group.createRequest(body),
-            response -> {
-              GroupResponse answer = response.getGroupResponse();
-              Runnable handler = () -> onResponse.accept(answer);
-              if (answer.hasAssignment() && needsTimelineLookup(answer.getAssignment())) {
-                lookUpTimeline(handler, onFailure);
-              } else {
-                finishRequest(handler);
-              }
-            },
-            error -> finishRequest(() -> onFailure.accept(error)));
+    control.sendRequest(
+        group.createRequest(body),
+        response -> {
+          GroupResponse answer = response.getGroupResponse();
+          Runnable handler = () -> onResponse.accept(answer);
+          if (answer.hasAssignment() && needsTimelineLookup(answer.getAssignment())) {
+            lookUpTimeline(handler, onFailure);
+          } else {
+            finishRequest(handler);
+          }
+        },
+        error -> finishRequest(() -> onFailure.accept(error)));
   }
 
   /**
@@ -284,25 +303,23 @@ final class GroupSession implements Ticker.Listener {
    */
   private void lookUpTimeline(Runnable onRebased, Consumer<RangelogException> onFailure) {
     Set<Timeline> storedTimelines = worker.getUnknownTimelines();
-    context
-        .control()
-        .sendRequest(
-            ControlRequest.newBuilder()
-                .setTopicId(group.topicId())
-                .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
-            response -> {
-              worker.rebaseOnto(
-                  Timeline.fromBytes(response.getRoutes().getTimeline()), storedTimelines);
-              finishRequest(onRebased);
-            },
-            error -> finishRequest(() -> onFailure.accept(error)));
+    control.sendRequest(
+        ControlRequest.newBuilder()
+            .setTopicId(group.topicId())
+            .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
+        response -> {
+          worker.rebaseOnto(
+              Timeline.fromBytes(response.getRoutes().getTimeline()), storedTimelines);
+          finishRequest(onRebased);
+        },
+        error -> finishRequest(() -> onFailure.accept(error)));
   }
 
   private void finishRequest(Runnable handler) {
     requesting = false;
     if (!stopFuture.isDone()) {
       handler.run();
-      if (closing || !queuedCommits.isEmpty()) {
+      if (closing || !queuedCommits.isEmpty() || worker.getProgress().canRelease()) {
         sendNextRequest();
       }
     }

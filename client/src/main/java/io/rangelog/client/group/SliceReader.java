@@ -5,6 +5,7 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.consume.MovableConsumer;
 import io.rangelog.client.consume.TimelineForkedException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -18,17 +19,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads the keys of a worker's current assignment, and tracks what was polled and committed. A
- * change of keys replaces the plain consumer. Not thread-safe.
+ * change of keys moves the running consumer, so the other keys keep flowing. Not thread-safe.
  */
 final class SliceReader {
   private static final Logger LOG = LoggerFactory.getLogger(SliceReader.class);
 
-  private final BiFunction<IntervalMap<Long>, Timeline, Consumer> consumerFactory;
+  private final BiFunction<IntervalMap<Long>, Timeline, MovableConsumer> consumerFactory;
   private final boolean usesStore;
   private Assignment assignment = Assignment.NONE;
   private Object epoch = new Object();
-  private @Nullable Consumer consumer;
+  private @Nullable MovableConsumer consumer;
   private boolean suspended;
+
+  /**
+   * The revoked keys that are no longer read. Those with uncommitted records flow until the next
+   * commit, since they could not move before it.
+   */
+  private IntervalSet stoppedKeys = IntervalSet.EMPTY;
 
   /** Of the assignment, the consumer and both lines. */
   private Timeline timeline = Timeline.INITIAL;
@@ -43,11 +50,14 @@ final class SliceReader {
   /** The store's checkpoint for the current generation; null until it is claimed. */
   private @Nullable Checkpoint checkpoint;
 
+  /** What the store had after this worker's last claim or commit. */
+  private IntervalMap<Long> storedLine = new IntervalMap<>();
+
   /** The batch after a loss is empty, so that its commit passes the loss and no record. */
   private boolean passedLoss;
 
   SliceReader(
-      BiFunction<IntervalMap<Long>, Timeline, Consumer> consumerFactory, boolean usesStore) {
+      BiFunction<IntervalMap<Long>, Timeline, MovableConsumer> consumerFactory, boolean usesStore) {
     this.consumerFactory = consumerFactory;
     this.usesStore = usesStore;
   }
@@ -60,8 +70,13 @@ final class SliceReader {
     return committedLine;
   }
 
-  @Nullable Consumer getConsumer() {
-    return consumer;
+  /** Returns null if no consumer runs, or if it must not be polled before a claim. */
+  @Nullable Consumer getReadableConsumer() {
+    return awaitsCheckpoint() ? null : consumer;
+  }
+
+  long getPrefetchedBytes() {
+    return consumer == null ? 0 : consumer.getPrefetchedBytes();
   }
 
   Timeline getTimeline() {
@@ -88,12 +103,14 @@ final class SliceReader {
     }
     assignment = newAssignment.rebaseOnto(timeline);
     committedLine = PositionLines.raiseLine(assignment.line(), committedLine);
-    restartAt(PositionLines.raiseLine(assignment.line(), polledLine));
+    checkpoint = null;
+    stoppedKeys = stoppedKeys.intersect(assignment.revokedKeys());
+    continueAt(PositionLines.raiseLine(assignment.line(), polledLine));
   }
 
-  /** Closes the consumer until the next read. With a store, a consumer starts only at a claim. */
+  /** Closes the consumer until the next read. */
   void suspendConsumer() {
-    if (consumer != null && !usesStore) {
+    if (consumer != null) {
       startLine = computePolledLine();
       closeConsumer();
       suspended = true;
@@ -102,7 +119,8 @@ final class SliceReader {
 
   void resumeConsumer() {
     if (suspended) {
-      restartAt(startLine);
+      suspended = false;
+      continueAt(startLine);
     }
   }
 
@@ -129,15 +147,21 @@ final class SliceReader {
     TopicCursor cursor = GroupId.decodeCursor(claimed.cursor());
     adoptLaterTimeline(cursor.timeline());
     checkpoint = claimed;
-    startLine = cursor.rebaseOnto(timeline).positions();
+    IntervalMap<Long> claimedLine = cursor.rebaseOnto(timeline).positions();
     // A store that was restored is behind the cluster's copy.
-    committedLine = startLine;
-    consumer = startConsumer(startLine);
+    committedLine = claimedLine;
+    // Where the store is unchanged, the consumer has passed no record since.
+    IntervalSet unchangedKeys =
+        needsRewind() ? IntervalSet.EMPTY : PositionLines.findEqualKeys(claimedLine, storedLine);
+    storedLine = claimedLine;
+    continueAt(
+        PositionLines.raiseLine(
+            claimedLine, PositionLines.restrictLine(getConsumerLine(), unchangedKeys)));
   }
 
   WorkerBatch readBatch(int maxRecordCount) {
     resumeConsumer();
-    if (consumer == null || passedLoss) {
+    if (consumer == null || awaitsCheckpoint() || passedLoss) {
       passedLoss = false;
       return createEmptyBatch();
     }
@@ -145,27 +169,8 @@ final class SliceReader {
     try {
       batch =
           new WorkerBatch(createOrigin(startLine, checkpoint), consumer.pollNow(maxRecordCount));
-    } catch (TimelineForkedException e) {
-      rebaseOnto(e.getTimeline());
-      return createEmptyBatch();
-    } catch (DataLostException e) {
-      // Until a later batch is committed, a rewind or another worker reports the loss again.
-      IntervalMap<Long> resumeLine = GroupId.toLine(e.getResumeCursor());
-      closeConsumer();
-      startLine = PositionLines.raiseLine(startLine, resumeLine);
-      consumer = startConsumer(resumeLine);
-      passedLoss = !usesStore;
-      throw e;
     } catch (RangelogException e) {
-      if (e.getCode() != ErrorCode.RESOURCE_EXHAUSTED) {
-        throw e;
-      }
-      // Only this consumer is new. The worker is running, so it waits for a free connection.
-      LOG.warn("A worker retries its reads after a refusal: {}", e.getMessage());
-      IntervalMap<Long> line = GroupId.toLine(consumer.getCursor());
-      closeConsumer();
-      startLine = PositionLines.raiseLine(startLine, line);
-      consumer = startConsumer(line);
+      recoverOrThrow(e, consumer.hasUnappliedMove());
       return createEmptyBatch();
     }
     if (!batch.isEmpty()) {
@@ -193,6 +198,10 @@ final class SliceReader {
 
   void markCommitted(IntervalMap<Long> line) {
     committedLine = PositionLines.raiseLine(committedLine, line);
+    if (!stoppedKeys.equals(assignment.revokedKeys())) {
+      stoppedKeys = assignment.revokedKeys();
+      continueAt(computePolledLine());
+    }
   }
 
   /** Makes the next poll read the store again, unless {@code batch} is committed before it. */
@@ -206,6 +215,7 @@ final class SliceReader {
   void markStored(Checkpoint expected, Checkpoint next) {
     IntervalMap<Long> line = GroupId.decodeCursor(next.cursor()).rebaseOnto(timeline).positions();
     markCommitted(line);
+    storedLine = line;
     if (expected.equals(checkpoint)) {
       checkpoint = next;
     }
@@ -214,20 +224,25 @@ final class SliceReader {
     }
   }
 
-  /** Returns whether keys are revoked, and every record that was polled for them is committed. */
+  /** Returns whether keys are revoked and stopped, and their polled records are committed. */
   boolean canRelease() {
-    IntervalSet revokedKeys = assignment.revokedKeys();
-    if (revokedKeys.isEmpty() || lastBatch == null) {
-      return !revokedKeys.isEmpty();
+    return !stoppedKeys.isEmpty()
+        && stoppedKeys.equals(assignment.revokedKeys())
+        && isCommitted(stoppedKeys);
+  }
+
+  private boolean isCommitted(IntervalSet keys) {
+    if (lastBatch == null) {
+      return true;
     }
     // With a store, the next owner's claim would make the open batch fail for all its keys.
     return !usesStore
-        && coversLine(
-            committedLine, PositionLines.restrictLine(computeLine(lastBatch), revokedKeys));
+        && coversLine(committedLine, PositionLines.restrictLine(computeLine(lastBatch), keys));
   }
 
   boolean isAtEnd() {
     return consumer != null
+        && !awaitsCheckpoint()
         && consumer.isAtEnd()
         && !needsRewind()
         && assignment.revokedKeys().isEmpty();
@@ -247,25 +262,64 @@ final class SliceReader {
     }
   }
 
-  private Consumer startConsumer(IntervalMap<Long> line) {
-    return consumerFactory.apply(line, timeline);
+  private void recoverOrThrow(RangelogException error, boolean isForOtherKeys) {
+    if (error instanceof TimelineForkedException fork) {
+      rebaseOnto(fork.getTimeline());
+    } else if (isForOtherKeys) {
+      replaceConsumer(getConsumerLine());
+    } else if (error instanceof DataLostException loss) {
+      // Until a later batch is committed, a rewind or another worker reports the loss again.
+      replaceConsumer(GroupId.toLine(loss.getResumeCursor()));
+      passedLoss = !usesStore;
+      throw error;
+    } else if (error.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
+      // Only this consumer is new. The worker is running, so it waits for a free connection.
+      LOG.warn("A worker retries its reads after a refusal: {}", error.getMessage());
+      replaceConsumer(getConsumerLine());
+    } else {
+      throw error;
+    }
+  }
+
+  private boolean awaitsCheckpoint() {
+    return usesStore && checkpoint == null;
+  }
+
+  private IntervalMap<Long> getConsumerLine() {
+    return consumer == null ? new IntervalMap<>() : GroupId.toLine(consumer.getCursor());
   }
 
   private IntervalMap<Long> computePolledLine() {
-    return consumer == null
-        ? startLine
-        : PositionLines.mergeLines(startLine, GroupId.toLine(consumer.getCursor()));
+    return PositionLines.mergeLines(startLine, getConsumerLine());
+  }
+
+  private void replaceConsumer(IntervalMap<Long> line) {
+    closeConsumer();
+    continueAt(PositionLines.raiseLine(startLine, line));
   }
 
   private void restartAt(IntervalMap<Long> line) {
-    suspended = false;
     closeConsumer();
     checkpoint = null;
+    continueAt(line);
+  }
+
+  /** Reads the keys of {@code line} that are not stopped, from its positions. */
+  private void continueAt(IntervalMap<Long> line) {
     startLine = line;
+    if (usesStore || isCommitted(assignment.revokedKeys())) {
+      stoppedKeys = assignment.revokedKeys();
+    }
+    // Only a claim tells where new keys start. Until then, the present ones keep prefetching.
     IntervalMap<Long> activeLine =
-        PositionLines.restrictLine(line, assignment.revokedKeys().getComplement());
-    if (!usesStore && !activeLine.isEmpty()) {
-      consumer = startConsumer(activeLine);
+        PositionLines.restrictLine(
+            awaitsCheckpoint() ? getConsumerLine() : line,
+            PositionLines.getKeys(line).subtract(stoppedKeys));
+    if (suspended || activeLine.isEmpty()) {
+      closeConsumer();
+    } else if (consumer == null || !consumer.tryMoveTo(activeLine)) {
+      closeConsumer();
+      consumer = consumerFactory.apply(activeLine, timeline);
     }
   }
 

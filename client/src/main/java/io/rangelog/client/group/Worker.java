@@ -172,6 +172,7 @@ final class Worker {
     if (isCurrent) {
       reader.markCommitted(reader.computeLine(batch));
       batchSizeLimit.markCommitted();
+      watchReadiness();
     }
     return isCurrent;
   }
@@ -215,6 +216,10 @@ final class Worker {
     }
   }
 
+  synchronized boolean isJoined() {
+    return reader.getAssignment().isJoined();
+  }
+
   synchronized boolean isAtEnd() {
     return endConfirmed && hasLease() && reader.isAtEnd();
   }
@@ -227,8 +232,7 @@ final class Worker {
   }
 
   synchronized long getPrefetchedBytes() {
-    Consumer consumer = reader.getConsumer();
-    return consumer == null ? 0 : consumer.getPrefetchedBytes();
+    return reader.getPrefetchedBytes();
   }
 
   synchronized Progress getProgress() {
@@ -324,7 +328,7 @@ final class Worker {
     if (readiness == null) {
       return;
     }
-    Consumer consumer = reader.getConsumer();
+    Consumer consumer = reader.getReadableConsumer();
     if (canClaim() || reader.needsRewind()) {
       loop.execute(this::signalReadiness);
     } else if (consumer != null && hasLease() && (isAtEnd() || !consumer.isAtEnd())) {

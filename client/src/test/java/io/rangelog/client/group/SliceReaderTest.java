@@ -2,9 +2,9 @@ package io.rangelog.client.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.client.Consumer;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.consume.MovableConsumer;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -41,16 +41,17 @@ class SliceReaderTest {
     assertThat(startLines).containsExactly(line, line);
   }
 
-  private Consumer createRefusedConsumer(IntervalMap<Long> line, Timeline timeline) {
+  private MovableConsumer createRefusedConsumer(IntervalMap<Long> line, Timeline timeline) {
     startLines.add(line);
-    return (Consumer)
+    return (MovableConsumer)
         Proxy.newProxyInstance(
-            Consumer.class.getClassLoader(),
-            new Class<?>[] {Consumer.class},
+            MovableConsumer.class.getClassLoader(),
+            new Class<?>[] {MovableConsumer.class},
             (proxy, method, arguments) ->
                 switch (method.getName()) {
                   case "getCursor" -> GROUP.toCursor(line, Timeline.INITIAL);
                   case "close" -> null;
+                  case "hasUnappliedMove" -> false;
                   default -> throw new RangelogException(ErrorCode.RESOURCE_EXHAUSTED, "no socket");
                 });
   }

@@ -45,6 +45,18 @@ public final class PositionLines {
     return mergeLines(line, restrictLine(other, getKeys(line)));
   }
 
+  /** Returns the keys that have the same position in both lines. */
+  public static IntervalSet findEqualKeys(IntervalMap<Long> line, IntervalMap<Long> other) {
+    return IntervalSet.copyOf(
+        line.getEntries().stream()
+            .flatMap(
+                entry ->
+                    other.getEntries(entry.interval()).stream()
+                        .filter(otherEntry -> otherEntry.value().equals(entry.value())))
+            .map(IntervalMap.Entry::interval)
+            .toList());
+  }
+
   /** Returns the lowest position of a line that is not empty. */
   public static long findMinPosition(IntervalMap<Long> line) {
     return line.getEntries().stream().mapToLong(IntervalMap.Entry::value).min().orElseThrow();

@@ -43,9 +43,13 @@ class ConsumerGroupTest {
   void keyMovesOnlyAfterItsRecordsAreCommittedWhileOtherKeysFlow() {
     TestWorker first = new TestWorker(run, DEFAULTS);
     producer.sendAndWait(Keys.UPPER);
-    first.waitForBatch();
+    GroupBatch earlierBatch = first.waitForBatch();
     TestWorker second = new TestWorker(run, DEFAULTS);
     run.runFor(REBALANCE_TIME);
+    // A revoked key flows until the next commit, and then waits for one that covers its records.
+    SentRecord uncommitted = producer.sendAndWait(Keys.UPPER);
+    assertThat(first.toRecords(first.waitForBatch())).containsExactly(uncommitted);
+    assertThat(first.commit(earlierBatch)).isTrue();
     SentRecord moved = producer.sendAndWait(Keys.UPPER);
     SentRecord kept = producer.sendAndWait(Keys.LOWER);
     run.runFor(Duration.ofSeconds(10));

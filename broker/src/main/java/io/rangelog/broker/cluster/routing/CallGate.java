@@ -114,7 +114,7 @@ public final class CallGate {
     return switch (request.getBodyCase()) {
       case JOIN, RESET, DELETE -> true;
       // A heartbeat carries its worker's whole state, and is valid only while that is a member.
-      case HEARTBEAT, DESCRIBE, LIST_GROUPS, BODY_NOT_SET -> false;
+      case HEARTBEAT, WATCH, DESCRIBE, LIST_GROUPS, BODY_NOT_SET -> false;
     };
   }
 }

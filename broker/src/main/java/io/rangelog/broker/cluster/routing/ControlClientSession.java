@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster.routing;
 
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -13,7 +14,6 @@ import java.util.function.Consumer;
 
 /** One CLIENT_CONTROL connection. It stops reading while too many requests are unanswered. */
 public final class ControlClientSession implements ConnectionHandler {
-  private static final int MAX_IN_FLIGHT_REQUESTS = 256;
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
   private final Connection connection;
@@ -43,7 +43,7 @@ public final class ControlClientSession implements ConnectionHandler {
     ControlRequest request =
         Messages.parseRequest(ControlRequest.parser(), ControlRequest.getDescriptor(), payload);
     long requestId = request.getRequestId();
-    if (++inFlightCount == MAX_IN_FLIGHT_REQUESTS) {
+    if (++inFlightCount == Limits.MAX_UNANSWERED_CONTROL_REQUESTS) {
       connection.setReadEnabled(false);
     }
     router.accept(request, response -> sendResponse(requestId, response));
@@ -66,7 +66,7 @@ public final class ControlClientSession implements ConnectionHandler {
     }
     connection.send(
         FrameType.CONTROL_RESPONSE, response.toBuilder().setRequestId(requestId).build());
-    if (inFlightCount-- == MAX_IN_FLIGHT_REQUESTS) {
+    if (inFlightCount-- == Limits.MAX_UNANSWERED_CONTROL_REQUESTS) {
       connection.setReadEnabled(true);
     }
   }

@@ -1,0 +1,92 @@
+package io.rangelog.broker.consumergroup;
+
+import io.rangelog.protocol.IntervalSet;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/**
+ * Remembers a group's slices from before workers left, so that their replacements get the same
+ * ones. A rolling restart then ends with the slices that it began with. Not replicated.
+ */
+final class StickySlices {
+  /** After this, the group has been scaled down, and its present slices are the ones to keep. */
+  private static final long VACANCY_TIMEOUT_NANOS = 120_000_000_000L;
+
+  private record Slice(String workerName, IntervalSet keys) {}
+
+  private final Map<Long, Slice> slicesByWorkerId = new LinkedHashMap<>();
+
+  /** By the ID of the worker that has left, in the order of leaving. */
+  private final Map<Long, Slice> vacantSlices = new LinkedHashMap<>();
+
+  private long lastLeaveNanos;
+
+  /** Replaces all remembered slices with {@code targets}, which has one for each worker. */
+  void rememberSlices(Collection<GroupMember> workers, List<IntervalSet> targets) {
+    vacantSlices.clear();
+    slicesByWorkerId.clear();
+    int index = 0;
+    for (GroupMember worker : workers) {
+      IntervalSet keys = targets.get(index++);
+      if (!keys.isEmpty()) {
+        slicesByWorkerId.put(worker.workerId(), new Slice(worker.name(), keys));
+      }
+    }
+  }
+
+  void vacateSlice(long workerId, long nowNanos) {
+    Slice slice = slicesByWorkerId.remove(workerId);
+    if (slice != null) {
+      vacantSlices.put(workerId, slice);
+      lastLeaveNanos = nowNanos;
+    }
+  }
+
+  boolean hasVacancy() {
+    return !vacantSlices.isEmpty();
+  }
+
+  boolean hasExpiredVacancy(long nowNanos) {
+    return hasVacancy() && nowNanos - lastLeaveNanos >= VACANCY_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Returns the targets of {@code workers}, changed so that each has the {@code availableKeys} of
+   * its remembered slice. A new worker fills the vacancy of its name, or else the oldest one.
+   */
+  List<IntervalSet> restoreSlices(List<GroupMember> workers, IntervalSet availableKeys) {
+    fillVacancies(workers, (worker, slice) -> worker.name().equals(slice.workerName()));
+    fillVacancies(workers, (_, _) -> true);
+    IntervalSet rememberedKeys = GroupMember.uniteKeys(workers, this::getRememberedKeys);
+    return workers.stream()
+        .map(
+            worker ->
+                getRememberedKeys(worker)
+                    .intersect(availableKeys)
+                    .union(worker.targetKeys().subtract(rememberedKeys)))
+        .toList();
+  }
+
+  private void fillVacancies(List<GroupMember> workers, BiPredicate<GroupMember, Slice> matches) {
+    for (GroupMember worker : workers) {
+      if (!slicesByWorkerId.containsKey(worker.workerId())) {
+        vacantSlices.entrySet().stream()
+            .filter(vacancy -> matches.test(worker, vacancy.getValue()))
+            .findFirst()
+            .map(vacancy -> vacantSlices.remove(vacancy.getKey()))
+            .ifPresent(
+                slice ->
+                    slicesByWorkerId.put(
+                        worker.workerId(), new Slice(worker.name(), slice.keys())));
+      }
+    }
+  }
+
+  private IntervalSet getRememberedKeys(GroupMember worker) {
+    Slice slice = slicesByWorkerId.get(worker.workerId());
+    return slice == null ? IntervalSet.EMPTY : slice.keys();
+  }
+}

@@ -1,0 +1,16 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.protocol.IntervalMap;
+
+/** A consumer whose keys can change while it runs. */
+public interface MovableConsumer extends Consumer {
+  /**
+   * Makes the non-empty {@code line} the cursor. Keys that are at their position already keep their
+   * prefetched records. Returns false, and changes nothing, if the consumer has an end.
+   */
+  boolean tryMoveTo(IntervalMap<Long> line);
+
+  /** Returns whether an error of the latest poll is from before a move, and so for other keys. */
+  boolean hasUnappliedMove();
+}
