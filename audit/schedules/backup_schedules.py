@@ -82,8 +82,7 @@ def run_return_to_smaller_cluster(cluster):
         broker.restore_disk()
     start_brokers(*founders)
     topic.probe_answers(10)
-    for broker in founders:
-        cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.declare_restore()
     cluster.wait_until_healthy()
     assert not topic.list_missing_records(Reader(topic).read_to_end()), "LOST"
 
@@ -119,10 +118,14 @@ def run_cluster_restore(cluster, broker_count="3", *options):
         if "reboot" in options:
             broker.reboot_machine()
     start_brokers(*brokers)
+    cluster.declare_restore()
     cluster.wait_until_healthy()
     for batch in kept.batches[backup_batch_count:]:
         kept.store_batch(batch)
     assert len(late_reader.read_to_end().records) == 1000, "a later cursor skips the retries"
+    assert late_reader.loss_count == 1, "a later cursor gets no single DATA_LOST"
+    for topic in cluster.topics:
+        assert not topic.list_missing_records(Reader(topic).read_to_end()), "LOST"
 
 
 def run_upgrade(cluster, old_launcher):

@@ -348,6 +348,10 @@ class Cluster:
             self.loss_accepted_time = min(self.loss_accepted_time, time.monotonic())
         assert self.run_command("broker", "declare-lost", broker.id, *options).returncode == 0
 
+    def declare_restore(self):
+        self.loss_accepted_time = min(self.loss_accepted_time, time.monotonic())
+        assert self.run_command("cluster", "restore").returncode == 0
+
     def accept_awaited_losses(self):
         """Runs each `declare-lost` that `cluster status` still proposes."""
         for broker in self.brokers:

@@ -88,6 +88,21 @@ public interface Admin {
 
   CompletableFuture<BrokerLost> declareBrokerLostAsync(int brokerId, boolean acceptDataLoss);
 
+  /**
+   * Declares that the brokers run on restored data directories, and accepts the loss of everything
+   * that was written after their backup. Each consumer gets {@link ErrorCode#DATA_LOST} once. The
+   * call returns when lost records can be resent. Repeating it changes nothing unless a broker has
+   * restarted since.
+   *
+   * <p>It fails with {@link ErrorCode#TIMEOUT} and without effect if a broker does not answer that
+   * is neither decommissioned nor declared lost. After any other timeout, repeat it.
+   */
+  default void restoreCluster() {
+    awaitResult(restoreClusterAsync());
+  }
+
+  CompletableFuture<Void> restoreClusterAsync();
+
   /** Undoes a drain or decommission. */
   default void activateBroker(int brokerId) {
     awaitResult(activateBrokerAsync(brokerId));

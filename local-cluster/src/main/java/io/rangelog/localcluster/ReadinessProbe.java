@@ -2,12 +2,14 @@ package io.rangelog.localcluster;
 
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.Hello;
@@ -18,6 +20,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
 import io.rangelog.runtime.netty.TlsContext;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -75,8 +78,12 @@ final class ReadinessProbe implements AutoCloseable {
         : Optional.empty();
   }
 
-  /** Returns why the broker at {@code address} is not ready, or nothing if it is. */
-  Optional<String> findProblem(String address, List<Integer> expectedBrokerIds) {
+  /**
+   * Returns why the broker at {@code address} is not ready, or nothing if it is.
+   *
+   * @throws IOException if only an operator can make it ready
+   */
+  Optional<String> findProblem(String address, List<Integer> expectedBrokerIds) throws IOException {
     ControlResponse response = sendRequest(address, STATUS_REQUEST);
     if (!response.hasClusterStatus()) {
       return Optional.of(response.getFailure().getMessage());
@@ -93,6 +100,13 @@ final class ReadinessProbe implements AutoCloseable {
     if (!aliveBrokerIds.containsAll(expectedBrokerIds) || status.getShardsCount() == 0) {
       return Optional.of(
           "it knows " + status.getShardsCount() + " shards and live brokers " + aliveBrokerIds);
+    }
+    if (status.getShardsList().stream().anyMatch(ClusterStatus.Shard::getNeedsRestore)) {
+      throw new IOException(
+          "the brokers %s --bootstrap %s"
+              .formatted(
+                  Findings.describeWait(DiskWait.newBuilder().setNeedsRestore(true).build()),
+                  address));
     }
     return status.getShardsList().stream()
         .filter(

@@ -6,6 +6,8 @@ import java.util.List;
 
 /** Classifies the findings of a health report. */
 public final class Findings {
+  public static final String RESTORE_COMMAND = "rangelog cluster restore";
+
   private Findings() {}
 
   /**
@@ -13,6 +15,9 @@ public final class Findings {
    * needs the flag if any of {@code allWaits} does, since it is otherwise refused.
    */
   public static List<String> listCommands(DiskWait wait, List<DiskWait> allWaits) {
+    if (wait.getNeedsRestore()) {
+      return List.of(RESTORE_COMMAND);
+    }
     return wait.getBrokerIdsList().stream()
         .map(id -> formatCommand(id, allWaits.stream().anyMatch(each -> needsDataLoss(each, id))))
         .toList();
@@ -33,6 +38,11 @@ public final class Findings {
 
   /** Returns the rest of a sentence about whatever waits. */
   public static String describeWait(DiskWait wait) {
+    if (wait.getNeedsRestore()) {
+      return "run on data directories that were restored, or moved without their state directories."
+          + " To continue without what was written after the backup, start all brokers and run: "
+          + RESTORE_COMMAND;
+    }
     return "wait for the disks of the brokers %s. Start them, or if those disks are gone for good or damaged, run: %s"
         .formatted(wait.getBrokerIdsList(), String.join("; ", listCommands(wait, List.of(wait))));
   }

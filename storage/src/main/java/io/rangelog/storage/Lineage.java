@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * that memory and the history also hold a machine ID.
  */
 public final class Lineage {
-  static final long MAX_PROCESS_COUNT = 1 << 24;
+  public static final long MAX_PROCESS_COUNT = 1 << 24;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Lineage.class);
 
@@ -232,13 +232,7 @@ public final class Lineage {
     StoredLineages stored = storedHistory.stored();
     long lastStartNumber = persistentMemory.getValue(START_NUMBER_SLOT);
     if (isFromOtherMachine(stored)) {
-      if (!stored.getStopped()) {
-        return WriteLoss.POSSIBLY_TRUNCATED;
-      }
-      // An equal start number belongs to another process, whose writes the directory lacks.
-      return isSameBoot || lastStartNumber >= stored.getStartNumber()
-          ? WriteLoss.RESTORED
-          : WriteLoss.UNDETECTABLE;
+      return stored.getStopped() ? WriteLoss.RESTORED : WriteLoss.POSSIBLY_TRUNCATED;
     }
     if (isSameBoot || lastStartNumber > stored.getStartNumber()) {
       return WriteLoss.RESTORED;

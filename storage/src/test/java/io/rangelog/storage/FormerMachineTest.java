@@ -93,7 +93,7 @@ final class FormerMachineTest {
     primary.rebootSystem();
     Directory moved = standby.runProcess(backup, 10).addStop();
 
-    assertThat(primary.detectLoss(moved)).isEqualTo(WriteLoss.UNDETECTABLE);
+    assertThat(primary.detectLoss(moved)).isEqualTo(WriteLoss.RESTORED);
   }
 
   @ParameterizedTest

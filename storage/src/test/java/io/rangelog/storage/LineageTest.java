@@ -148,7 +148,7 @@ final class LineageTest {
     fixture.syncWrites();
     fixture.disk.moveToNewMachine();
     Lineage moved = fixture.restart().getLineage();
-    assertThat(moved.getLossSince(first.getIncarnation())).isEqualTo(WriteLoss.UNDETECTABLE);
+    assertThat(moved.getLossSince(first.getIncarnation())).isEqualTo(WriteLoss.RESTORED);
     fixture.writeStream(2, 1, 10);
 
     fixture.disk.moveToNewMachine();

@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.liveness.SwimDriver;
 import io.rangelog.broker.cluster.loss.DeclareLostHandler;
 import io.rangelog.broker.cluster.loss.LossTable;
+import io.rangelog.broker.cluster.loss.RestoreHandler;
 import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
@@ -83,13 +84,19 @@ final class ClusterMember implements ControlPlane {
     this.requests = new RequestRouter(local, environment.store(), environment.directory(), leaders);
     DeclareLostHandler declareLostHandler =
         new DeclareLostHandler(environment, lossTable, leaders, requests);
+    RestoreHandler restoreHandler = new RestoreHandler(environment, lossTable, requests);
     // No leadership is involved: the client sends its ticket to this broker only.
     this.declareLostGate =
         new CallGate(
             local.getLoop().getRandom(),
             Runnable::run,
-            (request, responder) ->
-                declareLostHandler.onRequest(request.getDeclareBrokerLost(), responder));
+            (request, responder) -> {
+              if (request.hasRestoreCluster()) {
+                restoreHandler.onRequest(responder);
+              } else {
+                declareLostHandler.onRequest(request.getDeclareBrokerLost(), responder);
+              }
+            });
     this.reports = new ReportRouter(local, leaders);
     this.registrar = new Registrar(local, environment.store(), leaders);
   }
@@ -126,7 +133,7 @@ final class ClusterMember implements ControlPlane {
   }
 
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
-    if (request.hasDeclareBrokerLost()) {
+    if (request.hasDeclareBrokerLost() || request.hasRestoreCluster()) {
       declareLostGate.onRequest(request, responder);
     } else {
       requests.routeRequest(request, responder);

@@ -3,10 +3,14 @@ package io.rangelog.broker.cluster;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.storage.Lineage;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What operators have declared with {@code broker declare-lost}. Each list is sorted. */
+/**
+ * What operators have declared with {@code broker declare-lost} and {@code cluster restore}. Each
+ * list is sorted.
+ */
 public record DeclaredLosses(LossDeclarations declarations) {
   public static final DeclaredLosses NONE =
       new DeclaredLosses(LossDeclarations.getDefaultInstance());
@@ -22,7 +26,10 @@ public record DeclaredLosses(LossDeclarations declarations) {
 
   /** Returns whether any loss or damage has been accepted. */
   public boolean hasAcceptance() {
-    return declarations.getAcceptedDiskIdsCount() + declarations.getAcceptedIncarnationsCount() > 0;
+    return declarations.getAcceptedDiskIdsCount()
+            + declarations.getAcceptedIncarnationsCount()
+            + declarations.getAcceptedDamageIdsCount()
+        > 0;
   }
 
   /** Returns whether the disk is lost, and data that only it held may be given up. */
@@ -38,6 +45,20 @@ public record DeclaredLosses(LossDeclarations declarations) {
   /** Returns whether the damage with the {@link #computeDamageId} was known at an acceptance. */
   public boolean isKnownDamage(long damageId) {
     return declarations.getAcceptedDamageIdsList().contains(damageId);
+  }
+
+  /** Returns whether {@code cluster restore} has accepted the rollback that began the lineage. */
+  public boolean isRestoreDeclared(long lineageId) {
+    return isKnownDamage(computeRestoreId(lineageId))
+        || isKnownDamage(computeRestoreId(lineageId + Lineage.MAX_PROCESS_COUNT));
+  }
+
+  /**
+   * Returns the damage ID of the rollback that began the lineage of {@code incarnation}. Peers know
+   * only the incarnation, so the processes of one lineage have one of two IDs.
+   */
+  public static long computeRestoreId(long incarnation) {
+    return computeDamageId(/* streamId= */ 0, incarnation / Lineage.MAX_PROCESS_COUNT);
   }
 
   /**

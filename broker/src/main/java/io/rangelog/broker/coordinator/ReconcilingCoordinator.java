@@ -72,10 +72,12 @@ final class ReconcilingCoordinator implements ShardCoordinator {
     this.loop = new TermLoop(context.getLoop());
     this.services = Services.createServices(context, config, loop, metadata, rangeBudget, _ -> {});
     this.successorFactory = successorFactory;
+    // The loss then contains the position to which a restore lowers the cursors that are ahead.
+    this.forgottenPosition = metadata.getRestorePosition();
     for (Topic topic : services.metadata().getTopics()) {
       for (OpenStream stream : topic.getOpenStreams()) {
         if (stream.getStreamId() < services.metadata().getLossFloorId()) {
-          copiesByStream.put(stream, new SurvivingCopies(services.brokers(), stream.getReplicas()));
+          copiesByStream.put(stream, new SurvivingCopies(services.brokers(), stream));
         }
       }
     }
@@ -200,7 +202,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
       return;
     }
     proposed = true;
-    RebuildPlanner.planChanges(services, inventory, brokerIds, forgottenPosition)
+    RebuildPlanner.planChanges(services, inventory, brokerIds, forgottenPosition, copiesByStream)
         .forEach(services.proposer()::propose);
     services
         .proposer()

@@ -167,6 +167,10 @@ public final class ShardMetadata {
     return timeline;
   }
 
+  public long getRestorePosition() {
+    return restorePosition;
+  }
+
   /** Returns whether the whole cluster has been restored since the stream's creation. */
   public boolean precedesClusterRestore(long streamId) {
     return ShardIds.getLocalId(streamId) <= restoreStreamNumber;

@@ -358,8 +358,6 @@ public final class StreamReplica {
           .setLastPosition(position)
           .setFenceRoundId(fenceRoundId)
           .setRolledBack(loss.compareTo(WriteLoss.RESTORED) >= 0)
-          .setRestoredAfterIncarnation(loss == WriteLoss.RESTORED)
-          .setPossiblyTruncated(loss == WriteLoss.POSSIBLY_TRUNCATED)
           .setStoppedAfterIncarnation(
               lineage.containsStopAfter(context.getNamedIncarnation(getDescriptor())))
           .setLineageId(lineage.getId());

@@ -22,7 +22,8 @@ final class AccessRules {
   static Requirement getRequirement(ControlRequest request) {
     return switch (request.getBodyCase()) {
       case GET_CLUSTER_STATUS, LIST_TOPICS -> new Requirement.AnyToken();
-      case SET_BROKER_MODE, DECLARE_BROKER_LOST, INIT_CLUSTER -> new Requirement.ClusterAdmin();
+      case SET_BROKER_MODE, DECLARE_BROKER_LOST, RESTORE_CLUSTER, INIT_CLUSTER ->
+          new Requirement.ClusterAdmin();
       // With some findings filtered out, a broker could seem safe to stop when it is not.
       case GET_HEALTH ->
           request.getGetHealth().getBrokerIdsCount() > 0
@@ -71,6 +72,7 @@ final class AccessRules {
           NEW_TICKET,
           BROKER_MODE,
           BROKER_LOST,
+          RESTORE_APPLIED,
           CLUSTER_STATUS,
           TOPIC_STATE,
           ROUTES,

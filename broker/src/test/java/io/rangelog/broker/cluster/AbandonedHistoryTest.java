@@ -36,7 +36,7 @@ class AbandonedHistoryTest {
     cluster.brokers.forEach(TestBroker::crash);
     cluster.brokers.forEach(
         broker -> broker.disk.restoreSnapshot(restoredBackups.get(broker.getBrokerId())));
-    cluster.startAll().writeName(cluster.getBroker(0), "present");
+    cluster.restoreAll().writeName(cluster.getBroker(0), "present");
     cluster.runFor(2_000);
   }
 
@@ -93,7 +93,7 @@ class AbandonedHistoryTest {
     SimulatedDisk originalDisk = subject.disk;
     subject.disk = new SimulatedDisk(cluster.scheduler.splitRandom());
     cluster.brokers.forEach(broker -> moveBackupToNewMachine(broker, backups));
-    cluster.startAll().writeName(subject, "present");
+    cluster.restoreAll().writeName(subject, "present");
     cluster.runFor(2_000);
     subject.crash();
     subject.disk = originalDisk;
@@ -139,7 +139,7 @@ class AbandonedHistoryTest {
     cluster.runFor(1_000);
     abandonedBackups = takeSnapshots();
     cluster.brokers.forEach(broker -> moveBackupToNewMachine(broker, restoredBackups));
-    cluster.startAll().writeName(cluster.getBroker(0), "present");
+    cluster.restoreAll().writeName(cluster.getBroker(0), "present");
     cluster.runFor(2_000);
 
     assertAbandonedBackupStops(cluster.getBroker(3));
@@ -156,7 +156,7 @@ class AbandonedHistoryTest {
     cluster.runFor(1_000);
     abandonedBackups = takeSnapshots();
     cluster.brokers.forEach(broker -> moveBackupToNewMachine(broker, restoredBackups));
-    cluster.startAll().runFor(2_000);
+    cluster.restoreAll().runFor(2_000);
     TestBroker subject = cluster.brokers.getLast();
     moveBackupToNewMachine(subject, abandonedBackups);
 

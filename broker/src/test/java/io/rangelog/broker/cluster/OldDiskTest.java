@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Invariant I8 for metadata. */
 class OldDiskTest {
@@ -228,7 +227,6 @@ class OldDiskTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-metadata-fork.md", withExceptions = AssertionError.class)
   void backupsFromBeforeTheClusterGrewDoNotLeadAloneOnNewMachines() {
     List<TestBroker> founders = restoreFoundersAfterGrowth(true);
     founders.forEach(TestBroker::crash);
@@ -416,7 +414,7 @@ class OldDiskTest {
     cluster.brokers.forEach(
         broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
 
-    assertThat(cluster.startAll().readNames(subject)).containsExactly("saved");
+    assertThat(cluster.restoreAll().readNames(subject)).containsExactly("saved");
   }
 
   @Test

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A shard continues by itself after a complete restore, and after no other loss of a majority. */
+/** A shard whose majority is rolled back continues only after a command. */
 class RestoreTest {
   /** What happens to the machine of a restored disk. */
   enum Machine {
@@ -51,13 +51,13 @@ class RestoreTest {
 
   @ParameterizedTest
   @EnumSource
-  void completeRestoreNeedsNoCommandWhateverBecameOfOneMachine(Machine machine) {
+  void completeRestoreNeedsOneCommandWhateverBecameOfOneMachine(Machine machine) {
     takeBackupsAndWriteName();
     for (TestBroker changed : cluster.brokers) {
       restoreBackups(cluster.brokers);
       machine.change.accept(changed.disk);
 
-      assertThat(cluster.startAll().readNames(changed)).containsExactly("saved");
+      assertThat(cluster.restoreAll().readNames(changed)).containsExactly("saved");
       cluster.runFor(2_000);
     }
   }
@@ -89,11 +89,12 @@ class RestoreTest {
           return FrameInterceptor.Action.DELIVER;
         });
 
-    cluster.startAll().runFor(2_000);
+    (isRestore ? cluster.restoreAll() : cluster.startAll()).runFor(2_000);
 
     assertThat(entries)
-        .filteredOn(LogEntry::getClusterRestored)
+        .filteredOn(entry -> entry.getEpochId() != 0)
         .isNotEmpty()
+        .allMatch(entry -> entry.getClusterRestored() == isRestore)
         .allMatch(entry -> entry.getWatermarks().getCoversAllBrokers() == isRestore);
   }
 
@@ -143,7 +144,7 @@ class RestoreTest {
   void earlierMoveOfTheWholeClusterDoesNotExcuseSnapshotsOfTheVoters() {
     cluster.brokers.forEach(TestBroker::crash);
     cluster.brokers.forEach(broker -> broker.disk.moveToNewMachine());
-    cluster.startAll();
+    cluster.restoreAll();
 
     snapshotsOfAllRunningVotersNeedAnAcceptance(Machine.REPLACED);
   }
@@ -152,7 +153,7 @@ class RestoreTest {
   void earlierCompleteRestoreDoesNotExcuseAPartialOne() {
     takeBackupsAndWriteName();
     restoreBackups(cluster.brokers);
-    cluster.startAll().writeName(voters.getFirst(), "lost");
+    cluster.restoreAll().writeName(voters.getFirst(), "lost");
     cluster.runFor(1_000);
 
     restoreBackups(voters);
@@ -194,7 +195,7 @@ class RestoreTest {
   }
 
   @Test
-  void gracefulMoveOfTwoVotersNeedsNoCommandAlthoughOneLags() {
+  void gracefulMoveOfTwoVotersWithoutTheirStateDirectoriesNeedsAnAcceptance() {
     stopGracefully(voters.getFirst());
     cluster.waitUntilHealthy(3_000);
     cluster.writeName(voters.getLast(), "saved");
@@ -202,7 +203,10 @@ class RestoreTest {
 
     voters.subList(0, 2).forEach(voter -> voter.disk.moveToNewMachine());
 
-    assertThat(cluster.startAll().readNames(voters.getLast())).containsExactly("saved");
+    cluster.runFor(3_000);
+
+    assertWaitUntilAcceptance(voters.getFirst());
+    assertThat(cluster.readNames(voters.getLast())).containsExactly("saved");
   }
 
   @ParameterizedTest

@@ -10,6 +10,7 @@ import io.rangelog.protocol.proto.CreateTopic;
 import io.rangelog.protocol.proto.DeclareBrokerLost;
 import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.ListTopics;
+import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.simulated.Scheduler;
@@ -74,6 +75,21 @@ final class TestCluster {
     }
     waitUntilHealthy(5_000);
     return this;
+  }
+
+  /** Starts the brokers on restored disks, which must not serve until {@code cluster restore}. */
+  TestCluster restoreAll() {
+    brokers.stream().filter(broker -> !broker.isRunning()).forEach(TestBroker::startProcess);
+    waitForStatus(
+        status -> status.getShardsList().stream().allMatch(ClusterStatus.Shard::getNeedsRestore),
+        10_000);
+    assertThat(findCoordinator(0)).isNull();
+    ControlResponse response =
+        callBroker(
+            brokers.getFirst(),
+            ControlRequest.newBuilder().setRestoreCluster(RestoreCluster.getDefaultInstance()));
+    assertThat(response.getRestoreApplied()).as("%s", response).isTrue();
+    return startAll();
   }
 
   /** Does what {@code cluster init} does, on every running broker. */

@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -95,6 +94,20 @@ public final class ClusterCommand {
     }
   }
 
+  @Command(
+      name = "restore",
+      description =
+          "Declares that the brokers run on restored data directories, and accepts the loss of everything that was written after their backup. This cannot be undone.")
+  void restoreCluster(@Mixin ClusterOptions cluster) throws IOException {
+    try (RangelogClient client = RangelogClient.connect(cluster.createConfig())) {
+      client.getAdmin().restoreCluster();
+    }
+    streams
+        .error()
+        .println(
+            "The cluster is restored. Each consumer gets DATA_LOST once, and producers can resend the records that followed the backup.");
+  }
+
   @Command(name = "down", description = "Stops the brokers of a directory, and keeps their data.")
   void stopCluster(
       @Option(
@@ -116,20 +129,12 @@ public final class ClusterCommand {
   void showStatus(
       @Mixin ReportOptions report,
       @Option(
-              names = "--dir",
-              paramLabel = "DIR",
-              description = "Take the addresses and credentials from a local cluster's directory.")
-          @Nullable Path directory,
-      @Option(
               names = "--traffic",
               description = "Add the bytes that each broker has sent to peers.")
           boolean includesTraffic,
-      @Mixin ClientOptions clientOptions)
+      @Mixin ClusterOptions cluster)
       throws IOException {
-    ClientConfig config =
-        directory == null
-            ? clientOptions.createConfigBuilder().build()
-            : createClientConfig(LocalCluster.open(directory), clientOptions);
+    ClientConfig config = cluster.createConfig();
     try (RangelogClient client = RangelogClient.connect(config)) {
       ClusterStatus status = client.getAdmin().getClusterStatus();
       ObjectNode description = Reports.describeCluster(status);
@@ -139,7 +144,8 @@ public final class ClusterCommand {
             description,
             status,
             address ->
-                clientOptions
+                cluster
+                    .clientOptions
                     .createConfigBuilder(address)
                     .setSecurity(config.security())
                     .setClusterId(ClusterIds.formatId(status.getClusterId()))
@@ -147,14 +153,5 @@ public final class ClusterCommand {
       }
       report.printReport(description, streams);
     }
-  }
-
-  private static ClientConfig createClientConfig(LocalCluster cluster, ClientOptions options)
-      throws IOException {
-    return options
-        .createConfigBuilder(cluster.getBootstrap())
-        .setSecurity(cluster.getCredentials().readClientSecurity())
-        .setClusterId(cluster.findClusterId().orElse(""))
-        .build();
   }
 }

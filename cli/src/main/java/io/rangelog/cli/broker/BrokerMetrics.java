@@ -225,6 +225,9 @@ final class BrokerMetrics {
                         id ->
                             dataLossByBrokerId.merge(
                                 id, Findings.needsDataLoss(wait, id), Boolean::logicalOr)));
+    boolean needsRestore =
+        Stream.concat(groupWaits.stream(), health.getFindingsList().stream().map(Finding::getWait))
+            .anyMatch(DiskWait::getNeedsRestore);
     dataLossByBrokerId.forEach(
         (brokerId, needsDataLoss) ->
             addGauge(
@@ -234,7 +237,9 @@ final class BrokerMetrics {
                 "broker",
                 brokerId.toString(),
                 "command",
-                Findings.formatCommand(brokerId, needsDataLoss)));
+                needsRestore
+                    ? Findings.RESTORE_COMMAND
+                    : Findings.formatCommand(brokerId, needsDataLoss)));
   }
 
   MetricSnapshots createSnapshots() {

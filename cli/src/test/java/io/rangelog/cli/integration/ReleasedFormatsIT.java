@@ -5,6 +5,8 @@ import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static io.rangelog.cli.integration.NumberedRecords.formatSummary;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.cli.CommandResult;
+import io.rangelog.localcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -64,30 +67,76 @@ class ReleasedFormatsIT {
         });
   }
 
+  @Test
+  void restoresABackupOfTheLastReleaseOnNewMachinesWithOneCommand() throws Throwable {
+    runOnRelease(
+        "0.2.0",
+        () -> {
+          deleteFiles(getStateDirectory(), "*");
+          CommandResult.runCommand("cluster", "up", "--dir=" + directory)
+              .requireFailure("CLUSTER_NOT_READY", "rangelog cluster restore");
+
+          CommandResult.runCommand("cluster", "restore", "--dir=" + directory).requireSuccess();
+
+          cluster.startCluster(directory, 3);
+          assertThat(produceRecords(2000)).isEqualTo(formatSummary(0, 2000, 0));
+          produceRecords(2100);
+          CommandResult read =
+              cluster.tryCommand("consume parcels --until-end --group billing", "");
+          assertThat(read.error()).containsOnlyOnce("may have been lost");
+          assertExactRecords(readFile("before-billing.jsonl") + read.output(), 0, 2100);
+        });
+  }
+
   private void runOnRelease(String release, Executable test) throws Throwable {
-    deleteWatermarks();
     extractArchive("/released/" + release + ".tar.gz");
     try (FileChannel lockFile =
         FileChannel.open(PORT_LOCK_FILE, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       lockFile.lock();
+      resetMachine();
       try {
         test.execute();
       } finally {
         cluster.killBrokers();
+        LocalCluster.open(directory).close();
       }
     }
   }
 
-  /** An earlier test's watermarks would reveal the archive as an old backup of its cluster. */
-  private static void deleteWatermarks() throws IOException {
+  /**
+   * Puts this machine into the state of the archive's after a reboot. The files of an earlier test
+   * would reveal the archive as an old backup of its cluster.
+   */
+  private void resetMachine() throws IOException {
+    deleteFiles(getStateDirectory(), "*");
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.toList()) {
+        String name = file.getFileName().toString();
+        if (file.getParent().endsWith("state/rangelog")) {
+          Files.copy(file, getStateDirectory().resolve(name));
+        } else if (name.startsWith("state-raft-root-")) {
+          deleteFiles(
+              Path.of("/dev/shm"),
+              name.replaceFirst("state-raft-root-(\\p{XDigit}+).*", "rangelog-*$1*"));
+        }
+      }
+    }
+  }
+
+  private static Path getStateDirectory() throws IOException {
     Path stateDirectory = Path.of(System.getenv("XDG_STATE_HOME"), "rangelog");
     assertThat(stateDirectory)
         .as("state directory of this test JVM")
         .startsWithRaw(Path.of("target").toAbsolutePath());
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(Files.createDirectories(stateDirectory))) {
-      for (Path file : files) {
-        Files.delete(file);
+    return Files.createDirectories(stateDirectory);
+  }
+
+  private static void deleteFiles(Path parent, String glob) throws IOException {
+    if (Files.isDirectory(parent)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(parent, glob)) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
       }
     }
   }

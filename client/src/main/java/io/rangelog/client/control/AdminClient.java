@@ -21,6 +21,7 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.protocol.proto.ListSeals;
 import io.rangelog.protocol.proto.ListTopics;
+import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
@@ -114,6 +115,13 @@ public final class AdminClient implements Admin {
         DeclareBrokerLost.newBuilder().setBrokerId(brokerId).setAcceptDataLoss(acceptDataLoss);
     return submitRequest(
         ControlRequest.newBuilder().setDeclareBrokerLost(body), ControlResponse::getBrokerLost);
+  }
+
+  @Override
+  public CompletableFuture<Void> restoreClusterAsync() {
+    return submitRequest(
+        ControlRequest.newBuilder().setRestoreCluster(RestoreCluster.getDefaultInstance()),
+        response -> null);
   }
 
   @Override

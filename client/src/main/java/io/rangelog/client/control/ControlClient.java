@@ -215,7 +215,7 @@ public final class ControlClient {
 
     /** Repeats the request with the ticket that {@code source} has delivered. */
     void useTicket(Link source, long ticket) {
-      if (request.hasDeclareBrokerLost() && link != source) {
+      if (isDeclaration() && link != source) {
         return;
       }
       attemptTimer.cancel();
@@ -233,7 +233,11 @@ public final class ControlClient {
      * broker that receives it, so no other broker can invalidate its ticket.
      */
     boolean isPinnedToLink() {
-      return request.hasDeclareBrokerLost() && request.getTicket() != 0;
+      return isDeclaration() && request.getTicket() != 0;
+    }
+
+    private boolean isDeclaration() {
+      return request.hasDeclareBrokerLost() || request.hasRestoreCluster();
     }
 
     /** The new request ID discards the answers to earlier tickets, which do not cover this one. */

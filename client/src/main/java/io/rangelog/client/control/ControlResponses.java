@@ -32,6 +32,7 @@ final class ControlResponses {
           case LIST_SEALS -> response.hasSealList();
           case SET_BROKER_MODE -> response.hasBrokerMode();
           case DECLARE_BROKER_LOST -> response.hasBrokerLost();
+          case RESTORE_CLUSTER -> response.getRestoreApplied();
           case GET_HEALTH -> response.hasHealth();
           case GROUP_REQUEST -> response.hasGroupResponse();
           default -> false;

@@ -111,14 +111,29 @@ final class Ballot {
             .filter(voter -> !disks.isDeclaredLost(voter))
             .map(voter -> Objects.requireNonNull(grantorsByDisk.get(voter.withoutLineage())))
             .toList();
-    LogEntry.Builder entry = LogEntry.newBuilder();
-    if (evidence.mayBeClusterRestore()) {
-      entry.setClusterRestored(true).setWatermarks(evidence.computeWatermarks());
+    LogEntry.Builder entry =
+        LogEntry.newBuilder().setEntriesLost(mayLackEntries(disks::isDeclaredLost));
+    if (entry.getEntriesLost() && evidence.areAllRespondersRestored()) {
+      entry
+          .setClusterRestored(true)
+          .setWatermarks(evidence.computeWatermarks())
+          .setRestoredTerm(getCommittedTerm());
     }
     return entry
         .setMembership(new Membership(ensureSecondVoter(voters), List.of()).toProto())
-        .setEpochId(epochIds.getAsLong())
-        .setEntriesLost(mayLackEntries(disks::isDeclaredLost));
+        .setEpochId(epochIds.getAsLong());
+  }
+
+  /**
+   * Returns the first entry for a restore that no disk has detected. Streams may be committing
+   * blocks above the watermarks, so these are no upper bound of the surviving positions.
+   */
+  LogEntry.Builder createRestoreEntry(long epochId) {
+    return createFirstEntry(() -> epochId)
+        .setEpochId(epochId)
+        .setEntriesLost(true)
+        .setClusterRestored(true)
+        .setWatermarks(evidence.computeWatermarks().toBuilder().clearCoversAllBrokers());
   }
 
   /**
@@ -163,7 +178,11 @@ final class Ballot {
                 ? mayLackEntries(isMissing)
                 : !listFailedQuorums(isMissing).isEmpty())
             || absent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
-    return brokerIds.isEmpty() ? null : new ElectionWait(brokerIds, needsDataLoss);
+    return brokerIds.isEmpty() ? null : new ElectionWait(brokerIds, needsDataLoss, needsRestore());
+  }
+
+  private boolean needsRestore() {
+    return evidence.areAllRespondersRestored() && !listFailedQuorums(_ -> false).isEmpty();
   }
 
   /** Repeats the request, with backoff, to the members that have not granted it. */

@@ -23,12 +23,6 @@ public interface DiskRegistry {
    */
   boolean isRolledBackSince(long lineageId);
 
-  /** Returns whether any such loss was not the restore of a stopped broker's backup. */
-  boolean isDamagedSince(long lineageId);
-
-  /** Returns whether the worst such loss is a change of machine without a graceful stop. */
-  boolean isPossiblyTruncatedSince(long lineageId);
-
   /**
    * Returns whether the local broker has known a leader of the group, and its disk has since been
    * neither restored from a backup nor moved to another machine.

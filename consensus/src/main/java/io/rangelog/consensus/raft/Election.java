@@ -43,6 +43,9 @@ final class Election {
   /** Whether {@code voteBallot} has a term that is safe for a unanimous win. */
   private boolean termJumped;
 
+  /** The term whose first entry declares a restore if this member wins it, or 0. */
+  private long restoreTerm;
+
   /** Kept only to tell what the group waits for. It still receives responses. */
   private @Nullable Ballot timedOutBallot;
 
@@ -132,8 +135,18 @@ final class Election {
     if (preVoteBallot == null || !termJumped) {
       return context.getTerm() + 1;
     }
-    long jump = random.nextLong(MIN_TERM_JUMP, MAX_TERM_JUMP) << TERM_JUMP_SHIFT;
-    return Math.max(context.getTerm(), preVoteBallot.getCommittedTerm()) + 1 + jump;
+    return jumpTerm(Math.max(context.getTerm(), preVoteBallot.getCommittedTerm()));
+  }
+
+  /** Returns the term in which to ask for votes for {@link RaftNode#declareRestore}. */
+  long selectRestoreTerm() {
+    termJumped = true;
+    restoreTerm = jumpTerm(context.getTerm());
+    return restoreTerm;
+  }
+
+  private long jumpTerm(long term) {
+    return term + 1 + (random.nextLong(MIN_TERM_JUMP, MAX_TERM_JUMP) << TERM_JUMP_SHIFT);
   }
 
   /**
@@ -168,7 +181,10 @@ final class Election {
 
   /** Returns the first entry of the term that this member has won. */
   LogEntry.Builder createFirstEntry() {
-    return Objects.requireNonNull(voteBallot).createFirstEntry(this::createEpochId);
+    Ballot ballot = Objects.requireNonNull(voteBallot);
+    return context.getTerm() == restoreTerm
+        ? ballot.createRestoreEntry(createEpochId())
+        : ballot.createFirstEntry(this::createEpochId);
   }
 
   private long createEpochId() {
@@ -285,8 +301,7 @@ final class Election {
     return response
         .setRolledBack(disks.isRolledBackSince(lineageId))
         .setPossiblyRestored(disks.mayHaveBeenRestoredSince(lineageId))
-        .setDamaged(disks.isDamagedSince(lineageId))
-        .setPossiblyTruncated(disks.isPossiblyTruncatedSince(lineageId))
+        .setDamaged(disks.isRolledBackSince(lineageId))
         .setExcludedFromRestore(disks.isExcludedFromRestore())
         .setWatermarks(disks.getWatermarks())
         .setAnnouncedTerm(disks.getAnnouncedTerm())

@@ -58,8 +58,11 @@ final class LossEvidence {
             .allMatch(response -> getLogEnd(response).compareTo(end) <= 0);
   }
 
-  /** Returns whether every responder may have been restored, or moved to another machine. */
-  boolean mayBeClusterRestore() {
+  /**
+   * Returns whether every responder was restored, or moved to another machine, since it last knew a
+   * leader. That excuses no loss. It only proves that none of them serves the group's streams.
+   */
+  boolean areAllRespondersRestored() {
     return responsesByMember.values().stream().noneMatch(VoteResponse::getExcludedFromRestore);
   }
 
@@ -91,35 +94,14 @@ final class LossEvidence {
 
   /**
    * Returns whether missing and rolled-back voters are a majority, which may have held the only
-   * copies of an entry. The exception is a restore of the whole cluster: no voter is missing or
-   * damaged, and no disk knows of a committed entry beyond the backups.
+   * copies of an entry.
    */
   boolean hasLostQuorum(Membership membership, Predicate<MemberId> isMissing) {
-    if (!membership.hasMajority(isMissing.or(this::isRolledBack))) {
-      return false;
-    }
-    return membership.voters().stream()
-            .anyMatch(isMissing.or(voter -> hasSuccessorResponse(voter, this::isDamaged)))
-        || !holdsCommittedEntries(
-            responder ->
-                membership.findMemberOnDisk(responder).filter(this::isRolledBack).isPresent());
-  }
-
-  /** A snapshot of a running broker is a backup only as part of a restore of the whole cluster. */
-  private boolean isDamaged(VoteResponse response) {
-    return response.getDamaged() || (response.getPossiblyTruncated() && !mayBeClusterRestore());
+    return membership.hasMajority(isMissing.or(this::isRolledBack));
   }
 
   private static LogPosition getLogEnd(VoteResponse response) {
     return new LogPosition(response.getLastTerm(), response.getLastIndex());
-  }
-
-  private boolean holdsCommittedEntries(Predicate<MemberId> isSelected) {
-    return responsesByMember.entrySet().stream()
-        .filter(entry -> isSelected.test(entry.getKey()))
-        .map(Map.Entry::getValue)
-        .map(LossEvidence::getLogEnd)
-        .anyMatch(end -> end.compareTo(committedPosition) >= 0);
   }
 
   private boolean hasSuccessorResponse(MemberId voter, Predicate<VoteResponse> condition) {

@@ -30,6 +30,8 @@ final class PersistentRaftState {
   /** Counts the changes of term and vote. */
   private long voteVersion;
 
+  private long firstVoteTerm = Long.MAX_VALUE;
+
   private long writtenVoteVersion;
   private long durableVoteVersion;
   private long writtenCommitIndex;
@@ -100,6 +102,14 @@ final class PersistentRaftState {
     term = newTerm;
     vote = newVote;
     voteVersion++;
+    if (newVote != null) {
+      firstVoteTerm = Math.min(firstVoteTerm, newTerm);
+    }
+  }
+
+  /** Returns the first term in which this process has voted, or {@link Long#MAX_VALUE}. */
+  long getFirstVoteTerm() {
+    return firstVoteTerm;
   }
 
   /** Returns whether the term, the vote and all entries that preceded them are durable. */

@@ -173,8 +173,8 @@ final class RaftLog {
               .setIndex(getLastIndex() + 1)
               .setTerm(entry.getTerm())
               .setClusterRestored(entry.getClusterRestored());
-      if (!entry.getEntriesLost()) {
-        jump.setPreviousTerm(getLastTerm());
+      if (!entry.getEntriesLost() || entry.hasRestoredTerm()) {
+        jump.setPreviousTerm(Math.max(getLastTerm(), entry.getRestoredTerm()));
       }
       termJumps.add(jump.build());
     }

@@ -213,6 +213,28 @@ public final class RaftNode<R> {
     return askLeader(role -> role.startTransfer(target));
   }
 
+  /**
+   * Makes a group that has detected no rollback continue as after a restore: the leader campaigns
+   * again, with a first entry that reports lost entries. Another member may win, so the host
+   * repeats the call on each leader until it returns true.
+   *
+   * @return whether this member leads, and the group has committed a restore during this process.
+   *     The call then has no effect, since a disk cannot be restored under a running process.
+   */
+  public boolean declareRestore() {
+    if (leader == null || !leader.equals(announcedLeader)) {
+      return false;
+    }
+    if (log.getRestoreTerm() >= durableState.getFirstVoteTerm()) {
+      return true;
+    }
+    clock.updateTime();
+    enterTerm(election.selectRestoreTerm(), self);
+    election.startVote(/* transfer= */ true);
+    host.requestFlush();
+    return false;
+  }
+
   /** Lets a removed member campaign until it is told of its removal again, as after a restart. */
   public void clearRemoval() {
     removalIndex = 0;

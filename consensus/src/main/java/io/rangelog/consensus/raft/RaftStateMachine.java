@@ -27,7 +27,10 @@ public interface RaftStateMachine<R> {
    */
   default void onEpochStarted(long epochId) {}
 
-  /** Follows {@link #onEpochStarted} if no disk has contradicted a restore of the whole cluster. */
+  /**
+   * Precedes {@link #onEntriesLost} if the cause is a restore of the whole cluster. In the logs of
+   * release 0.2.0, it also occurs without a loss.
+   */
   default void onClusterRestored(Watermarks watermarks) {}
 
   /** Serializes the whole state into a new array. */

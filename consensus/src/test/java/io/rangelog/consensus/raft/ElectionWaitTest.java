@@ -13,10 +13,12 @@ class ElectionWaitTest {
   void lateResponsesOfRunningVotersAreNoReasonToAcceptALoss() {
     cluster.dropFilter = _ -> true;
     cluster.runForMillis(5000);
-    assertThat(candidate.node.findElectionWait()).isEqualTo(new ElectionWait(List.of(1, 2), true));
+    assertThat(candidate.node.findElectionWait())
+        .isEqualTo(new ElectionWait(List.of(1, 2), true, false));
 
     candidate.reportedRunningMembers = List.of(cluster.getMember(1).id);
-    assertThat(candidate.node.findElectionWait()).isEqualTo(new ElectionWait(List.of(2), false));
+    assertThat(candidate.node.findElectionWait())
+        .isEqualTo(new ElectionWait(List.of(2), false, false));
 
     candidate.reportedRunningMembers = cluster.founders;
     assertThat(candidate.node.findElectionWait()).isNull();

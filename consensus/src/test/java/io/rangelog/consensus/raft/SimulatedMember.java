@@ -148,17 +148,7 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
-  public boolean isDamagedSince(long lineageId) {
-    return false;
-  }
-
-  @Override
   public boolean isRolledBackSince(long lineageId) {
-    return false;
-  }
-
-  @Override
-  public boolean isPossiblyTruncatedSince(long lineageId) {
     return false;
   }
 

@@ -135,10 +135,15 @@ public record Timeline(long forkCount, List<Fork> forks) {
       if (sourceFork != null && !sourceFork.equals(fork)) {
         boolean mayBeForgotten =
             fork.position() != Fork.LOSS_POSITION && source.hasLossUnknownTo(this);
-        return mayBeForgotten ? getLastFork() : fork;
+        return mayBeForgotten ? findLatestFork() : fork;
       }
     }
-    return getLastFork();
+    return findLatestFork();
+  }
+
+  /** A restore adds two forks with one ID, of which the first has the position. */
+  private Fork findLatestFork() {
+    return forks.stream().filter(fork -> fork.id() == getLastFork().id()).findFirst().orElseThrow();
   }
 
   private Fork getLastFork() {

@@ -107,6 +107,10 @@ public final class History {
     lossAccepted |= acceptDataLoss;
   }
 
+  public void addRestoreRequest() {
+    lossAccepted = true;
+  }
+
   /** Returns the brokers' span budget, beyond which no deduplication window is promised. */
   public int getMaxSpanCount() {
     return maxSpanCount;

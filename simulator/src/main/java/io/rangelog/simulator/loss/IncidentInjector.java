@@ -44,7 +44,7 @@ record IncidentInjector(
   }
 
   /** Takes the runbook's backup, lets the cluster continue, and restores every data directory. */
-  Incident.ClusterRestore restoreCluster() {
+  Incident.ClusterRestore restoreCluster(RecoveryOperator operator) {
     List<BrokerHost> brokers = cluster.getBrokers();
     boolean graceful = stopBrokers(brokers);
     long backupNanos = scheduler.getNowNanos();
@@ -65,6 +65,7 @@ record IncidentInjector(
     listener.accept("CLUSTER_RESTORE: on %s machines".formatted(movesDisks ? "new" : "the same"));
     long restoreNanos = scheduler.getNowNanos();
     startBrokers(brokers);
+    operator.declareRestore();
     return new Incident.ClusterRestore(backupNanos, restoreNanos, graceful, erasedEnds);
   }
 

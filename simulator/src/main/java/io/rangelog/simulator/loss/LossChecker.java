@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 
 /**
  * Judges one topic after its incidents. A record that was acknowledged or delivered may be missing
- * only if a restore dropped it, or if no disk held it after an accepted loss. In the second case,
- * every application that has not received it must have been told.
+ * only if a restore dropped it, or if no disk held it after an accepted loss. In both cases, every
+ * application that has not received it must have been told.
  *
  * @param finalRead a read from earliest to the end, after the last incident
  * @param runningReads the consumers and groups that ran through the incidents
@@ -54,7 +54,11 @@ record LossChecker(
 
   private boolean isSkipped(ReadLog read, ReadLog.Delivery delivery) {
     return listAppearances(delivery).stream()
-        .noneMatch(stored -> read.hasReceived(stored) || hasReceivedDroppedRetry(read, stored));
+        .noneMatch(
+            stored ->
+                read.hasReceived(stored)
+                    || hasReceivedDroppedRetry(read, stored)
+                    || (mayHavePassed(read, stored) && read.isReportedBehindCursor(stored)));
   }
 
   private List<StoredRecord> listAppearances(ReadLog.Delivery delivery) {
@@ -83,7 +87,7 @@ record LossChecker(
 
   /**
    * Returns whether {@code read} may have passed {@code stored} while a closure excluded it, and no
-   * disk can prove that any more. The result only selects the message of a violation.
+   * disk can prove that any more. Such a record must lie in a reported span.
    */
   private boolean mayHavePassed(ReadLog read, StoredRecord stored) {
     return incidents.stream()
@@ -139,7 +143,10 @@ record LossChecker(
     for (StoredRecord stored : candidates) {
       for (Incident incident : laterIncidents) {
         if (incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored)) {
-          return;
+          if (listUninformedReads(stored).isEmpty()) {
+            return;
+          }
+          reason = "no DATA_LOST covered it after a restore for " + listUninformedReads(stored);
         }
         if (incident instanceof Incident.DiskLoss loss && loss.hasDestroyed(stored)) {
           List<ReadLog> uninformedReads = listUninformedReads(stored);

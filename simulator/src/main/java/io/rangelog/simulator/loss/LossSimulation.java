@@ -100,7 +100,7 @@ public final class LossSimulation {
           new IncidentInjector(
               scheduler, cluster, workload, ledger, random.split(), this::handleFault);
       if (Draws.drawChance(random, 0.3)) {
-        incidents.add(injector.restoreCluster());
+        incidents.add(injector.restoreCluster(operator));
         operator.waitForHealth();
       } else {
         Incident.DiskLoss loss = injector.loseDisks();

@@ -126,6 +126,18 @@ final class ReadLog {
     return reports.stream().anyMatch(report -> report.liesAbove(keyHash, stored.position()));
   }
 
+  /**
+   * Returns whether a report has named the position of {@code stored} after the cursor passed it.
+   */
+  boolean isReportedBehindCursor(StoredRecord stored) {
+    long keyHash = stored.record().getKeyHash();
+    return reports.stream()
+        .anyMatch(
+            report ->
+                report.liesAbove(keyHash, stored.position())
+                    && report.covers(keyHash, stored.position()));
+  }
+
   boolean hasReceived(StoredRecord stored) {
     return deliveries.contains(new Delivery(stored.record(), stored.position()));
   }

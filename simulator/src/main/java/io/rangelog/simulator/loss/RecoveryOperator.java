@@ -28,9 +28,25 @@ record RecoveryOperator(
   /** By this time after its start, a broker is known to be alive and has replied. */
   private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** Runs no command, as after a restore of the whole cluster. */
+  /** Runs no command. */
   void waitForHealth() {
     pollUntilHealthy(_ -> {});
+  }
+
+  /** Repeats {@code cluster restore} until it succeeds. */
+  void declareRestore() {
+    long deadlineNanos = getScheduler().getNowNanos() + RECOVERY_TIMEOUT_NANOS;
+    history.addRestoreRequest();
+    CompletableFuture<?> call = getAdmin().restoreClusterAsync();
+    if (Draws.drawChance(random, 0.2)) {
+      restartRandomBroker();
+    }
+    while (!waitForCall(call, ErrorCode.TIMEOUT)) {
+      if (getScheduler().getNowNanos() > deadlineNanos) {
+        throw new Violation(Property.CONVERGENCE, "the restore fails: %s", call.exceptionNow());
+      }
+      call = getAdmin().restoreClusterAsync();
+    }
   }
 
   /** Declares the awaited disks lost, and replaces the destroyed machines. */

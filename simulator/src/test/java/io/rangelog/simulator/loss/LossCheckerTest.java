@@ -80,8 +80,11 @@ class LossCheckerTest {
   }
 
   @Test
-  void acceptsADroppedRecordFromAfterTheBackup() {
+  void acceptsADroppedRecordFromAfterTheBackupOnlyInsideAReportedLoss() {
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of()));
+    assertViolation("no DATA_LOST covered it after a restore");
+
+    reportLoss(99, 100, finalRead, runningRead);
     assertThat(checkRecords()).isOne();
   }
 
@@ -134,6 +137,7 @@ class LossCheckerTest {
     finalRead.addDelivery(new ReadLog.Delivery(record, 100));
     ledger.addAppearance(record, 2, 200);
     runningRead.addDelivery(new ReadLog.Delivery(record, 200));
+    reportLoss(100, 200, finalRead);
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of(1L, 99L)));
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ false, Map.of(1L, 100L)));
     assertUnexplainedSkip();

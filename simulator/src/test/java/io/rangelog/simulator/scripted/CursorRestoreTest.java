@@ -1,9 +1,9 @@
 package io.rangelog.simulator.scripted;
 
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.GroupConsumer;
@@ -13,8 +13,6 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,18 +59,19 @@ class CursorRestoreTest {
 
   private void assertCursorsYieldNewRecords() {
     produceRecord("abandoned");
-    Consumer running = createConsumer(StartPosition.earliest());
-    assertThat(pollValues(running)).containsExactly("saved", "abandoned");
+    ResumingConsumer running = createConsumer(StartPosition.earliest());
+    assertThat(running.pollValues()).containsExactly("saved", "abandoned");
     Cursor cursor = running.getCursor();
     cluster.setClockOffset(Duration.ofDays(-1));
 
     restore.run();
     produceRecord("present");
 
-    assertThat(pollValues(createConsumer(StartPosition.after(cursor)))).containsExactly("present");
-    assertThat(pollValues(running)).containsExactly("present");
-    assertThat(pollValues(createConsumer(StartPosition.earliest())))
-        .containsExactly("saved", "present");
+    assertThat(createConsumer(StartPosition.after(cursor)).pollValues())
+        .containsExactly(DATA_LOST, "present");
+    assertThat(running.pollValues()).containsExactly(DATA_LOST, "present");
+    assertThat(createConsumer(StartPosition.earliest()).pollValues())
+        .containsExactly("saved", DATA_LOST, "present");
   }
 
   private RangelogClient createClient() {
@@ -84,18 +83,9 @@ class CursorRestoreTest {
     cluster.await(producer.trySend(new byte[1], value.getBytes(UTF_8)));
   }
 
-  private Consumer createConsumer(StartPosition start) {
-    return cluster.await(
-        createClient().createConsumerAsync(TOPIC, start, ConsumerOptions.createDefault()));
-  }
-
-  private List<String> pollValues(Consumer consumer) {
-    List<String> values = new ArrayList<>();
-    for (int count = 0; count < 50; count++) {
-      consumer.pollNow().forEach(record -> values.add(new String(record.getValue(), UTF_8)));
-      cluster.runFor(Duration.ofMillis(100));
-    }
-    return values;
+  private ResumingConsumer createConsumer(StartPosition start) {
+    return new ResumingConsumer(
+        cluster.createClient(), TOPIC, start, ConsumerOptions.createDefault());
   }
 
   private long joinAndLeaveGroup() {

@@ -40,7 +40,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A recovery discards a block that only the leader holds, a cursor passes its position, and a
@@ -133,10 +132,7 @@ class DiscardedTailTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-discarded-records-return.md",
-      withExceptions = AssertionError.class)
-  void cursorSkipsNoRecordAfterARestoreOfKilledBrokers() {
+  void reportedLossCoversAReturnedTailAfterARestoreOfKilledBrokers() {
     FrameRules.Rule appends = appendOnlyOnLeader(1);
     cluster.getBrokers().forEach(BrokerHost::crash);
     appends.release();
@@ -144,25 +140,18 @@ class DiscardedTailTest {
     Cursor cursor = readPastDiscardedTail();
 
     restoreBackups(backups, /* replacesMachines= */ false);
-    sendRecord(1);
-
-    assertThat(readTopic(StartPosition.after(cursor)).sequences()).containsExactly(1);
+    assertReturnedTailIsReported(cursor);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-discarded-records-return.md",
-      withExceptions = AssertionError.class)
-  void cursorSkipsNoRecordAfterALossOfBothFollowers() {
+  void reportedLossCoversAReturnedTailAfterALossOfBothFollowers() {
     FrameRules.Rule appends = appendOnlyOnLeader(1);
     cluster.getBrokers().forEach(BrokerHost::crash);
     appends.release();
     Cursor cursor = readPastDiscardedTail();
 
     acceptLossOfFollowers();
-    sendRecord(1);
-
-    assertThat(readTopic(StartPosition.after(cursor)).sequences()).containsExactly(1);
+    assertReturnedTailIsReported(cursor);
   }
 
   @Test
@@ -199,6 +188,15 @@ class DiscardedTailTest {
     readTopic(StartPosition.earliest());
 
     assertThat(ReportedLosses.parseStart(lossErrors.getFirst())).isBefore(lostTime);
+  }
+
+  /** No disk can tell whether the forgotten recovery kept the tail, which the cursor has passed. */
+  private void assertReturnedTailIsReported(Cursor cursor) {
+    assertThat(sendRecord(1)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readTopic(StartPosition.after(cursor)).sequences()).isEmpty();
+    Instant lossStart = ReportedLosses.parseStart(lossErrors.getFirst());
+    assertThat(readTopic(StartPosition.earliest()).sequences()).containsExactly(0, 1);
+    assertThat(lossStart).isBefore(appendTimesBySequence.get(1));
   }
 
   /** Stores a record only on the followers, and returns its append time. */
@@ -274,6 +272,7 @@ class DiscardedTailTest {
       cluster.getBrokers().forEach(broker -> broker.getDisk().moveToNewMachine());
     }
     startBrokers(cluster.getBrokers());
+    await(createClient().getAdmin().restoreClusterAsync());
   }
 
   private SendResult sendRecord(int sequence) {

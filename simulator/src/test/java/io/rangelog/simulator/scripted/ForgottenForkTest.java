@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ClientConfig;
-import io.rangelog.client.DataLostException;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
@@ -73,6 +72,7 @@ class ForgottenForkTest {
     cluster.getBrokers().forEach(BrokerHost::crash);
     cluster.getBrokers().forEach(broker -> broker.getDisk().moveToNewMachine());
     cluster.getBrokers().forEach(BrokerHost::start);
+    awaitResult(createClient().getAdmin().restoreClusterAsync());
     runForSeconds(5);
 
     ClusterStatus status = awaitResult(createClient().getAdmin().getClusterStatusAsync());
@@ -105,6 +105,8 @@ class ForgottenForkTest {
     GroupConsumer stale = joinGroup(createClient(), LONG_SESSION);
     GroupConsumer current = joinGroup(createClient(), LONG_SESSION);
     runForSeconds(3);
+    assertThat(ResumingConsumer.pollPastLosses(stale)).isEmpty();
+    runForSeconds(1);
     GroupBatch batch = stale.pollNow();
     assertThat(batch).isNotEmpty();
     stale.discardPrefetchedRecords();
@@ -146,10 +148,10 @@ class ForgottenForkTest {
     GroupConsumer current =
         joinGroup(
             host.getSession().client(), GroupOptions.createDefault().withCheckpointStore(store));
-    GroupBatch batch = pollBatch(current);
+    GroupBatch batch = ResumingConsumer.pollPastLosses(current);
     for (int pollCount = 0; pollCount < 10 && batch.isEmpty(); pollCount++) {
       runForSeconds(1);
-      batch = pollBatch(current);
+      batch = ResumingConsumer.pollPastLosses(current);
     }
     assertThat(batch).isNotEmpty();
 
@@ -180,6 +182,7 @@ class ForgottenForkTest {
     cluster.getBrokers().forEach(broker -> broker.restoreDisk(backups.get(broker.getBrokerId())));
     cluster.getBrokers().forEach(broker -> broker.getDisk().moveToNewMachine());
     cluster.getBrokers().forEach(BrokerHost::start);
+    awaitResult(createClient().getAdmin().restoreClusterAsync());
     runForSeconds(5);
     produceRecords();
     storeRecords(joinGroup(createClient(), options));
@@ -221,7 +224,7 @@ class ForgottenForkTest {
 
   private void processRecords(GroupConsumer worker) {
     for (int pollCount = 0; pollCount < 10; pollCount++) {
-      GroupBatch batch = pollBatch(worker);
+      GroupBatch batch = ResumingConsumer.pollPastLosses(worker);
       writeOutput(batch);
       assertThat(awaitResult(worker.commitAsync(batch))).isTrue();
       scheduler.runFor(Duration.ofMillis(500).toNanos());
@@ -230,7 +233,7 @@ class ForgottenForkTest {
 
   private void storeRecords(GroupConsumer worker) {
     for (int pollCount = 0; pollCount < 10; pollCount++) {
-      storeBatch(worker, pollBatch(worker));
+      storeBatch(worker, ResumingConsumer.pollPastLosses(worker));
       scheduler.runFor(Duration.ofMillis(500).toNanos());
     }
   }
@@ -239,15 +242,6 @@ class ForgottenForkTest {
     worker.commit(
         batch,
         (_, _, expected, next) -> store.commitCheckpoint(expected, next, () -> writeOutput(batch)));
-  }
-
-  /** A rebuild reports possible losses, although every record survives. */
-  private static GroupBatch pollBatch(GroupConsumer worker) {
-    try {
-      return worker.pollNow();
-    } catch (DataLostException _) {
-      return worker.pollNow();
-    }
   }
 
   private void writeOutput(GroupBatch batch) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Resets, and restores of a checkpoint store or of the whole cluster, in various orders. */
 class GroupRestoreTest {
@@ -43,7 +43,7 @@ class GroupRestoreTest {
 
   private record Worker(SimulatedProcess process, GroupConsumer consumer) {
     long getGeneration() {
-      return consumer.pollNow().getGeneration();
+      return ResumingConsumer.pollPastLosses(consumer).getGeneration();
     }
   }
 
@@ -66,34 +66,14 @@ class GroupRestoreTest {
     assertThat(output).isEqualTo(produced);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-erased-group-skips-records.md",
-      withExceptions = AssertionError.class)
-  void groupThatIsNewerThanTheBackupSkipsNoRecordAfterTheRestore() {
-    cluster.replaceMachinesAtEachStop();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupThatIsNewerThanTheBackupNeedsAReset(boolean usesNewMachines) {
     GroupOptions latest = DEFAULTS.withStart(StartPosition.latest());
     Runnable restore = cluster.takeBackup();
-    cluster.await(cluster.await(client.joinGroupAsync(TOPIC, "late", latest)).closeAsync());
-    restore.run();
-    produceRecord();
-
-    GroupConsumer worker = cluster.await(client.joinGroupAsync(TOPIC, "late", latest));
-    int recordCount = 0;
-    for (int pollCount = 0; pollCount < 5; pollCount++) {
-      cluster.runFor(Duration.ofSeconds(1));
-      for (var _ : worker.pollNow()) {
-        recordCount++;
-      }
+    if (usesNewMachines) {
+      cluster.replaceMachinesAtEachStop();
     }
-
-    assertThat(recordCount).isEqualTo(1);
-  }
-
-  @Test
-  void groupThatIsNewerThanTheBackupNeedsAResetOnTheSameMachines() {
-    GroupOptions latest = DEFAULTS.withStart(StartPosition.latest());
-    Runnable restore = cluster.takeBackup();
     cluster.await(startWorker(latest).consumer().closeAsync());
     restore.run();
     produceRecord();
@@ -102,7 +82,9 @@ class GroupRestoreTest {
         .hasMessageContainingAll("INVALID_ARGUMENT", "a restore", "group reset");
     resetGroup(StartPosition.earliest());
 
-    assertThat(waitForBatch(startWorker(latest))).hasSize(1);
+    Worker worker = startWorker(latest);
+    assertThat(catchThrowable(() -> waitForBatch(worker))).isInstanceOf(DataLostException.class);
+    assertThat(waitForBatch(worker)).hasSize(1);
   }
 
   @Test
@@ -132,12 +114,8 @@ class GroupRestoreTest {
     assertThat(output).isEqualTo(produced);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void newGroupsStartAtTheEndAfterARebootOfAllBrokers(boolean usesNewMachines) {
-    if (usesNewMachines) {
-      cluster.replaceMachinesAtEachStop();
-    }
+  @Test
+  void newGroupsStartAtTheEndAfterARebootOfAllBrokers() {
     GroupOptions latest = DEFAULTS.withStart(StartPosition.latest());
     cluster.await(startWorker(latest).consumer().closeAsync());
     cluster.takeBackup();
@@ -367,11 +345,9 @@ class GroupRestoreTest {
   @Test
   void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId() {
     cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
-    // On new machines with the clocks behind the counter, both histories issue the same IDs.
+    // On new machines with clocks above the counter's range, both histories issue the same IDs.
     cluster.replaceMachinesAtEachStop();
-    cluster.takeBackup();
-    cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
-    cluster.setClockOffset(Duration.ofDays(-1));
+    cluster.setClockOffset(Duration.ofDays(100 * 365));
     Runnable restore = cluster.takeBackup();
     Worker old = startWorker(DEFAULTS);
     old.process().pause();
@@ -480,7 +456,7 @@ class GroupRestoreTest {
 
   private void processRecords(Worker worker) {
     for (int count = 0; count < 50; count++) {
-      commitToStore(worker, worker.consumer().pollNow());
+      commitToStore(worker, ResumingConsumer.pollPastLosses(worker.consumer()));
       cluster.runFor(Duration.ofMillis(100));
     }
   }

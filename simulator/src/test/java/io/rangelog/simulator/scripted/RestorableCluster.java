@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerRuntime;
+import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
@@ -56,7 +57,9 @@ final class RestorableCluster {
     clockOffset = offset;
   }
 
-  /** From now on, each backup and restore moves the disks to new machines. */
+  /**
+   * From now on, each backup and restore moves the disks to new machines, and needs the command.
+   */
   void replaceMachinesAtEachStop() {
     replacesMachines = true;
   }
@@ -68,7 +71,7 @@ final class RestorableCluster {
     return copyDisksAndRestart();
   }
 
-  /** As {@link #takeBackup}, but restarts only the processes, so the timeline does not fork. */
+  /** As {@link #takeBackup}, but restarts only the processes. */
   Runnable takeBackupWithoutReboot() {
     runFor(Duration.ofSeconds(1));
     crashProcesses();
@@ -78,13 +81,13 @@ final class RestorableCluster {
 
   private Runnable copyDisksAndRestart() {
     List<SimulatedDisk.Snapshot> backups = disks.stream().map(SimulatedDisk::takeSnapshot).toList();
-    restartBrokers();
+    restartBrokers(/* declaresRestore= */ replacesMachines);
     return () -> {
       stopBrokers();
       for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
         disks.get(brokerId).restoreSnapshot(backups.get(brokerId));
       }
-      restartBrokers();
+      restartBrokers(/* declaresRestore= */ true);
     };
   }
 
@@ -107,9 +110,13 @@ final class RestorableCluster {
     disks.forEach(replacesMachines ? SimulatedDisk::moveToNewMachine : SimulatedDisk::losePower);
   }
 
-  private void restartBrokers() {
+  private void restartBrokers(boolean declaresRestore) {
     startBrokers();
-    await(createClient().getSession().client().getAdmin().listTopicsAsync());
+    Admin admin = createClient().getSession().client().getAdmin();
+    if (declaresRestore) {
+      await(admin.restoreClusterAsync());
+    }
+    await(admin.listTopicsAsync());
   }
 
   private List<Broker> startBrokers() {

@@ -48,7 +48,7 @@ class RolledBackReplicasTest {
   }
 
   @SeededTest
-  void completeRestoreServesItsRecordsWithoutALossAndRepeatsNoStreamId(long seed) {
+  void completeRestoreServesItsRecordsWithOneLossAndRepeatsNoStreamId(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(4).start();
     List<BrokerHost> brokers = IntStream.range(0, 4).mapToObj(run::getBroker).toList();
     SentRecord saved = run.startProducer("producer").sendAndWait(Keys.UPPER);
@@ -65,10 +65,11 @@ class RolledBackReplicasTest {
 
     brokers.forEach(BrokerHost::start);
     run.runFor(Duration.ofSeconds(10));
+    run.declareRestore();
 
     TestConsumer consumer = readTopic(run);
     assertThat(consumer.getRecords()).containsExactly(saved);
-    assertThat(consumer.getLossNoticeCount()).isZero();
+    assertThat(consumer.getLossNoticeCount()).isOne();
     assertThat(run.getOwner(Keys.UPPER).getStreamId() - savedStreamId).isGreaterThan(1L << 30);
   }
 
@@ -174,7 +175,7 @@ class RolledBackReplicasTest {
   }
 
   @SeededTest
-  void killedClusterOnNewMachinesServesWithoutALoss(long seed) {
+  void killedClusterOnNewMachinesServesAllRecordsAfterARestore(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(8).start();
     handOffToNonMembers(run);
     SentRecord saved = run.startProducer("producer").sendAndWait(Keys.UPPER);
@@ -184,10 +185,11 @@ class RolledBackReplicasTest {
     brokers.forEach(broker -> broker.getDisk().moveToNewMachine());
     brokers.forEach(BrokerHost::start);
     run.runFor(Duration.ofSeconds(10));
+    run.declareRestore();
 
     TestConsumer consumer = readTopic(run);
     assertThat(consumer.getRecords()).containsExactly(saved);
-    assertThat(consumer.getLossNoticeCount()).isZero();
+    assertThat(consumer.getLossNoticeCount()).isOne();
   }
 
   /** Moves the topic to three brokers outside its shard, and returns them. */

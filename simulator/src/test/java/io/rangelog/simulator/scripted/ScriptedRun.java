@@ -200,6 +200,11 @@ final class ScriptedRun {
     await(getAdmin().declareBrokerLostAsync(brokerId, acceptDataLoss));
   }
 
+  void declareRestore() {
+    model.getHistory().addRestoreRequest();
+    await(getAdmin().restoreClusterAsync());
+  }
+
   ForeignCluster startForeignCluster(BrokerHost stopped) {
     return new ForeignCluster(scheduler, network, cluster, stopped, stopped.getBrokerId());
   }

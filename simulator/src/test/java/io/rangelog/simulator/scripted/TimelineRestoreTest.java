@@ -1,11 +1,11 @@
 package io.rangelog.simulator.scripted;
 
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
@@ -24,8 +24,10 @@ import io.rangelog.simulator.workload.MemoryCheckpointStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,10 +49,10 @@ class TimelineRestoreTest {
 
   @BeforeEach
   void takeBackup() {
-    cluster.replaceMachinesAtEachStop();
     cluster.await(client.getAdmin().createTopicAsync(TOPIC, 6, TopicSettings.getDefaultInstance()));
     produceRecords("saved");
     restoreBackup = cluster.takeBackup();
+    cluster.replaceMachinesAtEachStop();
   }
 
   @ParameterizedTest
@@ -67,29 +69,33 @@ class TimelineRestoreTest {
     produceRecords("later");
 
     assertThat(readToEnd(cursor))
-        .containsExactlyInAnyOrderElementsOf(listValues("present", "later"));
+        .containsExactlyInAnyOrderElementsOf(listValues(1 + laterRestartCount, "present", "later"));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 9})
   void restartsWithEarlierClocksRepeatNoRecord(int restartCount) {
-    Consumer running = createConsumer(StartPosition.earliest(), ConsumerOptions.createDefault());
+    ResumingConsumer running =
+        createConsumer(StartPosition.earliest(), ConsumerOptions.createDefault());
     produceRecords("read");
-    assertThat(pollValues(running)).hasSize(2 * KEY_COUNT);
+    assertThat(running.pollValues()).hasSize(2 * KEY_COUNT);
     Cursor cursor = running.getCursor();
     cluster.setClockOffset(Duration.ofDays(-1));
 
     restartCluster(restartCount);
     produceRecords("new");
 
-    assertThat(pollValues(running)).containsExactlyInAnyOrderElementsOf(listValues("new"));
-    assertThat(readToEnd(cursor)).containsExactlyInAnyOrderElementsOf(listValues("new"));
+    assertThat(running.pollValues())
+        .containsExactlyInAnyOrderElementsOf(listValues(restartCount, "new"));
+    assertThat(readToEnd(cursor))
+        .containsExactlyInAnyOrderElementsOf(listValues(restartCount, "new"));
     assertThat(readToEnd(running.getCursor())).isEmpty();
     assertThat(readToEnd(cursor.merge(running.getCursor()))).isEmpty();
   }
 
   @Test
   void abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution() {
+    restartCluster(1);
     produceRecords("abandoned");
     Cursor abandoned = resolveCursor(StartPosition.latest());
     restoreWithEarlierClocks();
@@ -109,23 +115,24 @@ class TimelineRestoreTest {
     restoreWithEarlierClocks();
     produceRecords("present");
 
-    Consumer consumer =
+    ResumingConsumer consumer =
         createConsumer(StartPosition.earliest(), ConsumerOptions.createDefault().withEnd(end));
 
-    assertThat(pollValues(consumer)).containsExactlyInAnyOrderElementsOf(listValues("saved"));
+    assertThat(consumer.pollValues()).containsExactlyInAnyOrderElementsOf(listValues("saved"));
     assertThat(consumer.isAtEnd()).isTrue();
   }
 
   @Test
   void futureStartOutlivesARestart() {
     Instant time = Instant.ofEpochSecond(3600, host.getProcess().getWallClockNanos());
-    Consumer running = createConsumer(StartPosition.at(time), ConsumerOptions.createDefault());
+    ResumingConsumer running =
+        createConsumer(StartPosition.at(time), ConsumerOptions.createDefault());
     Cursor cursor = running.getCursor();
 
     restartCluster(1);
     produceRecords("early");
 
-    assertThat(pollValues(running)).isEmpty();
+    assertThat(running.pollValues()).isEmpty();
     assertThat(readToEnd(cursor)).isEmpty();
   }
 
@@ -188,6 +195,7 @@ class TimelineRestoreTest {
     GroupConsumer worker = joinGroup(/* usesStore= */ false);
     processRecords(worker, /* usesStore= */ false);
     restoreBackup = cluster.takeBackup();
+    processRecords(worker, /* usesStore= */ false);
     produceRecords("abandoned");
     cluster.runFor(Duration.ofSeconds(2));
     GroupBatch batch = worker.pollNow();
@@ -202,7 +210,7 @@ class TimelineRestoreTest {
         .extracting(this::readToEnd)
         .satisfies(
             values ->
-                assertThat(values).containsExactlyInAnyOrderElementsOf(listValues("present")));
+                assertThat(values).containsExactlyInAnyOrderElementsOf(listValues(1, "present")));
   }
 
   @Test
@@ -222,9 +230,6 @@ class TimelineRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-restore-with-earlier-clocks.md",
-      withExceptions = AssertionError.class)
   void newWorkerAfterARestoreWithEarlierClocksHasAHigherGeneration() {
     GroupConsumer abandoned = joinGroup(/* usesStore= */ false);
     long generation = abandoned.pollNow().getGeneration();
@@ -253,6 +258,12 @@ class TimelineRestoreTest {
         .toList();
   }
 
+  private static List<String> listValues(int lossCount, String... prefixes) {
+    return Stream.concat(
+            Collections.nCopies(lossCount, DATA_LOST).stream(), listValues(prefixes).stream())
+        .toList();
+  }
+
   private void produceRecords(String prefix) {
     Producer producer =
         cluster.await(cluster.createClient().getSession().client().createProducerAsync(TOPIC));
@@ -263,38 +274,20 @@ class TimelineRestoreTest {
 
   private Cursor createFutureCursor(Duration delay) {
     Instant time = Instant.ofEpochSecond(0, host.getProcess().getWallClockNanos()).plus(delay);
-    try (Consumer consumer =
-        createConsumer(StartPosition.at(time), ConsumerOptions.createDefault())) {
-      return consumer.getCursor();
-    }
+    return createConsumer(StartPosition.at(time), ConsumerOptions.createDefault()).getCursor();
   }
 
   private Cursor resolveCursor(StartPosition start) {
     return cluster.await(client.resolveCursorAsync(TOPIC, start));
   }
 
-  private Consumer createConsumer(StartPosition start, ConsumerOptions options) {
-    return cluster.await(client.createConsumerAsync(TOPIC, start, options));
+  private ResumingConsumer createConsumer(StartPosition start, ConsumerOptions options) {
+    return new ResumingConsumer(host, TOPIC, start, options);
   }
 
   private List<String> readToEnd(Cursor cursor) {
-    try (Consumer consumer =
-        createConsumer(
-            StartPosition.after(Cursor.parse(cursor.encode())),
-            ConsumerOptions.createDefault().withStopAtEnd(true))) {
-      List<String> values = pollValues(consumer);
-      assertThat(consumer.isAtEnd()).isTrue();
-      return values;
-    }
-  }
-
-  private List<String> pollValues(Consumer consumer) {
-    List<String> values = new ArrayList<>();
-    for (int count = 0; count < 50; count++) {
-      consumer.pollNow().forEach(record -> values.add(decodeValue(record)));
-      cluster.runFor(Duration.ofMillis(100));
-    }
-    return values;
+    return ResumingConsumer.readToEnd(
+        host, TOPIC, StartPosition.after(Cursor.parse(cursor.encode())));
   }
 
   private GroupConsumer joinGroup(boolean usesStore) {
@@ -306,7 +299,7 @@ class TimelineRestoreTest {
 
   private void processRecords(GroupConsumer worker, boolean usesStore) {
     for (int count = 0; count < 80; count++) {
-      GroupBatch batch = worker.pollNow();
+      GroupBatch batch = ResumingConsumer.pollPastLosses(worker);
       Runnable writer = () -> batch.forEach(record -> output.add(decodeValue(record)));
       if (usesStore) {
         worker.commit(

@@ -43,7 +43,9 @@ final class GroupWitnesses {
     if ((lineage.getLossSince(lineageId) != WriteLoss.NO_KNOWN_LOSS || watermark.isNewerThan(view))
         && !membership.contains(local.getMemberId())) {
       brokerIds.addAll(listRegisteredIds(view));
-      if (watermark.hasMoreDisksThan(view) && !losses.isDamageAccepted(lineage.getIncarnation())) {
+      if (watermark.hasMoreDisksThan(view)
+          && !losses.isDamageAccepted(lineage.getIncarnation())
+          && !losses.isRestoreDeclared(lineage.getId())) {
         witnesses.add(new MemberId(local.getBrokerId(), DiskRegistry.UNKNOWN_DISK_ID));
       }
     }

@@ -17,6 +17,7 @@ import io.rangelog.consensus.raft.RaftHost;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.consensus.raft.RaftStatus;
 import io.rangelog.consensus.raft.RaftStore;
+import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.Lineage;
@@ -124,7 +125,17 @@ final class RaftGroup<R> implements RaftHost {
     if (leadership == null) {
       return false;
     }
-    leadership.role().onMessage(sender, message);
+    if (message.getRequest().hasRestoreCluster()) {
+      ControlResponse.Builder response =
+          ControlResponse.newBuilder()
+              .setRequestId(message.getRequest().getRequestId())
+              .setRestoreApplied(node.declareRestore());
+      environment
+          .directory()
+          .sendResponse(sender, PeerFrame.newBuilder().setControlResponse(response));
+    } else {
+      leadership.role().onMessage(sender, message);
+    }
     return true;
   }
 
@@ -170,6 +181,7 @@ final class RaftGroup<R> implements RaftHost {
         : DiskWait.newBuilder()
             .addAllBrokerIds(wait.brokerIds())
             .setNeedsDataLoss(wait.needsDataLoss())
+            .setNeedsRestore(wait.needsRestore())
             .build();
   }
 
@@ -191,23 +203,15 @@ final class RaftGroup<R> implements RaftHost {
 
   @Override
   public boolean isDamageAccepted(MemberId member) {
-    return environment.local().getLosses().declarations().getAcceptedIncarnationsList().stream()
-        .anyMatch(incarnation -> Lineage.isSameLineage(incarnation, member.lineageId()));
+    DeclaredLosses losses = environment.local().getLosses();
+    return losses.isRestoreDeclared(member.lineageId())
+        || losses.declarations().getAcceptedIncarnationsList().stream()
+            .anyMatch(incarnation -> Lineage.isSameLineage(incarnation, member.lineageId()));
   }
 
   @Override
   public boolean isRolledBackSince(long lineageId) {
     return getLossSince(lineageId).compareTo(WriteLoss.RESTORED) >= 0;
-  }
-
-  @Override
-  public boolean isDamagedSince(long lineageId) {
-    return getLossSince(lineageId).compareTo(WriteLoss.TRUNCATED) >= 0;
-  }
-
-  @Override
-  public boolean isPossiblyTruncatedSince(long lineageId) {
-    return getLossSince(lineageId) == WriteLoss.POSSIBLY_TRUNCATED;
   }
 
   @Override

@@ -23,10 +23,10 @@ import java.util.stream.Stream;
  * producer rows that list it.
  */
 final class AcceptanceWait {
-  private static final long POLL_INTERVAL_NANOS = 100_000_000;
+  static final long POLL_INTERVAL_NANOS = 100_000_000;
 
   /** Below the default request timeout of a client, which then receives the reason. */
-  private static final long TIMEOUT_SECONDS = 20;
+  static final long TIMEOUT_SECONDS = 20;
 
   private final GroupEnvironment environment;
   private final LocalBroker local;

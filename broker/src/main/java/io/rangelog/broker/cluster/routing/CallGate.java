@@ -93,7 +93,13 @@ public final class CallGate {
 
   private static boolean needsTicket(ControlRequest request) {
     return switch (request.getBodyCase()) {
-      case CREATE_TOPIC, ALTER_TOPIC, DELETE_TOPIC, SET_BROKER_MODE, DECLARE_BROKER_LOST -> true;
+      case CREATE_TOPIC,
+          ALTER_TOPIC,
+          DELETE_TOPIC,
+          SET_BROKER_MODE,
+          DECLARE_BROKER_LOST,
+          RESTORE_CLUSTER ->
+          true;
       case FORCE_OPERATIONS -> !request.hasProgressTopicId();
       case GROUP_REQUEST -> needsTicket(request.getGroupRequest());
       // A repeated InitCluster has no effect on a cluster that exists.

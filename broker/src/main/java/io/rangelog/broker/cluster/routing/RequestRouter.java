@@ -8,6 +8,7 @@ import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.MembershipStore;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
@@ -20,6 +21,8 @@ import io.rangelog.protocol.proto.StatusCode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -119,6 +122,27 @@ public final class RequestRouter {
     } else {
       admitCall(shard, request, responder);
     }
+  }
+
+  /**
+   * Sends {@code request} to the leader of each Raft group, and passes on all responses at once.
+   */
+  public void broadcastRequest(
+      ControlRequest request, Consumer<SortedMap<Integer, ControlResponse>> responder) {
+    SortedMap<Integer, ControlResponse> responsesByGroup = new TreeMap<>();
+    int shardCount = store.getView().getShardCount();
+    IntStream.range(ClusterView.ROOT_GROUP, shardCount)
+        .forEach(
+            group ->
+                admitCall(
+                    group,
+                    request.toBuilder().setShard(group).build(),
+                    response -> {
+                      responsesByGroup.put(group, response);
+                      if (responsesByGroup.size() > shardCount) {
+                        responder.accept(responsesByGroup);
+                      }
+                    }));
   }
 
   public void onResponse(ControlResponse response) {
@@ -222,8 +246,20 @@ public final class RequestRouter {
       call.sentTerm = leader.getTerm();
       leaders.send(leader, call.message);
     } else if (ageNanos >= LEADER_TIMEOUT_NANOS && !isAwaitingElection(call)) {
-      failCall(call, "has no reachable coordinator");
+      failCall(call, describeOutage(call.message.getGroup()));
     }
+  }
+
+  private String describeOutage(int group) {
+    return needsRestore(group)
+        ? "runs on restored data directories, and waits for '%s'"
+            .formatted(Findings.RESTORE_COMMAND)
+        : "has no reachable coordinator";
+  }
+
+  private boolean needsRestore(int group) {
+    DiskWait wait = leaders.findWait(group);
+    return wait != null && wait.getNeedsRestore();
   }
 
   private boolean isAwaitingElection(Call call) {
@@ -269,7 +305,7 @@ public final class RequestRouter {
     }
     for (int shard = 0; shard < view.getShardCount(); shard++) {
       ClusterStatus.Shard.Builder entry = status.addShardsBuilder().setShard(shard);
-      entry.addAllMemberBrokerIds(leaders.getVoterIds(shard));
+      entry.addAllMemberBrokerIds(leaders.getVoterIds(shard)).setNeedsRestore(needsRestore(shard));
       GroupLeader leader = leaders.findOrRequestLeader(shard);
       if (leader != null) {
         entry.setCoordinatorBrokerId(leader.getLeader().getBrokerId());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.SurvivingCopies;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ExpiryBounds;
 import io.rangelog.broker.metadata.OpenStream;
@@ -64,14 +65,24 @@ public final class RebuildPlanner {
    *
    * @param brokerIds whose copies count; at least one
    * @param forgottenPosition the highest position of any stream of the shard
+   * @param copiesByStream of the streams that the metadata holds open
    */
   public static List<Change.Builder> planChanges(
-      Services services, CopyInventory inventory, List<Integer> brokerIds, long forgottenPosition) {
+      Services services,
+      CopyInventory inventory,
+      List<Integer> brokerIds,
+      long forgottenPosition,
+      Map<OpenStream, SurvivingCopies> copiesByStream) {
     RebuildPlanner planner = new RebuildPlanner(services, brokerIds, forgottenPosition);
     for (Topic topic : services.metadata().getTopics()) {
       Map<Long, StreamEvidence> streams = planner.getStreams(topic.getTopicId());
       for (OpenStream stream : topic.getOpenStreams()) {
-        streams.put(stream.getStreamId(), new StreamEvidence(stream.getStreamId(), stream));
+        StreamEvidence evidence = new StreamEvidence(stream.getStreamId(), stream);
+        SurvivingCopies copies = copiesByStream.get(stream);
+        if (copies != null) {
+          evidence.setMaxCommittedPosition(copies.getMaxCommittedPosition());
+        }
+        streams.put(stream.getStreamId(), evidence);
       }
     }
     for (int brokerId : brokerIds) {

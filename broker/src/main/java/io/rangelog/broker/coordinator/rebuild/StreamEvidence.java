@@ -33,6 +33,7 @@ final class StreamEvidence {
   private final @Nullable OpenStream openStream;
   private final Map<Integer, Copy> copiesByBrokerId = new LinkedHashMap<>();
   private long maxEndPosition = Long.MAX_VALUE;
+  private long maxCommittedPosition = Long.MAX_VALUE;
 
   StreamEvidence(long streamId, @Nullable OpenStream openStream) {
     this.streamId = streamId;
@@ -49,6 +50,11 @@ final class StreamEvidence {
 
   void addCopy(int brokerId, Copy copy) {
     copiesByBrokerId.put(brokerId, copy);
+  }
+
+  /** Excludes the blocks above {@code position}, unless a copy has a closure that includes them. */
+  void setMaxCommittedPosition(long position) {
+    maxCommittedPosition = position;
   }
 
   Stream<StreamDescriptor> listDescriptors() {
@@ -79,7 +85,7 @@ final class StreamEvidence {
 
   /** Returns the last position of the last block that counts, or 0. */
   long getEndPosition() {
-    long closedEnd = findClosure().map(StreamClosure::getEndPosition).orElse(Long.MAX_VALUE);
+    long closedEnd = findClosure().map(StreamClosure::getEndPosition).orElse(maxCommittedPosition);
     return Math.min(getLongestCopy().getLastPosition(), Math.min(closedEnd, maxEndPosition));
   }
 

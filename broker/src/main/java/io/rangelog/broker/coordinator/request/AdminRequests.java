@@ -71,6 +71,7 @@ public final class AdminRequests {
           GET_HEALTH,
           SET_BROKER_MODE,
           DECLARE_BROKER_LOST,
+          RESTORE_CLUSTER,
           GROUP_REQUEST,
           INIT_CLUSTER,
           BODY_NOT_SET ->

@@ -49,6 +49,7 @@ public final class RequestValidator {
           GET_HEALTH,
           SET_BROKER_MODE,
           DECLARE_BROKER_LOST,
+          RESTORE_CLUSTER,
           INIT_CLUSTER,
           GROUP_REQUEST,
           BODY_NOT_SET ->

@@ -207,7 +207,6 @@ public final class RecoveryDriver {
 
   private RecoveryRule.Decision decideEnd(Recovery recovery) {
     return RecoveryRule.decideEnd(
-        services.metadata(),
         recovery.stream,
         recovery.repliesByBrokerId.values(),
         services.brokers().getLosses(),
@@ -268,7 +267,7 @@ public final class RecoveryDriver {
         recovery.repliesByBrokerId.values().stream()
             .filter(Reply::isIntact)
             .map(Reply::status)
-            .filter(status -> !status.getRolledBack() && !status.getPossiblyTruncated())
+            .filter(status -> !status.getRolledBack())
             .count();
     return intactCount < recovery.stream.getMajorityCount();
   }

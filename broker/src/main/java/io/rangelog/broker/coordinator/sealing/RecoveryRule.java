@@ -4,7 +4,6 @@ import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.ReplicaId;
-import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
@@ -12,7 +11,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -56,20 +54,19 @@ final class RecoveryRule {
   private final OpenStream stream;
   private final List<Reply> sortedReplies;
   private final DeclaredLosses losses;
-  private final boolean precedesClusterRestore;
+
   private final long reportedCommitPosition;
 
   /** The replicas that may have acknowledged a block. */
   private final List<ReplicaId> voters;
 
   private RecoveryRule(
-      ShardMetadata metadata,
       OpenStream stream,
       Collection<Reply> replies,
       DeclaredLosses losses,
       long reportedCommitPosition) {
     this.reportedCommitPosition = reportedCommitPosition;
-    this.precedesClusterRestore = metadata.precedesClusterRestore(stream.getStreamId());
+
     this.stream = stream;
     this.sortedReplies = replies.stream().sorted(BY_POSITION).toList();
     this.losses = losses;
@@ -82,13 +79,12 @@ final class RecoveryRule {
 
   /** {@code reportedCommitPosition} is what the leader has reported to this coordinator, or 0. */
   static Decision decideEnd(
-      ShardMetadata metadata,
       OpenStream stream,
       Collection<Reply> replies,
       DeclaredLosses losses,
       long reportedCommitPosition) {
-    RecoveryRule rule = new RecoveryRule(metadata, stream, replies, losses, reportedCommitPosition);
-    return rule.findProvenEnd(rule::isVerified)
+    RecoveryRule rule = new RecoveryRule(stream, replies, losses, reportedCommitPosition);
+    return rule.findProvenEnd()
         .<Decision>map(
             reply -> new End(reply.status(), /* possibleLoss= */ false, /* proven= */ true))
         .orElseGet(rule::decideFromAllDisks);
@@ -98,8 +94,8 @@ final class RecoveryRule {
    * Returns the shortest log that provably holds every committed block. It needs the least copying,
    * and lets the recovery finish if the holder of a longer log fails.
    */
-  private Optional<Reply> findProvenEnd(Predicate<Reply> isVerified) {
-    List<Reply> verified = sortedReplies.stream().filter(isVerified).toList();
+  private Optional<Reply> findProvenEnd() {
+    List<Reply> verified = sortedReplies.stream().filter(this::isVerified).toList();
     // This many copies intersect every commit quorum.
     int requiredCount = voters.size() - stream.getMajorityCount() + 1;
     if (requiredCount <= 0) {
@@ -134,7 +130,7 @@ final class RecoveryRule {
             .filter(
                 reply -> reply.isIntact() && reply.status().getRolledBack() && !isVerified(reply))
             .toList();
-    boolean isCompleteRestore = failed.isEmpty() && rolledBack.stream().allMatch(this::isBackup);
+
     // A silent disk may still hold the blocks.
     boolean lacksCommittedBlock =
         silent.isEmpty() && longest.getLastPosition() < getKnownCommittedPosition();
@@ -144,7 +140,7 @@ final class RecoveryRule {
             .map(reply -> ReplicaId.fromIdentity(reply.sender()))
             .toList();
     boolean possibleLoss =
-        (!isCompleteRestore && failed.size() + rolledBack.size() >= stream.getMajorityCount())
+        failed.size() + rolledBack.size() >= stream.getMajorityCount()
             || !unreadable.isEmpty()
             || lacksCommittedBlock;
     List<Reply> shortened = lacksCommittedBlock ? sortedReplies : rolledBack;
@@ -160,8 +156,7 @@ final class RecoveryRule {
             .distinct()
             .toList();
     if (awaited.isEmpty()) {
-      ReplicaStatus end = possibleLoss ? longest : findRestoredEnd().orElse(longest);
-      return new End(end, possibleLoss, /* proven= */ false);
+      return new End(longest, possibleLoss, /* proven= */ false);
     }
     return new Undecided(
         DiskWait.newBuilder()
@@ -169,33 +164,6 @@ final class RecoveryRule {
             .setNeedsDataLoss(possibleLoss)
             .addAllDamageIds(unreadable.isEmpty() ? List.of() : List.of(damageId))
             .build());
-  }
-
-  /**
-   * After a restore of the cluster, returns the shortest log that provably holds every block that
-   * was committed before the backups. The abandoned history may have discarded the blocks above it,
-   * and its cursors would skip their records.
-   */
-  private Optional<ReplicaStatus> findRestoredEnd() {
-    return findProvenEnd(this::isBackupOfStoppedVoter)
-        .map(Reply::status)
-        .filter(end -> precedesClusterRestore)
-        .filter(end -> end.getLastPosition() >= getKnownCommittedPosition());
-  }
-
-  private boolean isBackupOfStoppedVoter(Reply reply) {
-    return reply.isIntact()
-        && voters.contains(ReplicaId.fromIdentity(reply.sender()))
-        && reply.status().getStoppedAfterIncarnation();
-  }
-
-  /**
-   * A backup from after the end of the named incarnation holds all of its writes. Any other may be
-   * a snapshot, which only a restore of the whole cluster excuses.
-   */
-  private boolean isBackup(Reply reply) {
-    return reply.status().getRestoredAfterIncarnation()
-        || (reply.status().getPossiblyTruncated() && precedesClusterRestore);
   }
 
   /**

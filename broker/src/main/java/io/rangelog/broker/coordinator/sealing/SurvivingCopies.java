@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator.sealing;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.proto.ReplicaStatus;
@@ -19,9 +20,21 @@ import java.util.stream.Stream;
 public final class SurvivingCopies {
   private final BrokerTracker brokers;
   private final List<ReplicaId> replicas;
+  private final boolean usesStopRecords;
   private final Map<ReplicaId, ReplicaStatus> statusesByReplica = new HashMap<>();
 
   public SurvivingCopies(BrokerTracker brokers, List<ReplicaId> replicas) {
+    this(brokers, replicas, /* usesStopRecords= */ false);
+  }
+
+  /** The copies of a stream that a rebuild closes. They end at {@link #getMaxCommittedPosition}. */
+  public SurvivingCopies(BrokerTracker brokers, OpenStream stream) {
+    this(brokers, stream.getReplicas(), /* usesStopRecords= */ true);
+  }
+
+  private SurvivingCopies(
+      BrokerTracker brokers, List<ReplicaId> replicas, boolean usesStopRecords) {
+    this.usesStopRecords = usesStopRecords;
     this.brokers = brokers;
     this.replicas = replicas;
   }
@@ -87,9 +100,32 @@ public final class SurvivingCopies {
   /** Returns the end of a complete copy, above which nothing was committed, or of the longest. */
   public long getEndPosition() {
     return listSurvivors().stream()
-        .mapToLong(replica -> getStatus(replica).getLastPosition())
+        .mapToLong(
+            replica -> Math.min(getStatus(replica).getLastPosition(), getMaxCommittedPosition()))
         .findFirst()
         .orElse(0);
+  }
+
+  /**
+   * Returns a position above which the backups prove that nothing was committed, or {@link
+   * Long#MAX_VALUE}. A backup that ends with a stop record holds every block that it acknowledged.
+   * The abandoned history may have discarded the blocks above the result, and its cursors would
+   * skip their records.
+   */
+  public long getMaxCommittedPosition() {
+    List<ReplicaStatus> statuses = listSurvivors().stream().map(this::getStatus).toList();
+    if (!usesStopRecords || !statuses.stream().allMatch(ReplicaStatus::getRolledBack)) {
+      return Long.MAX_VALUE;
+    }
+    return statuses.stream()
+        .filter(status -> status.getState() == ReplicaStatus.State.FENCED)
+        .filter(ReplicaStatus::getStoppedAfterIncarnation)
+        .mapToLong(ReplicaStatus::getLastPosition)
+        .sorted()
+        // The remaining copy and the shorter ones intersect every commit quorum.
+        .skip((replicas.size() - 1) / 2)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns a position at or above the last record through {@link #getEndPosition}, or 0. */

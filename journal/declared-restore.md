@@ -1,0 +1,45 @@
+# A restore is declared, never guessed
+
+## The problem
+
+Release 0.2.0 let a rolled-back majority continue without a command if no disk contradicted a restore of the whole cluster. That is a guess between executions
+that no node can tell apart, and a restore then skipped everything that an accepted loss does. Four bugs came from it, each reproduced in the simulator:
+
+| Bug | Test |
+|---|---|
+| Snapshots of running brokers were a few milliseconds apart. A block in the newer ones listed a dropped record as acknowledged, so its resend got `DUPLICATE` after a handoff. | `ClusterRestoreTest#droppedRecordIsStoredAgainAfterARestoreOfSnapshotsFromDifferentTimes` |
+| A broker that started later on a newer snapshot answered `DUPLICATE` for a dropped record. | `ClusterRestoreTest#newerSnapshotThatStartsLaterDoesNotCountADroppedRecordAsStored` |
+| Restored founders on new machines led a second history beside the running cluster. | `OldDiskTest#backupsFromBeforeTheClusterGrewDoNotLeadAloneOnNewMachines` |
+| On new machines, a group that the restore had erased was created again at `latest`. | `GroupRestoreTest#groupThatIsNewerThanTheBackupNeedsAReset` |
+
+A consumer that lagged behind the backup also missed the dropped records without an error.
+
+## The decision
+
+A rolled-back majority is a plain loss, and `cluster restore` accepts it for every broker at once. The existing rebuild does the rest. After a loss or a restore,
+each answer is exact, is an explicit error, or lies within a span that `DATA_LOST` has reported.
+
+It needs no new stored format, so it works before an upgrade is finalized:
+
+- The first Raft entry has both `cluster_restored` and `entries_lost`, which 0.2.0 applies identically.
+- That entry's fork lowers cursors to the highest position that any disk or machine knows. The rebuild ends its lost run above that position, so a cursor from
+  after the backup falls *into* the run without a clock.
+- The acceptance is one damage ID per lineage.
+
+| Option | Why not |
+|---|---|
+| Accept each broker's incarnation, as `declare-lost` does | That also covers later damage of the process, and makes every broker bootstrap any group that is briefly without a leader. The command does it only for brokers that a stream awaits. |
+| A new field in the declarations | Release 0.2.0 drops it. The hashes of the declarations then differ, and voters refuse each other. |
+| A gossiped flag that makes groups restore although they detected nothing | A member that restarted could apply it weeks after the call. The handler asks each leader instead, which campaigns again with a jumped term. A majority suffices, since nobody is known to have lost writes. |
+| Fork the timeline in that case too | Streams keep committing until they are fenced, so cursors would fall below records that they had read. |
+
+## What went wrong on the way
+
+- The rebuild takes the longest copy, which brought back uncommitted blocks from graceful backups. The rule for stop records therefore moved from `RecoveryRule` to
+  `SurvivingCopies`. Applying it only in the planner was not enough: the copying before it had already made the longest copy a majority.
+- An accepted loss records no previous term, so no term counted as abandoned any more. The entry now names the highest term that a voter knew.
+- A graceful move of a majority without its state directories now needs an acceptance. So does the recorded data of 0.2.0, whose archive therefore includes them.
+
+## What remains
+
+`isExcludedFromRestore`, the lineage IDs of `AnnouncedTerms` and the field `damaged` of a vote keep a candidate of 0.2.0 from guessing. They no longer excuse a loss.

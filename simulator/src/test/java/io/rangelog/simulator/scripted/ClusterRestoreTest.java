@@ -1,0 +1,206 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
+import static io.rangelog.simulator.scripted.UncheckedCluster.startOnNewMachines;
+import static io.rangelog.simulator.scripted.UncheckedCluster.startSend;
+import static io.rangelog.simulator.scripted.UncheckedCluster.takeSnapshots;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.Findings;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.workload.ClientHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code cluster restore} on backups of various kinds. */
+class ClusterRestoreTest {
+  @SeededTest
+  void restoredClusterServesNothingAndNamesTheCommand(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 4);
+    startOnNewMachines(takeBackupBetweenTwoRecords(cluster));
+    cluster.runForSeconds(10);
+
+    assertThatThrownBy(() -> cluster.sendRecord(1, Keys.LOWER))
+        .hasMessageContainingAll("TIMEOUT", "rangelog cluster restore");
+    assertThat(cluster.getHealth().getFindingsList())
+        .isNotEmpty()
+        .allSatisfy(
+            finding ->
+                assertThat(Findings.listCommands(finding.getWait(), List.of()))
+                    .containsExactly("rangelog cluster restore"));
+
+    cluster.declareRestore();
+    assertOnlySecondRecordIsLost(cluster);
+  }
+
+  @SeededTest
+  void repeatedCommandChangesNothing(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 4);
+    startOnNewMachines(takeBackupBetweenTwoRecords(cluster));
+    cluster.declareRestore();
+    cluster.runForSeconds(20);
+
+    cluster.declareRestore();
+
+    assertOnlySecondRecordIsLost(cluster);
+  }
+
+  @SeededTest
+  void restoreOfWholeMachinesIsAppliedAlthoughNoBrokerDetectsIt(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 4);
+    List<Runnable> stateLosses =
+        cluster.getBrokers().stream().map(Rollback::prepareStateDirectoryLoss).toList();
+    takeBackupBetweenTwoRecords(cluster).forEach(BrokerHost::restoreDisk);
+    cluster.getBrokers().forEach(BrokerHost::losePower);
+    stateLosses.forEach(Runnable::run);
+    cluster.getBrokers().forEach(BrokerHost::start);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
+
+    cluster.declareRestore();
+    cluster.declareRestore();
+
+    assertOnlySecondRecordIsLost(cluster);
+  }
+
+  @SeededTest
+  void commandInAClusterThatWasNotRestoredLosesAndRepeatsNoRecord(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 8);
+    cluster.handOff(Keys.LOWER, cluster.selectNonMemberIds());
+    ResumingConsumer consumer =
+        new ResumingConsumer(
+            cluster.createHost(),
+            UncheckedCluster.TOPIC,
+            StartPosition.earliest(),
+            ConsumerOptions.createDefault());
+    SequencedProducer producer = cluster.createProducer(cluster.createHost());
+    List<String> expectedValues = new ArrayList<>();
+
+    CompletableFuture<Void> call = cluster.getAdmin().restoreClusterAsync();
+    for (int sequence = 0; !call.isDone(); sequence++) {
+      cluster.await(startSend(producer, sequence, Keys.LOWER));
+      expectedValues.add(Integer.toString(sequence));
+    }
+
+    cluster.await(call);
+    assertThat(consumer.pollValues())
+        .containsOnlyOnce(DATA_LOST)
+        .filteredOn(value -> !value.equals(DATA_LOST))
+        .isEqualTo(expectedValues);
+  }
+
+  @SeededTest
+  void commandWaitsForABrokerUntilThatIsDeclaredLost(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 4);
+    startOnNewMachines(takeBackupBetweenTwoRecords(cluster));
+    cluster.getBrokers().getLast().destroy();
+
+    assertThatThrownBy(cluster::declareRestore)
+        .hasMessageContainingAll("TIMEOUT", "nothing is restored", "[3]");
+
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(3, true));
+    cluster.declareRestore();
+    assertOnlySecondRecordIsLost(cluster);
+  }
+
+  @SeededTest
+  void brokerWithoutABackupNeedsNoFurtherCommand(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 3);
+    startOnNewMachines(takeBackupBetweenTwoRecords(cluster));
+    BrokerHost empty = cluster.getBrokers().get((int) (seed % 3));
+    empty.crash();
+    empty.wipeDisk();
+    empty.start();
+
+    cluster.declareRestore();
+
+    assertOnlySecondRecordIsLost(cluster);
+  }
+
+  /** The newer snapshots have a block that lists the dropped sequence as acknowledged. */
+  @SeededTest
+  void droppedRecordIsStoredAgainAfterARestoreOfSnapshotsFromDifferentTimes(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 9);
+    List<Integer> olderIds = cluster.selectNonMemberIds();
+    List<Integer> newerIds = cluster.listShardMemberIds().subList(0, 3);
+    cluster.handOff(Keys.LOWER, olderIds);
+    cluster.handOff(Keys.UPPER, newerIds);
+    ClientHost host = cluster.createHost();
+    SequencedProducer producer = cluster.createProducer(host);
+    cluster.await(startSend(producer, 0, Keys.LOWER));
+    cluster.await(startSend(producer, 1, Keys.UPPER));
+    cluster.runForSeconds(3);
+    var backups = takeSnapshots(cluster.getBrokers(olderIds));
+    cluster.await(startSend(producer, 2, Keys.LOWER));
+    cluster.await(startSend(producer, 3, Keys.UPPER));
+    takeSnapshots(cluster.getBrokers()).forEach(backups::putIfAbsent);
+    host.getProcess().crash();
+
+    startOnNewMachines(backups);
+    cluster.declareRestore();
+    cluster.handOff(Keys.LOWER, newerIds);
+
+    assertThat(cluster.sendRecord(2, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.sendRecord(3, Keys.UPPER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .containsExactlyInAnyOrder("0", "1", "3", DATA_LOST, "2");
+  }
+
+  @SeededTest
+  void commandAcceptsAClosedStreamThatOlderSnapshotsHoldOnlyInPart(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 9);
+    List<Integer> olderIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, olderIds);
+    var olderBackups = takeBackupBetweenTwoRecords(cluster);
+    olderBackups.keySet().retainAll(cluster.getBrokers(olderIds));
+    cluster.handOff(Keys.LOWER, cluster.listShardMemberIds().subList(0, 3));
+    takeSnapshots(cluster.getBrokers()).forEach(olderBackups::putIfAbsent);
+
+    startOnNewMachines(olderBackups);
+    cluster.declareRestore();
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .containsSubsequence("0", DATA_LOST, "1")
+        .containsOnlyOnce("0", "1");
+  }
+
+  @SeededTest
+  void newerSnapshotThatStartsLaterDoesNotCountADroppedRecordAsStored(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 12);
+    cluster.handOff(Keys.LOWER, List.of(9, 10, 11));
+    var backups = takeBackupBetweenTwoRecords(cluster);
+    cluster.runForSeconds(40);
+    var newerSnapshot = takeSnapshots(cluster.getBrokers(List.of(11)));
+    startOnNewMachines(backups);
+    cluster.declareRestore();
+
+    startOnNewMachines(newerSnapshot);
+    cluster.runForSeconds(10);
+    cluster.handOff(Keys.LOWER, List.of(11, 9, 10));
+
+    assertOnlySecondRecordIsLost(cluster);
+  }
+
+  private static Map<BrokerHost, SimulatedDisk.Snapshot> takeBackupBetweenTwoRecords(
+      UncheckedCluster cluster) {
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(3);
+    var backups = takeSnapshots(cluster.getBrokers());
+    cluster.sendRecord(1, Keys.LOWER);
+    return backups;
+  }
+
+  private static void assertOnlySecondRecordIsLost(UncheckedCluster cluster) {
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST, "1");
+  }
+}
