@@ -38,7 +38,7 @@ With two thirds instead of half, the broker survived too, but with 460 of 512 Mi
 
 With the fix, brokers of 128, 256 and 512 MiB survived that load, with a topic of the most ranges that each allows.
 
-**Tests.** `ClientAccountsHeapTest`, `HeapSharingTest`, `FreeHeapRangeBudgetTest`, `FreeHeapProducerBudgetTest` and `HeapMonitorTest`. They replace `allBudgetsFitAnExplicitHeapSize`, whose fixed sum cannot hold beside the promised limits.
+**Tests.** `ClientAccountsHeapTest`, `ProduceBudgetTest`, `EncodingBudgetTest`, `FreeHeapRangeBudgetTest`, `FreeHeapProducerBudgetTest` and `HeapMonitorTest`. They replace `allBudgetsFitAnExplicitHeapSize`, whose fixed sum cannot hold beside the promised limits.
 
 **Cost.** Above a third of the heap, a broker runs a major collection every 30 s, and about every 2 s under the load above. It then spends much of its time in allocation stalls, and loses leaderships.
 With 128 MiB, an HTTP request with 8 MiB of the shortest lines gets `OVERLOADED`, by calculation.

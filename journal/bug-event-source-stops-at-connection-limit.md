@@ -9,4 +9,4 @@
 
 **Cost.** Up to 256 more sockets for 2 s. A connection that sends nothing gets its 503 that much later. If more than 256 wait at once, the oldest gets a 503 at once.
 
-**What remains.** The limit of an address also refuses `/healthz` and `/readyz`. `HttpServerTest#addressAtItsConnectionLimitGetsTheLivenessCheck` is expected to fail.
+**Probes.** The limit of an address also refused `/healthz` and `/readyz`. A connection above the limit now serves one probe, and then closes: `HttpServerTest#addressAtItsConnectionLimitGetsTheLivenessCheck`.

@@ -11,7 +11,7 @@ API requests and streams leave a thirty-second of the connections to `/healthz` 
 
 Counting a request until its response was rejected: it would refuse the healthy keys of a topic with a few unavailable ones.
 
-**Tests.** `RetainedBodiesTest` and `ClientPoolTest#refusesRequestsAboveTheLimitOfRunningOnes`.
+**Tests.** Both limits were later replaced, the first by [one budget for produce requests](http-capacity.md#produce-requests): `ProduceBudgetTest` and `HttpServerTest#addressAtItsConnectionLimitGetsTheLivenessCheck`.
 
 **Cost.** During an outage, further requests of the affected token and topic are refused instead of waiting.
 

@@ -10,7 +10,7 @@ escapes sixfold, and a JVM that saw 32 cores, it ran out of heap within seconds.
 **Fix.** Running polls are charged too, and the newest ones above 128 MiB get `OVERLOADED`. A poll starts with one record, and polls and encodes only within `EncodingBudget`, so that its records count as
 prefetched while it waits. Workers followed later (`bug-uncharged-connection-state.md`).
 
-**Tests.** `HttpConsumerPoolTest#closesTheNewestRunningPollsAboveTwiceTheMemoryLimit` and `EncodingBudgetTest`.
+**Tests.** `HttpConsumerPoolTest#closesTheNewestRunningPollsAboveTheMemoryLimit` and `EncodingBudgetTest`.
 
 **Cost.** About five polls of 1 MB records encode at a time, or twenty of full batches of small ones.
 

@@ -15,9 +15,6 @@ The limit on unacknowledged records stays at three quarters of its capacity or m
 **Rejected options.** Exempting every small request from the heap's limit would let hundreds of them take more than the heap's last tenth. A reserve does not work for unacknowledged records,
 because small requests to the unavailable topic would fill it.
 
-**Tests.** `SmallRequestReserveTest`, and in `HeapSharingTest`, `smallRequestsAreParsedWhileALargeRequestHoldsTheFreeHeap` and `fullSendBufferOfOneTokenLeavesPermitsForOtherTokens`. Each fails without its part of the fix.
-The faults of parsed lines and of permits are shown only by these tests. The brokers of `halts/01` still survive with 512 MiB.
+**Cost.** In a full heap, the reserves took up to 8 MiB more, and a request above 1 MiB was still refused.
 
-**Cost.** In a full heap, the reserves take up to 8 MiB more, and unacknowledged records up to 48 MiB with `-Xmx512m`. Both are charged, so the other buffers shrink.
-While uploads fill the heap, a request whose body or parsed lines exceed 1 MiB can still get `OVERLOADED`.
-`SmallRequestReserveTest#bodyOfTwoMebibytesIsAdmittedBesideStalledUploads` is expected to fail.
+**Test.** The reserves were later replaced by [one budget for produce requests](http-capacity.md#produce-requests): `ProduceBudgetTest#stalledOwnerAndOtherBuffersLeaveRoomInASmallHeap`.

@@ -102,6 +102,8 @@ class Client:
             return any(self.matches_schema(value, part) for part in schema["anyOf"])
         if "enum" in schema:
             return value in schema["enum"]
+        if schema.keys() == {"description"}:
+            return True
         type_names = schema["type"] if isinstance(schema["type"], list) else [schema["type"]]
         if not any(isinstance(value, JSON_TYPES[name]) for name in type_names):
             return False

@@ -1,11 +1,13 @@
 """Uses a cluster through HTTP only. RANGELOG_HTTP_URLS holds the URLs of at least two brokers."""
 
 import base64
+import gzip
 import http.client
 import json
 import os
 import time
 import unittest
+import urllib.request
 import uuid
 from typing import Any
 
@@ -53,6 +55,17 @@ class ProduceTest(TopicTestCase):
         events = SECOND_BROKER.read_events(self.topic, untilEnd=True)
         batches = [json.loads(e["data"]) for e in events if "data" in e and "event" not in e]
         self.assertCountEqual(sum(batches, []), records)
+
+    def test_json_values_are_embedded_and_other_values_stay_strings(self) -> None:
+        embedded = [{"key": "a", "valueJson": {"weight": [1.5, None], "city": "Zürich"}}]
+        quoted = [{"key": "b", "value": text} for text in ["", '1}],"cursor":"x","y":[{"z":1']]
+        multiline = {"key": "c", "value": '{\r\n\n"id": 1}'}
+        FIRST_BROKER.produce_records(self.topic, [*embedded, *quoted, multiline])
+        expected = [*embedded, *quoted, {"key": "c", "valueJson": {"id": 1}}]
+        self.assertCountEqual(SECOND_BROKER.read_until_end(self.topic, valueJson=True)[0], expected)
+        events = SECOND_BROKER.read_events(self.topic, untilEnd=True, valueJson=True)
+        batches = [json.loads(event["data"]) for event in events if "event" not in event]
+        self.assertCountEqual(sum(batches, []), expected)
 
     def test_repeat_through_another_broker_stores_only_new_sequences(self) -> None:
         records = create_records(0, 5)
@@ -190,6 +203,42 @@ class ConsumeTest(TopicTestCase):
         self.assertEqual(last_event["event"], "failure")
         self.assertEqual(json.loads(last_event["data"])["code"], "TOPIC_NOT_FOUND")
 
+    def test_slices_cover_each_record_once_and_merge_into_their_common_end(self) -> None:
+        FIRST_BROKER.produce_records(self.topic, create_records(-5, 5))
+        start = FIRST_BROKER.send_request("GET", f"{self.path}/cursor", **{"from": "latest"})
+        FIRST_BROKER.produce_records(self.topic, create_records(0, 100))
+        slices = FIRST_BROKER.send_request("POST", "/v1/cursors/split", {**start, "count": 3})
+        pages = [SECOND_BROKER.read_until_end(self.topic, cursor=c) for c in slices["cursors"]]
+        self.assertEqual([bool(records) for records, _ in pages], [True] * 3)
+        received = [record for records, _ in pages for record in records]
+        self.assertEqual(sort_by_key(received), sort_by_key(create_records(0, 100)))
+
+        body = {"cursors": [cursor for _, cursor in pages]}
+        merged = FIRST_BROKER.send_request("POST", "/v1/cursors/merge", body)
+        FIRST_BROKER.produce_records(self.topic, create_records(100, 50))
+        received, _ = FIRST_BROKER.read_until_end(self.topic, **merged)
+        self.assertEqual(sort_by_key(received), sort_by_key(create_records(100, 50)))
+
+    def test_invalid_cursor_operation_is_refused(self) -> None:
+        cases: list[tuple[str, dict[str, Any], str]] = [
+            ("split", {"cursor": "", "count": 1025}, "400 INVALID_ARGUMENT: .* from 1 to 1024"),
+            ("merge", {"cursors": []}, "400 INVALID_ARGUMENT: .* from 1 to 1024"),
+            ("merge", {"cursors": [None]}, "400 INVALID_ARGUMENT: .* without null"),
+            ("merge", {"cursors": ["AAAA"]}, "400 CURSOR_DAMAGED"),
+        ]
+        for operation, body, expected in cases:
+            with self.subTest(body), self.assertRaisesRegex(ApiError, expected):
+                FIRST_BROKER.send_request("POST", f"/v1/cursors/{operation}", body)
+
+    def test_polls_and_streams_are_compressed_on_request(self) -> None:
+        FIRST_BROKER.produce_records(self.topic, create_records(0, 200))
+        for resource in ["records", "events"]:
+            url = FIRST_BROKER.format_url(f"{self.path}/{resource}", {"untilEnd": True})
+            request = urllib.request.Request(url, headers={"Accept-Encoding": "gzip"})
+            with self.subTest(resource), FIRST_BROKER.opener.open(request) as response:
+                self.assertEqual(response.headers["Content-Encoding"], "gzip")
+                self.assertEqual(gzip.decompress(response.read()).count(b'"parcel-'), 200)
+
     def test_invalid_start_is_refused(self) -> None:
         cases: list[tuple[dict[str, Any], str]] = [
             ({"cursor": ""}, "400 CURSOR_DAMAGED"),
@@ -258,6 +307,29 @@ class GroupTest(TopicTestCase):
                 "POST", f"{silent_worker}/commit", {"batchId": batch["batchId"]}
             )
 
+    def test_commit_of_a_part_delivers_the_rest_again(self) -> None:
+        worker = self.join_group(SECOND_BROKER)
+        batch: Any = {"records": []}
+        while len(batch["records"]) <= 3:
+            batch = SECOND_BROKER.send_request("POST", f"{worker}/poll")
+        commit = {"batchId": batch["batchId"], "recordCount": 201}
+        with self.assertRaisesRegex(ApiError, '400 INVALID_ARGUMENT: field "recordCount"'):
+            SECOND_BROKER.send_request("POST", f"{worker}/commit", commit)
+        SECOND_BROKER.send_request("POST", f"{worker}/commit", {**commit, "recordCount": 3})
+        self.assert_processed(worker, [r for r in self.expected if r not in batch["records"][:3]])
+
+    def test_keys_move_after_the_session_timeout_instead_of_the_processing_timeout(self) -> None:
+        dead_worker = self.join_group(FIRST_BROKER, sessionTimeout="1s", processingTimeout="10m")
+        self.assert_processed(self.join_group(SECOND_BROKER), self.expected)
+        with self.assertRaisesRegex(ApiError, "404 WORKER_NOT_FOUND"):
+            FIRST_BROKER.send_request("POST", f"{dead_worker}/heartbeat")
+
+    def test_heartbeats_do_not_restart_the_processing_timeout(self) -> None:
+        worker = self.join_group(FIRST_BROKER, sessionTimeout="5m", processingTimeout="300ms")
+        with self.assertRaisesRegex(ApiError, "404 WORKER_NOT_FOUND"):
+            while True:
+                FIRST_BROKER.send_request("POST", f"{worker}/heartbeat")
+
     def test_each_commit_restarts_the_processing_timeout(self) -> None:
         worker = self.join_group(FIRST_BROKER, processingTimeout="4s")
         batch = FIRST_BROKER.send_request("POST", f"{worker}/poll")
@@ -310,6 +382,10 @@ class AdministrationTest(TopicTestCase):
         self.assertEqual(len(topic["ranges"]), 4)
         self.assertEqual(FIRST_BROKER.send_request("GET", "/v1/health")["unavailable"], [])
         self.assertGreater(FIRST_BROKER.send_request("GET", "/v1/cluster")["aliveBrokerCount"], 1)
+
+    def test_metrics_count_requests_by_status(self) -> None:
+        with FIRST_BROKER.opener.open(f"{FIRST_BROKER.base_url}/metrics") as response:
+            self.assertRegex(response.read(), rb'rangelog_http_requests_total{status="201"} [1-9]')
 
     def test_retention_bytes_is_altered(self) -> None:
         topic = SECOND_BROKER.send_request("PATCH", self.path, {"retentionBytes": 2**40})

@@ -283,7 +283,8 @@ final class DefaultClient implements RangelogClient {
   }
 
   /** After a broken invariant no answer can be trusted, so every operation fails. */
-  private void abortAfterFatalError(Throwable error) {
+  @Override
+  public void abortAfterFatalError(Throwable error) {
     LOG.error("The client stops because of an unexpected exception on an I/O thread", error);
     closing.set(true);
     firstLoop

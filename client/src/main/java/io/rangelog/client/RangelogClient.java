@@ -109,6 +109,12 @@ public interface RangelogClient extends AutoCloseable {
    */
   CompletableFuture<Void> closeAsync();
 
+  /**
+   * Fails all calls with {@link ErrorCode#INTERNAL}. The owner of the loops of {@link #create}
+   * calls this when an exception has escaped one of their tasks.
+   */
+  void abortAfterFatalError(Throwable error);
+
   /** The blocking form of {@link #closeAsync}, which also stops the threads of {@link #connect}. */
   @Override
   void close();

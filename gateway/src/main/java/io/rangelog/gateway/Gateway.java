@@ -2,37 +2,37 @@ package io.rangelog.gateway;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ClientConfig;
-import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.api.Api;
 import io.rangelog.gateway.api.ApiLimits;
 import io.rangelog.gateway.http.HttpException;
-import io.rangelog.gateway.http.HttpLimits;
 import io.rangelog.gateway.http.HttpServer;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.gateway.http.Route;
-import io.rangelog.runtime.HeapBudget;
-import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The HTTP server of one broker process. Until its first request it has one thread, no client. */
 public final class Gateway implements AutoCloseable {
-  private static final int MAX_BODY_BYTES = 8 << 20;
-  private static final int MAX_CLIENT_COUNT = 64;
+  /** How long a stopping broker waits for the commits of its workers' open batches. */
+  private static final Duration COMMIT_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Keeps the three descriptors of each client's event loop small beside the socket budget. */
-  private static final int SOCKETS_PER_CLIENT = 48;
+  /** How long it then waits for the running requests. */
+  private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final Duration SEND_TIMEOUT = Duration.ofSeconds(30);
-
+  private final ClientThreads clientThreads;
   private final HttpServer server;
   private final Api api;
 
@@ -45,22 +45,22 @@ public final class Gateway implements AutoCloseable {
       InetSocketAddress address,
       @Nullable TlsContext tls,
       OriginPolicy originPolicy,
+      GatewayLimits limits,
       Function<String, ClientConfig.Builder> clientConfigFactory)
       throws IOException {
-    int socketCount = SocketBudget.PROCESS.getMaxSocketCount();
-    this.server = new HttpServer(address, tls, createHttpLimits(socketCount), originPolicy);
-    ApiLimits apiLimits = createApiLimits(socketCount);
+    this.server = new HttpServer(address, tls, limits.createHttpLimits(), originPolicy);
+    this.clientThreads =
+        new ClientThreads(tls == null ? null : tls.getAnonymousContext(), this::abortClients);
+    ApiLimits apiLimits = limits.createApiLimits();
     this.api =
         new Api(
             token ->
-                RangelogClient.connect(
+                clientThreads.createClient(
                     clientConfigFactory
                         .apply(token)
-                        // One token cannot take the whole budget.
-                        .setSendBufferBytes(apiLimits.maxUnacknowledgedBytes() / 4)
-                        .setSendTimeout(SEND_TIMEOUT)
-                        .build(),
-                    tls == null ? null : tls.getAnonymousContext()),
+                        .setSendBufferBytes(apiLimits.getSendBufferBytes())
+                        .setSendTimeout(apiLimits.sendTimeout())
+                        .build()),
             apiLimits);
     if (tls == null) {
       // A client without TLS sends no token, so all callers share one.
@@ -68,38 +68,11 @@ public final class Gateway implements AutoCloseable {
     }
   }
 
-  /** The gateway shares the broker's heap, so its budgets are fractions of the base size. */
-  public static HttpLimits createHttpLimits(int socketCount) {
-    int connectionCount = computeMaxConnectionCount(socketCount);
-    return new HttpLimits(
-        connectionCount,
-        connectionCount * 3 / 4,
-        MAX_BODY_BYTES,
-        Math.max(MAX_BODY_BYTES, HeapBudget.getBaseBytes() / 16),
-        Duration.ofSeconds(60));
-  }
-
-  public static ApiLimits createApiLimits(int socketCount) {
-    long baseBytes = HeapBudget.getBaseBytes();
-    return new ApiLimits(
-        Math.clamp(socketCount / SOCKETS_PER_CLIENT, 1, MAX_CLIENT_COUNT),
-        // Event streams hold up to an eighth of the connections between two requests.
-        computeMaxConnectionCount(socketCount) * 27 / 32,
-        Math.clamp(baseBytes >> 22, 16, 4096),
-        baseBytes / 8,
-        Math.clamp(baseBytes / 8, 2 * MAX_BODY_BYTES, 1 << 30),
-        SEND_TIMEOUT);
-  }
-
-  private static int computeMaxConnectionCount(int socketCount) {
-    return Math.min(Math.clamp(HeapBudget.getBaseBytes() >> 19, 64, 16_384), socketCount / 4);
-  }
-
   /** Serves the API, the console and {@code processRoutes}, for which no token is checked. */
   public void start(List<Route> processRoutes) {
     List<Route> routes = new ArrayList<>(api.createRoutes());
     routes.addAll(StaticFiles.createRoutes());
-    routes.addAll(processRoutes);
+    processRoutes.forEach(route -> routes.add(route.toProbe()));
     server.serveRoutes(routes);
     closeIdleResources();
   }
@@ -128,10 +101,35 @@ public final class Gateway implements AutoCloseable {
     return server.getPort();
   }
 
+  /** Returns how many responses have had each status code. */
+  public SortedMap<Integer, Long> getResponseCounts() {
+    return server.getResponseCounts();
+  }
+
+  /** Lets the workers commit and leave, then refuses new requests and answers the running ones. */
+  public void drainRequests() {
+    try {
+      CompletableFuture.allOf(api.drainWorkers(COMMIT_DRAIN_TIMEOUT), server.startDrain())
+          .get(REQUEST_DRAIN_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LoggerFactory.getLogger(Gateway.class)
+          .warn("Some HTTP requests get no response before the stop: {}", e.toString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    // An exiting JVM would accept connections that it never answers.
+    server.close();
+  }
+
   @Override
   public void close() {
     server.close();
     api.close();
+    clientThreads.close();
+  }
+
+  private void abortClients(Throwable error) {
+    api.abortClients(error);
   }
 
   private void closeIdleResources() {

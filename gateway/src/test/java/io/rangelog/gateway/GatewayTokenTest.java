@@ -24,6 +24,7 @@ class GatewayTokenTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 null,
                 new OriginPolicy(List.of(), List.of(), /* usesTls= */ false),
+                GatewayLimits.createDefault(/* socketCount= */ 1000),
                 this::refuseClient);
         HttpClient http = HttpClient.newHttpClient()) {
       gateway.replaceTokens("valid"::equals);

@@ -81,6 +81,13 @@ final class BrokerMetrics {
     addCounter("paused_seconds", "Time for which the whole process was paused.", pausedSeconds);
   }
 
+  void addHttpResponses(Map<Integer, Long> countsByStatus) {
+    countsByStatus.forEach(
+        (status, count) ->
+            addCounter(
+                "http_requests", "Answered HTTP requests.", count, "status", status.toString()));
+  }
+
   void addDataPlane(DataStatistics data) {
     addCounter("appended_records", "Records appended as a leader.", data.appendedRecordCount());
     addCounter(

@@ -4,9 +4,11 @@ import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.gateway.Gateway;
+import io.rangelog.gateway.GatewayLimits;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -95,6 +97,7 @@ final class HttpOptions {
                 new InetSocketAddress(address.host(), port),
                 tls,
                 originPolicy,
+                GatewayLimits.createDefault(SocketBudget.PROCESS.getMaxSocketCount()),
                 token -> createClientConfig(cluster, security, token));
     Gateway gateway;
     if (listenAddress == null) {

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** /healthz, /readyz and /metrics. They need no token, so they name no topic. */
@@ -42,6 +44,7 @@ final class MonitoringRoutes {
   private final CatchUpCheck catchUpCheck;
   private final DelayMonitor delayMonitor;
   private final Path dataDirectory;
+  private final Supplier<Map<Integer, Long>> getResponseCounts;
 
   /** One scrape runs at a time, so that callers cannot fill the loops' queues. */
   private final Lock scrapeLock = new ReentrantLock();
@@ -51,7 +54,12 @@ final class MonitoringRoutes {
    */
   private @Nullable PrometheusRegistry jvmRegistry;
 
-  MonitoringRoutes(BrokerProbe probe, DelayMonitor delayMonitor, Path dataDirectory) {
+  MonitoringRoutes(
+      BrokerProbe probe,
+      DelayMonitor delayMonitor,
+      Path dataDirectory,
+      Supplier<Map<Integer, Long>> getResponseCounts) {
+    this.getResponseCounts = getResponseCounts;
     this.delayMonitor = delayMonitor;
     this.probe = probe;
     this.catchUpCheck = probe.startCatchUpCheck();
@@ -121,6 +129,7 @@ final class MonitoringRoutes {
       BrokerMetrics metrics = new BrokerMetrics(jvmRegistry.scrape());
       metrics.addProcess(findObstacle(member, data).isEmpty(), Files.getFileStore(dataDirectory));
       metrics.addDelays(delayMonitor.getDelays(), delayMonitor.getPausedSeconds());
+      metrics.addHttpResponses(getResponseCounts.get());
       data.ifPresent(metrics::addDataPlane);
       if (member.isPresent()) {
         metrics.addCluster(

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -105,7 +106,11 @@ final class RunCommand implements Callable<Integer> {
       if (gateway != null) {
         // The routes that need this process instead of a client.
         List<Route> processRoutes =
-            new MonitoringRoutes(broker.createProbe(), delayMonitor, options.getDataDirectory())
+            new MonitoringRoutes(
+                    broker.createProbe(),
+                    delayMonitor,
+                    options.getDataDirectory(),
+                    gateway::getResponseCounts)
                 .createRoutes();
         httpOptions.setClusterIdSupplier(broker::getClusterId);
         httpOptions.setMaxTimeNanos(broker::getMaxTimeNanos);
@@ -113,7 +118,7 @@ final class RunCommand implements Callable<Integer> {
         LoggerFactory.getLogger(RunCommand.class)
             .info("HTTP is served at {}", httpOptions.getUrl());
       }
-      try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime, storage))) {
+      try (SignalHook _ = new SignalHook(() -> drainBroker(broker, gateway, runtime, storage))) {
         new CountDownLatch(1).await();
       }
     } finally {
@@ -151,7 +156,8 @@ final class RunCommand implements Callable<Integer> {
   }
 
   /** Spares clients a failover, and records the stop. The process is safe to end at any point. */
-  private static void drainBroker(Broker broker, NettyRuntime runtime, LogStorage storage) {
+  private static void drainBroker(
+      Broker broker, @Nullable Gateway gateway, NettyRuntime runtime, LogStorage storage) {
     Logger logger = LoggerFactory.getLogger(RunCommand.class);
     logger.info("Draining after a signal");
     CompletableFuture<Boolean> drained = new CompletableFuture<>();
@@ -160,6 +166,9 @@ final class RunCommand implements Callable<Integer> {
       logger.info("Stopping");
     } else {
       logger.warn("Stopping, although not drained after {} s", DRAIN_TIMEOUT_SECONDS);
+    }
+    if (gateway != null) {
+      gateway.drainRequests();
     }
     // An exiting JVM runs no Java code, but waits up to 300 ms for threads in native calls before
     // its sockets close. Subscribers would wait that long before moving to another replica.

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.data.DataPlaneConfig;
-import io.rangelog.gateway.Gateway;
+import io.rangelog.gateway.GatewayLimits;
 import io.rangelog.gateway.api.ApiLimits;
 import io.rangelog.gateway.http.HttpLimits;
 import io.rangelog.protocol.GroupLimits;
@@ -44,9 +44,6 @@ final class MemoryBudgetSumTest {
 
   /** ZGC rounds an array of 4 MiB up to 6 MiB. */
   private static final double LARGE_ARRAY_FACTOR = 1.5;
-
-  /** An HTTP body of the shortest lines, with the records that are parsed from it. */
-  private static final int PARSED_BODY_FACTOR = 10;
 
   /** A rack of a cluster of 90 brokers. The queues to a broker that reads are nearly empty. */
   private static final int STALLED_PEER_COUNT = 30;
@@ -128,7 +125,6 @@ final class MemoryBudgetSumTest {
         new ProcessLimits(jvmLimits.heapBytes(), jvmLimits.directBytes(), Long.MAX_VALUE, 1 << 20);
 
     private final BrokerConfig config = new BrokerOptions().createBrokerConfig(limits);
-    private final HttpLimits httpLimits = Gateway.createHttpLimits(limits.computeMaxSocketCount());
     private final Map<String, Number> bytesByName = new LinkedHashMap<>();
 
     private BudgetPrinter() {}
@@ -231,24 +227,19 @@ final class MemoryBudgetSumTest {
                       "broker.forwarding.ForwardedChannel.MAX_PEER_QUEUED_BYTES")));
     }
 
-    private void addGatewayBudgets() throws ReflectiveOperationException {
-      ApiLimits apiLimits = Gateway.createApiLimits(limits.computeMaxSocketCount());
-      Class<?> encodingBudget = Class.forName("io.rangelog.gateway.api.EncodingBudget");
-      bytesByName.put(
-          "heap: HTTP heads, bodies and responses",
-          httpLimits.maxBufferedBytes() * (1 + PARSED_BODY_FACTOR + 1));
-      bytesByName.put("heap: HTTP unacknowledged records", apiLimits.maxUnacknowledgedBytes());
-      // Twice the limit for polls and streams, and twice for workers.
-      bytesByName.put("heap: HTTP prefetched records", 4 * apiLimits.maxPrefetchedBytes());
+    private void addGatewayBudgets() {
+      GatewayLimits gatewayLimits = GatewayLimits.createDefault(limits.computeMaxSocketCount());
+      HttpLimits httpLimits = gatewayLimits.createHttpLimits();
+      ApiLimits apiLimits = gatewayLimits.createApiLimits();
+      bytesByName.put("heap: HTTP heads, bodies and responses", 3 * httpLimits.maxBufferedBytes());
+      bytesByName.put("heap: HTTP produce requests", apiLimits.maxProduceBytes());
+      bytesByName.put("heap: HTTP prefetched records", apiLimits.maxPrefetchedBytes());
       // A poll may find twice the records that it has waited for.
-      bytesByName.put(
-          "heap: HTTP encoding",
-          2
-              * readNumber(
-                  encodingBudget, "capacityBytes", readField(encodingBudget, "PROCESS", null)));
+      bytesByName.put("heap: HTTP encoding", 2L * apiLimits.maxEncodingBytes());
+      // A request is charged for each of its records at least twice until it has sent them.
       bytesByName.put(
           "direct: HTTP sockets",
-          2 * httpLimits.maxBufferedBytes() + apiLimits.maxUnacknowledgedBytes());
+          2 * httpLimits.maxBufferedBytes() + apiLimits.maxProduceBytes() / 2);
     }
 
     private static double sumLimits(String... paths) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.gateway.Gateway;
+import io.rangelog.gateway.GatewayLimits;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.proto.Failure;
@@ -51,6 +52,7 @@ class GatewayTrustTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 tls,
                 new OriginPolicy(List.of(), List.of(), /* usesTls= */ true),
+                GatewayLimits.createDefault(/* socketCount= */ 1000),
                 _ -> ClientConfig.createBuilder(peerAddress).setSecurity(security));
         HttpClient http = HttpClient.newBuilder().sslContext(createTrust(current)).build()) {
       // Only a client that trusts the peer receives this refusal.

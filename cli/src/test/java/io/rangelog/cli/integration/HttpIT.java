@@ -324,7 +324,7 @@ class HttpIT {
       api =
           new Api(
               _ -> RangelogClient.connect(config),
-              new ApiLimits(1, 16, 1, 1 << 20, 1 << 20, SEND_TIMEOUT));
+              new ApiLimits(1, 1, 1 << 20, 1 << 20, 1 << 20, SEND_TIMEOUT));
       server.serveRoutes(api.createRoutes());
       caller = new HttpCaller(CLIENT, "http://127.0.0.1:" + server.getPort(), "");
     }

@@ -3,11 +3,14 @@ package io.rangelog.gateway.api;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The routes of the API and the clients behind them. Thread-safe. */
 public final class Api implements AutoCloseable {
@@ -15,22 +18,26 @@ public final class Api implements AutoCloseable {
   private final ClientPool clients;
   private final HttpConsumerPool consumers;
   private final WorkerRegistry workers;
+  private final PrefetchBudget prefetchBudget;
 
   /** {@code clientFactory} takes a bearer token, which is empty for a request without one. */
   public Api(Function<String, RangelogClient> clientFactory, ApiLimits limits) {
     this.limits = limits;
-    this.clients =
-        new ClientPool(
-            clientFactory, limits.maxClientCount(), limits.maxRequestCount(), System::nanoTime);
+    this.clients = new ClientPool(clientFactory, limits.maxClientCount(), System::nanoTime);
     this.consumers = new HttpConsumerPool(limits, System::nanoTime);
-    this.workers = new WorkerRegistry(consumers, limits, System::nanoTime);
+    this.workers = new WorkerRegistry(consumers, System::nanoTime);
+    this.prefetchBudget = new PrefetchBudget(limits.maxPrefetchedBytes(), SharedHeapBudget.PROCESS);
   }
 
   public List<Route> createRoutes() {
+    EncodingBudget encodingBudget =
+        new EncodingBudget(limits.maxEncodingBytes(), SharedHeapBudget.PROCESS);
     List<Route> routes = new ArrayList<>(new TopicEndpoints().createRoutes(clients));
     routes.add(new ProduceEndpoint(limits, clients.getProducers()).createRoute(clients));
-    routes.addAll(new ConsumeEndpoints(consumers).createRoutes(clients));
-    routes.addAll(new GroupEndpoints(workers).createRoutes(clients));
+    routes.addAll(new ConsumeEndpoints(consumers, encodingBudget).createRoutes(clients));
+    routes.addAll(new WorkerEndpoints(workers, encodingBudget).createRoutes(clients));
+    routes.addAll(new GroupEndpoints().createRoutes(clients));
+    routes.addAll(CursorEndpoints.createRoutes(clients));
     return routes;
   }
 
@@ -48,11 +55,23 @@ public final class Api implements AutoCloseable {
 
   /** Closes what has timed out or exceeds a limit, and returns the delay until the next call. */
   public Duration closeIdleResources() {
-    workers.closeIdleWorkers();
-    consumers.closeIdleLeases();
+    workers.closeExpiredWorkers();
+    consumers.closeExpiredLeases();
+    prefetchBudget.enforceLimit(
+        Stream.concat(consumers.listHolders().stream(), workers.listHolders().stream()).toList());
     clients.closeIdleClients();
     // Consumers prefetch about a gigabyte per second, without any request.
     return Duration.ofMillis(consumers.hasConsumers() ? 20 : 1000);
+  }
+
+  /** Waits for the commits of open batches. The result completes when all workers have left. */
+  public CompletableFuture<Void> drainWorkers(Duration commitTimeout) throws InterruptedException {
+    return workers.drainWorkers(commitTimeout);
+  }
+
+  /** Must follow an exception on a loop of the clients. */
+  public void abortClients(Throwable error) {
+    clients.abortClients(error);
   }
 
   @Override

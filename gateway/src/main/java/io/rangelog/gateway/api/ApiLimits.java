@@ -5,17 +5,25 @@ import java.time.Duration;
 /**
  * The bounds of what the API holds for its callers.
  *
- * @param maxClientCount bearer tokens in use at once
- * @param maxRequestCount running requests, which leave connections to the routes of the process
- * @param maxConsumerCount open consumers, idle ones included
- * @param maxPrefetchedBytes of the consumers that wait for their callers, and again of such workers
- * @param maxUnacknowledgedBytes records of all tokens that wait for their outcome
+ * @param maxClientCount bearer tokens that have a running request or a worker
+ * @param maxConsumerCount open consumers and workers, idle ones included
+ * @param maxPrefetchedBytes of all consumers and workers
+ * @param maxEncodingBytes of the responses that are being encoded
+ * @param maxProduceBytes of the produce requests that wait for their outcomes
  * @param sendTimeout how long a record waits for buffer space, and then for its acknowledgement
  */
 public record ApiLimits(
     int maxClientCount,
-    int maxRequestCount,
     int maxConsumerCount,
     long maxPrefetchedBytes,
-    int maxUnacknowledgedBytes,
-    Duration sendTimeout) {}
+    int maxEncodingBytes,
+    long maxProduceBytes,
+    Duration sendTimeout) {
+  /**
+   * Returns the send buffer of each token's client. One token must be able to fill it, because only
+   * a full buffer sheds the records of unavailable keys.
+   */
+  public long getSendBufferBytes() {
+    return maxProduceBytes / 16;
+  }
+}

@@ -1,37 +1,42 @@
 package io.rangelog.gateway.api;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufOutputStream;
 import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.RangelogException;
-import io.rangelog.client.RecordBatch;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
-import io.rangelog.gateway.json.RecordJson;
-import io.rangelog.gateway.json.RecordWriter;
 import io.rangelog.protocol.Limits;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import tools.jackson.core.JsonGenerator;
 
-/** Polls the records of one response or event, and writes them as a JSON array on one line. */
+/** Waits for the records of one response or event, and passes them to its encoder. */
 final class BatchWriter {
-  /** The budget for unsent responses has room for one batch of this size per consumer. */
   private static final int TARGET_BYTES = 256 << 10;
-
   private static final int FIRST_POLL_RECORD_COUNT = 1;
-
   private static final long DISCONNECT_CHECK_NANOS = 1_000_000_000;
 
-  private BatchWriter() {}
+  private final EncodingBudget budget;
+  private final RecordEncoder encoder;
+  private final PollSettings settings;
+  private final Request request;
+  private final long deadlineNanos;
+
+  BatchWriter(
+      EncodingBudget budget, RecordEncoder encoder, PollSettings settings, Request request) {
+    this.budget = budget;
+    this.encoder = encoder;
+    this.settings = settings;
+    this.request = request;
+    this.deadlineNanos = System.nanoTime() + settings.timeout().toNanos();
+  }
 
   /**
    * Waits for the first record or, with {@code untilEnd}, for the consumer's end. Afterwards the
@@ -39,64 +44,46 @@ final class BatchWriter {
    *
    * @return the count of records
    */
-  static int writeBatch(
-      Consumer consumer, PollSettings settings, boolean untilEnd, Request request, ByteBuf output) {
-    long deadlineNanos = System.nanoTime() + settings.timeout().toNanos();
+  int writeBatch(Consumer consumer, boolean untilEnd) {
     int recordCount = 0;
-    try (JsonGenerator generator = RecordJson.createGenerator(new ByteBufOutputStream(output))) {
-      RecordWriter writer = new RecordWriter(generator, settings.includeAppendTime());
-      generator.writeStartArray();
-      while (recordCount < settings.maxRecordCount()
-          && output.readableBytes() + generator.streamWriteOutputBuffered() < TARGET_BYTES) {
-        long waitNanos = recordCount > 0 && !untilEnd ? 0 : computeWaitNanos(deadlineNanos);
-        int previousCount = recordCount;
-        int pollCount =
-            Math.min(
-                settings.maxRecordCount() - recordCount,
-                estimateRemainingCount(
-                    recordCount, output.readableBytes() + generator.streamWriteOutputBuffered()));
-        try {
-          waitForRecords(consumer, waitNanos);
-          recordCount += writeRecords(consumer, pollCount, writer);
-        } catch (RangelogException e) {
-          if (recordCount == 0) {
-            throw e.getCode() == ErrorCode.CLOSED
-                ? HttpException.createOverloaded("the records of running polls fill the limit")
-                : e;
-          }
-          // The caller gets the earlier records first. Every later poll throws again.
-          break;
+    while (recordCount < settings.maxRecordCount() && encoder.getSizeBytes() < TARGET_BYTES) {
+      long waitNanos = recordCount > 0 && !untilEnd ? 0 : computeWaitNanos();
+      int previousCount = recordCount;
+      int pollCount =
+          Math.min(settings.maxRecordCount() - recordCount, estimateRemainingCount(recordCount));
+      try {
+        if (waitNanos > 0 && consumer.getPrefetchedBytes() == 0) {
+          waitUntilReady(consumer::notifyWhenReady, waitNanos);
         }
-        if (recordCount == previousCount
-            && (waitNanos == 0 || consumer.isAtEnd() || !request.isConnected())) {
-          break;
+        recordCount +=
+            writeRecords(consumer::getPrefetchedBytes, consumer::pollNow, pollCount)
+                .getRecordCount();
+      } catch (RangelogException e) {
+        if (recordCount == 0) {
+          throw e.getCode() == ErrorCode.CLOSED
+              ? HttpException.createOverloaded("the records of running polls fill the limit")
+              : e;
         }
+        // The caller gets the earlier records first. Every later poll throws again.
+        break;
       }
-      generator.writeEndArray();
+      if (recordCount == previousCount
+          && (waitNanos == 0 || consumer.isAtEnd() || !request.mayWait())) {
+        break;
+      }
     }
     return recordCount;
   }
 
   /** Writes one batch, so that the worker cannot be replaced between the records of a response. */
-  static GroupBatch writeGroupBatch(
-      GroupConsumer consumer, PollSettings settings, Request request, ByteBuf output) {
-    long deadlineNanos = System.nanoTime() + settings.timeout().toNanos();
-    try (JsonGenerator generator = RecordJson.createGenerator(new ByteBufOutputStream(output))) {
-      generator.writeStartArray();
-      RecordWriter writer = new RecordWriter(generator, settings.includeAppendTime());
-      GroupBatch batch = writeGroupRecords(consumer, settings.maxRecordCount(), writer);
-      while (batch.isEmpty() && computeWaitNanos(deadlineNanos) > 0 && request.isConnected()) {
-        waitUntilReady(consumer::notifyWhenReady, computeWaitNanos(deadlineNanos));
-        batch = writeGroupRecords(consumer, settings.maxRecordCount(), writer);
+  GroupBatch writeGroupBatch(GroupConsumer consumer) {
+    while (true) {
+      GroupBatch batch =
+          writeRecords(consumer::getPrefetchedBytes, consumer::pollNow, settings.maxRecordCount());
+      if (!batch.isEmpty() || computeWaitNanos() == 0 || !request.mayWait()) {
+        return batch;
       }
-      generator.writeEndArray();
-      return batch;
-    }
-  }
-
-  private static void waitForRecords(Consumer consumer, long timeoutNanos) {
-    if (timeoutNanos > 0 && consumer.getPrefetchedBytes() == 0) {
-      waitUntilReady(consumer::notifyWhenReady, timeoutNanos);
+      waitUntilReady(consumer::notifyWhenReady, computeWaitNanos());
     }
   }
 
@@ -106,33 +93,12 @@ final class BatchWriter {
     ready.completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS).join();
   }
 
-  /** Polls only within the budget, so that the records count as prefetched until then. */
-  private static int writeRecords(Consumer consumer, int maxRecordCount, RecordWriter writer) {
-    return runWithinBudget(
-        consumer::getPrefetchedBytes,
-        maxRecordCount,
-        () -> {
-          RecordBatch batch = consumer.pollNow(maxRecordCount);
-          batch.forEach(writer::writeRecord);
-          return batch.getRecordCount();
-        });
-  }
-
-  private static GroupBatch writeGroupRecords(
-      GroupConsumer consumer, int maxRecordCount, RecordWriter writer) {
-    return runWithinBudget(
-        consumer::getPrefetchedBytes,
-        maxRecordCount,
-        () -> {
-          GroupBatch batch = consumer.pollNow(maxRecordCount);
-          batch.forEach(writer::writeRecord);
-          return batch;
-        });
-  }
-
-  /** Waits again if many more records have arrived during the wait than it was for. */
-  private static <T> T runWithinBudget(
-      LongSupplier getPrefetchedBytes, int maxRecordCount, Supplier<T> poll) {
+  /**
+   * Polls only within the encoding budget, so that the records count as prefetched until then.
+   * Waits again if many more records have arrived during the wait than it was for.
+   */
+  private <T extends Iterable<ConsumerRecord>> T writeRecords(
+      LongSupplier getPrefetchedBytes, IntFunction<T> poll, int maxRecordCount) {
     LongSupplier getRecordBytes =
         () ->
             Math.min(
@@ -140,11 +106,13 @@ final class BatchWriter {
     AtomicReference<T> result = new AtomicReference<>();
     while (result.get() == null) {
       long chargedBytes = getRecordBytes.getAsLong();
-      EncodingBudget.PROCESS.runEncoder(
+      budget.runEncoder(
           chargedBytes,
           () -> {
             if (getRecordBytes.getAsLong() <= 2 * chargedBytes) {
-              result.set(poll.get());
+              T batch = poll.apply(maxRecordCount);
+              encoder.writeRecords(batch);
+              result.set(batch);
             }
           });
     }
@@ -152,13 +120,14 @@ final class BatchWriter {
   }
 
   /** Polled records cannot be put back, so a poll asks for only as many as are likely to fit. */
-  private static int estimateRemainingCount(int writtenCount, int writtenBytes) {
+  private int estimateRemainingCount(int writtenCount) {
+    int writtenBytes = encoder.getSizeBytes();
     return writtenCount == 0
         ? FIRST_POLL_RECORD_COUNT
         : 1 + (int) ((long) (TARGET_BYTES - writtenBytes) * writtenCount / writtenBytes);
   }
 
-  private static long computeWaitNanos(long deadlineNanos) {
+  private long computeWaitNanos() {
     return Math.clamp(deadlineNanos - System.nanoTime(), 0, DISCONNECT_CHECK_NANOS);
   }
 }

@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -89,18 +88,13 @@ final class ClientPool implements AutoCloseable {
 
   private final Function<String, RangelogClient> clientFactory;
   private final int maxClientCount;
-  private final Semaphore requestPermits;
   private final LongSupplier clock;
   private final Map<String, Session> sessions = new HashMap<>();
   private final ProducerCache producers = new ProducerCache();
   private volatile UnaryOperator<String> authenticator = UnaryOperator.identity();
 
   ClientPool(
-      Function<String, RangelogClient> clientFactory,
-      int maxClientCount,
-      int maxRequestCount,
-      LongSupplier clock) {
-    this.requestPermits = new Semaphore(maxRequestCount);
+      Function<String, RangelogClient> clientFactory, int maxClientCount, LongSupplier clock) {
     this.clientFactory = clientFactory;
     this.maxClientCount = maxClientCount;
     this.clock = clock;
@@ -117,22 +111,36 @@ final class ClientPool implements AutoCloseable {
   }
 
   Route.Handler wrapHandler(SessionHandler handler) {
+    return wrapHandler(handler, maxClientCount);
+  }
+
+  private Route.Handler wrapHandler(SessionHandler handler, int maxSessionCount) {
     return request -> {
-      Session session = acquireSession(authenticator.apply(readToken(request)));
-      if (!requestPermits.tryAcquire()) {
-        session.release();
-        throw HttpException.createOverloaded("waiting requests hold nearly all connections");
-      }
+      Session session = acquireSession(authenticator.apply(readToken(request)), maxSessionCount);
       try {
         return handler.handleRequest(request, session);
       } catch (RangelogException e) {
         session.reportFailure(e.getCode());
         throw ApiErrors.convertException(e);
       } finally {
-        requestPermits.release();
         session.release();
       }
     };
+  }
+
+  /** The handler also runs while other tokens use all clients. */
+  Route.Handler wrapProbeHandler(SessionHandler handler) {
+    return wrapHandler(handler, Integer.MAX_VALUE);
+  }
+
+  /** Fails the calls of all clients. Later requests open new ones. */
+  synchronized void abortClients(Throwable error) {
+    for (Session session : List.copyOf(sessions.values())) {
+      session.retain();
+      session.client.abortAfterFatalError(error);
+      session.reportFailure(ErrorCode.INTERNAL);
+      session.release();
+    }
   }
 
   synchronized void closeIdleClients() {
@@ -149,11 +157,22 @@ final class ClientPool implements AutoCloseable {
     List.copyOf(sessions.values()).forEach(this::closeSession);
   }
 
-  synchronized Session acquireSession(String token) {
+  Session acquireSession(String token) {
+    return acquireSession(token, maxClientCount);
+  }
+
+  private synchronized Session acquireSession(String token, int maxSessionCount) {
     Session session = sessions.get(token);
     if (session == null) {
-      if (sessions.size() >= maxClientCount) {
-        closeSession(findEvictableSession());
+      sessions.values().stream()
+          .filter(candidate -> candidate.referenceCount == 0)
+          .sorted(Comparator.comparingLong(candidate -> candidate.releaseNanos))
+          .limit(Math.max(0, sessions.size() + 1 - maxClientCount))
+          .toList()
+          .forEach(this::closeSession);
+      if (sessions.size() >= maxSessionCount) {
+        throw HttpException.createOverloaded(
+            "the limit of " + maxSessionCount + " tokens in use at once is reached");
       }
       session = new Session(token);
       sessions.put(token, session);
@@ -162,20 +181,10 @@ final class ClientPool implements AutoCloseable {
     return session;
   }
 
-  private Session findEvictableSession() {
-    return sessions.values().stream()
-        .filter(session -> session.referenceCount == 0)
-        .min(Comparator.comparingLong(session -> session.releaseNanos))
-        .orElseThrow(
-            () ->
-                HttpException.createOverloaded(
-                    "the limit of " + maxClientCount + " tokens in use at once is reached"));
-  }
-
   private void closeSession(Session session) {
     sessions.remove(session.token, session);
     producers.removeSenders(session.client);
-    // Closing waits for the client's thread.
+    // Closing waits for the client's sends.
     Thread.startVirtualThread(session.client::close);
   }
 

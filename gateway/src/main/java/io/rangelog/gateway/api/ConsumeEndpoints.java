@@ -1,11 +1,6 @@
 package io.rangelog.gateway.api;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;
@@ -20,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Consumption from a cursor that the caller keeps, by long poll and by server-sent events. */
 final class ConsumeEndpoints {
@@ -30,8 +27,10 @@ final class ConsumeEndpoints {
   private record Continuation(String topic, Cursor cursor, ConsumerOptions options) {}
 
   private final HttpConsumerPool consumers;
+  private final EncodingBudget encodingBudget;
 
-  ConsumeEndpoints(HttpConsumerPool consumers) {
+  ConsumeEndpoints(HttpConsumerPool consumers, EncodingBudget encodingBudget) {
+    this.encodingBudget = encodingBudget;
     this.consumers = consumers;
   }
 
@@ -46,7 +45,8 @@ final class ConsumeEndpoints {
       "keyBase64",
       "timeout",
       "maxRecords",
-      "appendTime"
+      "appendTime",
+      "valueJson"
     };
     return List.of(
         Route.create(
@@ -71,14 +71,14 @@ final class ConsumeEndpoints {
             : null;
     Lease lease =
         idleLease != null ? idleLease : consumers.openLease(session, topic, start, options);
-    ByteBuf body = Unpooled.buffer();
-    body.writeCharSequence("{\"records\":", US_ASCII);
+    RecordEncoder encoder = RecordEncoder.createEncoder(request, settings);
     try {
       if (idleLease != null) {
         // The name may belong to another topic by now, and only its coordinator knows that.
         session.getClient().resolveCursor(topic, start);
       }
-      BatchWriter.writeBatch(lease.consumer(), settings, options.hasEnd(), request, body);
+      new BatchWriter(encodingBudget, encoder, settings, request)
+          .writeBatch(lease.consumer(), options.hasEnd());
     } catch (RuntimeException e) {
       consumers.closeLease(lease);
       throw e;
@@ -94,15 +94,11 @@ final class ConsumeEndpoints {
     // it.
     Cursor end = lease.consumer().getEnd();
     boolean hasRequestedEnd = idleLease == null || Objects.equals(end, options.end());
-    body.writeCharSequence(
-        ",\"cursor\":\""
-            + cursor.encode()
-            + (end != null && hasRequestedEnd ? "\",\"end\":\"" + end.encode() : "")
-            + "\",\"atEnd\":"
-            + (isAtEnd && hasRequestedEnd)
-            + "}\n",
-        US_ASCII);
-    return Response.create(HttpResponseStatus.OK, Response.JSON_TYPE, body);
+    ObjectNode fields = JsonNodeFactory.instance.objectNode().put("cursor", cursor.encode());
+    if (end != null && hasRequestedEnd) {
+      fields.put("end", end.encode());
+    }
+    return encoder.createResponse(fields.put("atEnd", isAtEnd && hasRequestedEnd));
   }
 
   private Response streamEvents(Request request, Session session) {
@@ -114,14 +110,19 @@ final class ConsumeEndpoints {
     return Response.createStream(
             Response.EVENT_STREAM_TYPE,
             new EventStream(
-                consumers, session, request, readStart(request, cursorText), readOptions(request)))
+                consumers,
+                encodingBudget,
+                session,
+                request,
+                readStart(request, cursorText),
+                readOptions(request)))
         // nginx otherwise holds events back until its buffer is full.
         .withHeader("x-accel-buffering", "no");
   }
 
   private static ConsumerOptions readOptions(Request request) {
     String endText = request.findParameter("end");
-    return HttpConsumerPool.OPTIONS
+    return ConsumerOptions.createDefault()
         .withEnd(endText == null ? null : Cursor.parse(endText))
         .withStopAtEnd(request.getBoolean("untilEnd"))
         .withUntil(Selections.parseTime("parameter until", findWithPlusSigns(request, "until")))
@@ -139,7 +140,7 @@ final class ConsumeEndpoints {
     return text == null ? null : text.replace(' ', '+');
   }
 
-  private static StartPosition readStart(Request request, @Nullable String cursorText) {
+  static StartPosition readStart(Request request, @Nullable String cursorText) {
     String from = Objects.requireNonNullElse(findWithPlusSigns(request, "from"), "earliest");
     StartPosition start = StartPositions.parseStartPosition("parameter from", from);
     return cursorText == null ? start : StartPosition.after(Cursor.parse(cursorText));

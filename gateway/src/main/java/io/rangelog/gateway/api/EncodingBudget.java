@@ -1,34 +1,39 @@
 package io.rangelog.gateway.api;
 
-import io.rangelog.runtime.HeapBudget;
 import io.rangelog.runtime.SharedHeapBudget;
+import java.util.concurrent.Semaphore;
 
-/** Bounds the heap of the JSON that all polls of this process encode at one time. Thread-safe. */
+/** Bounds the heap of the responses that polls encode at one time. Thread-safe. */
 final class EncodingBudget {
   /** An escaped byte takes six, and a growing buffer exists twice. */
   private static final int EXPANSION_FACTOR = 12;
 
-  static final EncodingBudget PROCESS =
-      new EncodingBudget(Math.clamp(HeapBudget.getBaseBytes() / 8, 1, 1 << 30));
-
   private final int capacityBytes;
-  private final HeapSemaphore freeBytes;
+  private final Semaphore permits;
+  private final SharedHeapBudget.Account account;
 
-  EncodingBudget(int capacityBytes) {
+  EncodingBudget(int capacityBytes, SharedHeapBudget heapBudget) {
     this.capacityBytes = capacityBytes;
-    this.freeBytes = new HeapSemaphore(capacityBytes, /* isFair= */ true, SharedHeapBudget.PROCESS);
+    this.permits = new Semaphore(capacityBytes, /* fair= */ true);
+    this.account = heapBudget.createAccount(1);
   }
 
   /**
    * Waits until records of {@code recordBytes} fit, and runs {@code encoder}, which must not wait.
    */
   void runEncoder(long recordBytes, Runnable encoder) {
-    int sizeBytes = Math.clamp(recordBytes * EXPANSION_FACTOR, 0, capacityBytes);
-    HeapSemaphore.Reservation reservation = freeBytes.reserveBytes(sizeBytes);
+    long sizeBytes = Math.min(recordBytes * EXPANSION_FACTOR, capacityBytes);
+    // While the heap has room for only a part of the capacity, each byte takes more permits.
+    int permitCount =
+        Math.clamp(
+            sizeBytes * capacityBytes / account.computeLimitBytes(capacityBytes), 0, capacityBytes);
+    permits.acquireUninterruptibly(permitCount);
+    account.addUsedBytes(sizeBytes);
     try {
       encoder.run();
     } finally {
-      freeBytes.releaseBytes(reservation);
+      account.addUsedBytes(-sizeBytes);
+      permits.release(permitCount);
     }
   }
 }

@@ -27,6 +27,7 @@ final class EventStream implements Response.ChunkSource {
   private static final String CURSOR_EVENT_START = "event: cursor\ndata: []\n";
 
   private final HttpConsumerPool consumers;
+  private final EncodingBudget encodingBudget;
   private final Session session;
   private final Request request;
   private final PollSettings settings;
@@ -38,11 +39,13 @@ final class EventStream implements Response.ChunkSource {
   /** Opens the consumer, so that a wrong topic or cursor fails before the response starts. */
   EventStream(
       HttpConsumerPool consumers,
+      EncodingBudget encodingBudget,
       Session session,
       Request request,
       StartPosition start,
       ConsumerOptions options) {
     this.consumers = consumers;
+    this.encodingBudget = encodingBudget;
     this.session = session;
     this.request = request;
     this.settings = PollSettings.readRequest(request, MIN_HEARTBEAT_INTERVAL);
@@ -63,6 +66,9 @@ final class EventStream implements Response.ChunkSource {
       isStarted = true;
       // Fixes the meaning of "latest" for a client that reconnects before the first record.
       return Unpooled.copiedBuffer(CURSOR_EVENT_START + formatEventEnd(), UTF_8);
+    }
+    if (!request.mayWait()) {
+      return createFailureEvent(HttpException.createStopping());
     }
     try {
       return readEvent();
@@ -87,10 +93,11 @@ final class EventStream implements Response.ChunkSource {
     Lease idleLease = consumers.takeIdleLease(session, this);
     Lease lease = idleLease != null ? idleLease : openLease(StartPosition.after(cursor), options);
     try {
-      ByteBuf event = Unpooled.buffer();
-      event.writeCharSequence("data: ", UTF_8);
+      JsonEncoder encoder = new JsonEncoder("data: ", settings);
       int recordCount =
-          BatchWriter.writeBatch(lease.consumer(), settings, /* untilEnd= */ false, request, event);
+          new BatchWriter(encodingBudget, encoder, settings, request)
+              .writeBatch(lease.consumer(), /* untilEnd= */ false);
+      ByteBuf event = encoder.finishArray();
       if (recordCount > 0) {
         event.writeByte('\n');
       } else {

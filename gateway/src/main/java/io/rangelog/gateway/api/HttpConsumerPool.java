@@ -5,7 +5,6 @@ import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.HttpException;
-import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpConsumerPool {
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
-  static final ConsumerOptions OPTIONS = ConsumerOptions.createDefault().withPrefetchBytes(1 << 20);
+
+  /** A worker reads at most half of this per commit, which limits its rate. */
+  private static final long MAX_PREFETCH_BYTES = 2 << 20;
 
   /** A consumer in use. It must be passed to {@link #releaseLease} or {@link #closeLease}. */
   record Lease(Session session, Consumer consumer, long generation) {}
@@ -46,7 +47,6 @@ final class HttpConsumerPool {
   private final Set<Lease> evictedLeases = new HashSet<>();
 
   private final Map<Session, Integer> countsBySession = new HashMap<>();
-  private final SharedHeapBudget.Account heapAccount = SharedHeapBudget.PROCESS.createAccount(1);
   private int consumerCount;
 
   /** Only a lease that was opened in the current generation is reused. */
@@ -64,7 +64,9 @@ final class HttpConsumerPool {
     try {
       return addActiveLease(
           new Lease(
-              session, session.getClient().createConsumer(topic, start, options), openGeneration));
+              session,
+              session.getClient().createConsumer(topic, start, limitPrefetch(options)),
+              openGeneration));
     } catch (RuntimeException e) {
       releaseConsumer(session);
       throw e;
@@ -107,35 +109,36 @@ final class HttpConsumerPool {
     releaseConsumer(lease.session());
   }
 
-  /**
-   * Closes the idle consumers that have timed out, and the oldest ones above the memory limit. The
-   * count alone bounds little: each broker may exceed a consumer's prefetch limit by one frame.
-   */
-  synchronized void closeIdleLeases() {
-    // Running polls may use the memory of the idle consumers, and as much again.
-    long maxBytes = heapAccount.computeLimitBytes(2 * maxPrefetchedBytes) / 2;
-    long activeBytes = evictActiveLeases(2 * maxBytes);
-    long keptBytes = Math.max(0, activeBytes - maxBytes);
-    for (int i = idleLeases.size() - 1; i >= 0; i--) {
-      IdleLease idle = idleLeases.get(i);
-      long sizeBytes = idle.lease().consumer().getPrefetchedBytes();
-      if (keptBytes + sizeBytes > maxBytes
-          || clock.getAsLong() - idle.releaseNanos() >= IDLE_TIMEOUT.toNanos()) {
-        closeLease(idleLeases.remove(i).lease());
-      } else {
-        keptBytes += sizeBytes;
-      }
+  synchronized void closeExpiredLeases() {
+    while (!idleLeases.isEmpty()
+        && clock.getAsLong() - idleLeases.getFirst().releaseNanos() >= IDLE_TIMEOUT.toNanos()) {
+      closeLease(idleLeases.removeFirst().lease());
     }
-    heapAccount.setUsedBytes(Math.min(activeBytes, maxBytes) + keptBytes);
+  }
+
+  /** A consumer that loses its records is closed, which fails a poll that uses it. */
+  synchronized List<PrefetchBudget.Holder> listHolders() {
+    long nowNanos = clock.getAsLong();
+    List<PrefetchBudget.Holder> holders = new ArrayList<>();
+    activeLeases.forEach(lease -> holders.add(createHolder(lease, /* idleNanos= */ 0)));
+    idleLeases
+        .reversed()
+        .forEach(idle -> holders.add(createHolder(idle.lease(), nowNanos - idle.releaseNanos())));
+    return holders;
+  }
+
+  /** Returns {@code options} with a prefetch limit that the present consumers could all have. */
+  synchronized ConsumerOptions limitPrefetch(ConsumerOptions options) {
+    return options.withPrefetchBytes(
+        Math.clamp(maxPrefetchedBytes / Math.max(1, consumerCount), 1, MAX_PREFETCH_BYTES));
   }
 
   synchronized boolean hasConsumers() {
     return consumerCount > 0;
   }
 
-  /** Takes room for a consumer, and keeps the session open, until {@link #releaseConsumer}. */
+  /** Takes room for a consumer until {@link #releaseConsumer}. */
   synchronized void reserveConsumer(Session session) {
-    closeIdleLeases();
     int maxCountPerToken = Math.ceilDiv(3 * maxConsumerCount, 4);
     if (session.hasToken() && countsBySession.getOrDefault(session, 0) >= maxCountPerToken) {
       closeOldestIdleLease(session::equals, maxCountPerToken + " consumers of one token");
@@ -144,13 +147,11 @@ final class HttpConsumerPool {
     }
     consumerCount++;
     countsBySession.merge(session, 1, Integer::sum);
-    session.retain();
   }
 
   synchronized void releaseConsumer(Session session) {
     consumerCount--;
     countsBySession.computeIfPresent(session, (_, count) -> count == 1 ? null : count - 1);
-    session.release();
   }
 
   private synchronized Lease addActiveLease(Lease lease) {
@@ -158,20 +159,18 @@ final class HttpConsumerPool {
     return lease;
   }
 
-  /** Fails the newest polls above {@code maxBytes}, and returns the bytes of the others. */
-  private long evictActiveLeases(long maxBytes) {
-    long keptBytes = 0;
-    for (Lease lease : List.copyOf(activeLeases)) {
-      long sizeBytes = lease.consumer().getPrefetchedBytes();
-      if (keptBytes > 0 && keptBytes + sizeBytes > maxBytes) {
-        activeLeases.remove(lease);
-        evictedLeases.add(lease);
-        lease.consumer().close();
-      } else {
-        keptBytes += sizeBytes;
-      }
+  private PrefetchBudget.Holder createHolder(Lease lease, long idleNanos) {
+    return new PrefetchBudget.Holder(
+        lease.consumer().getPrefetchedBytes(), idleNanos, () -> evictLease(lease));
+  }
+
+  private synchronized void evictLease(Lease lease) {
+    if (activeLeases.remove(lease)) {
+      evictedLeases.add(lease);
+      lease.consumer().close();
+    } else if (idleLeases.removeIf(idle -> idle.lease().equals(lease))) {
+      closeLease(lease);
     }
-    return keptBytes;
   }
 
   private void closeOldestIdleLease(Predicate<Session> filter, String limitDescription) {

@@ -1,12 +1,16 @@
 package io.rangelog.gateway.api;
 
+import io.netty.buffer.ByteBufInputStream;
 import io.rangelog.gateway.http.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
@@ -19,8 +23,13 @@ import tools.jackson.databind.type.LogicalType;
 
 /** Binds the JSON object in a request body to a record. An empty body is an empty object. */
 final class JsonBody {
-  /** A tree takes many times the memory of its text. */
-  private static final int MAX_BYTES = 256 << 10;
+  /** Holds the checkpoints of the largest group. */
+  private static final int MAX_BYTES = 1 << 20;
+
+  /** A tree of short tokens takes many times the memory of its text. */
+  private static final int MAX_TOKEN_COUNT = 1 << 15;
+
+  private static final int MAX_DEPTH = 8;
 
   private static final Map<Class<?>, String> TYPE_NAMES =
       Map.of(
@@ -36,7 +45,14 @@ final class JsonBody {
           "true or false");
 
   private static final JsonMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxTokenCount(MAX_TOKEN_COUNT)
+                          .maxNestingDepth(MAX_DEPTH)
+                          .build())
+                  .build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
@@ -54,7 +70,7 @@ final class JsonBody {
 
   /** Absent fields are null. Unknown fields, nulls and values of another type are refused. */
   static <T extends Record> T readBody(Request request, Class<T> type) throws IOException {
-    InputStream input = request.openBody();
+    InputStream input = new ByteBufInputStream(request.takeBody());
     if (input.available() > MAX_BYTES) {
       throw new IllegalArgumentException("the body exceeds the limit of " + MAX_BYTES + " bytes");
     }
@@ -64,8 +80,7 @@ final class JsonBody {
     } catch (JacksonException e) {
       throw new IllegalArgumentException("the body is not JSON: " + e.getOriginalMessage(), e);
     }
-    if ((!object.isObject() && !object.isMissingNode())
-        || object.valueStream().anyMatch(JsonNode::isNull)) {
+    if ((!object.isObject() && !object.isMissingNode()) || containsNull(object)) {
       throw new IllegalArgumentException("the body must be a JSON object without null values");
     }
     try {
@@ -90,11 +105,18 @@ final class JsonBody {
     return value == null ? defaultValue : value;
   }
 
+  private static boolean containsNull(JsonNode node) {
+    return node.isNull() || node.valueStream().anyMatch(JsonBody::containsNull);
+  }
+
   private static String describeFailure(JacksonException failure) {
     String field =
-        failure.getPath().isEmpty()
-            ? "the body"
-            : "field \"" + failure.getPath().getFirst().getPropertyName() + "\"";
+        failure.getPath().stream()
+            .map(JacksonException.Reference::getPropertyName)
+            .filter(Objects::nonNull)
+            .reduce((_, innerName) -> innerName)
+            .map(name -> "field \"" + name + "\"")
+            .orElse("the body");
     return switch (failure) {
       case UnrecognizedPropertyException e ->
           "unknown " + field + "; valid are " + e.getKnownPropertyIds();

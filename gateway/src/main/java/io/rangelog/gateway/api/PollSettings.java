@@ -4,7 +4,8 @@ import io.rangelog.gateway.http.Request;
 import java.time.Duration;
 
 /** The parameters that all ways of consuming share. */
-record PollSettings(Duration timeout, int maxRecordCount, boolean includeAppendTime) {
+record PollSettings(
+    Duration timeout, int maxRecordCount, boolean includeAppendTime, boolean embedJsonValues) {
   /** Also the interval between the heartbeats of an idle event stream. */
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -14,12 +15,13 @@ record PollSettings(Duration timeout, int maxRecordCount, boolean includeAppendT
     return new PollSettings(
         request.getDuration("timeout", DEFAULT_TIMEOUT, minTimeout, MAX_TIMEOUT),
         (int) request.getLong("maxRecords", Integer.MAX_VALUE, 1, Integer.MAX_VALUE),
-        request.getBoolean("appendTime"));
+        request.getBoolean("appendTime"),
+        request.getBoolean("valueJson"));
   }
 
   PollSettings withMinTimeout(Duration minTimeout) {
     return timeout.compareTo(minTimeout) >= 0
         ? this
-        : new PollSettings(minTimeout, maxRecordCount, includeAppendTime);
+        : new PollSettings(minTimeout, maxRecordCount, includeAppendTime, embedJsonValues);
   }
 }

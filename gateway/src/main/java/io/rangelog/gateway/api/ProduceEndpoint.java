@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ErrorCode;
@@ -10,49 +11,33 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
-import io.rangelog.gateway.http.SmallRequestReserve;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends the JSON Lines of a request, and answers when each has its outcome. */
 final class ProduceEndpoint {
+  // The heap of the objects around the bytes of a request, a parsed line and a sent record.
+  private static final int OVERHEAD_BYTES_PER_REQUEST = 4 << 10;
+  private static final int OVERHEAD_BYTES_PER_LINE = 128;
   private static final int OVERHEAD_BYTES_PER_RECORD = 256;
-
-  /** Stands for the connection, so that small requests cannot pin all of them. */
-  private static final int OVERHEAD_BYTES_PER_REQUEST = 32 << 10;
 
   /** Longer than a cached producer takes to learn that its topic was deleted. */
   private static final Duration INPUT_RETENTION = Duration.ofSeconds(1);
 
   private final ProducerCache producers;
-  private final RetainedBodies bodies;
   private final ApiLimits limits;
+  private final ProduceBudget budget;
 
-  /** Bounds the unacknowledged records of all tokens together. */
-  private final SendBudget freeBytes;
-
-  private final SharedHeapBudget.Account parsedLineAccount =
-      SharedHeapBudget.PROCESS.createAccount(1);
-  private final SmallRequestReserve parsedLineReserve = new SmallRequestReserve();
+  /** Identifies the requests that wait together in an outage. */
+  private record Owner(Session session, String topic) {}
 
   ProduceEndpoint(ApiLimits limits, ProducerCache producers) {
     this.producers = producers;
     this.limits = limits;
-    this.bodies = new RetainedBodies(limits.maxUnacknowledgedBytes() / 16, System::nanoTime);
-    this.freeBytes =
-        new SendBudget(
-            createSendSemaphore(limits.maxUnacknowledgedBytes(), SharedHeapBudget.PROCESS));
-  }
-
-  /**
-   * One token's send buffer is a quarter of {@code capacityBytes}, and its shortest records count
-   * about twice as much here. The limit stays above that, so that other tokens can still send.
-   */
-  static HeapSemaphore createSendSemaphore(int capacityBytes, SharedHeapBudget heapBudget) {
-    return new HeapSemaphore(
-        capacityBytes, /* minLimitBytes= */ capacityBytes / 4 * 3, /* isFair= */ false, heapBudget);
+    this.budget = new ProduceBudget(limits.maxProduceBytes(), SharedHeapBudget.PROCESS);
   }
 
   Route createRoute(ClientPool clients) {
@@ -71,18 +56,22 @@ final class ProduceEndpoint {
             session.getClient(),
             request.getPathParameter("topic"),
             ProduceInput.readProducerId(request));
+    ByteBuf body = request.takeBody();
+    AtomicLong unacknowledgedBytes = new AtomicLong();
     ProduceOutcomes outcomes;
-    try (var _ =
-        bodies.addBody(
-            new RetainedBodies.Key(session, key.topic()),
-            request.openBody().available() + OVERHEAD_BYTES_PER_REQUEST)) {
-      outcomes = sendBody(request, key);
-    }
-    if (!outcomes.waitForOutcomes(Duration.ZERO)) {
-      // Only the unacknowledged records now take memory, so a request that waits for an unavailable
-      // key does not keep the requests of other keys from being read.
-      request.releaseBody();
-      outcomes.waitForOutcomes();
+    try (ProduceBudget.Reservation reservation =
+        budget.reserveBytes(new Owner(session, key.topic()), estimateHeapBytes(body))) {
+      outcomes =
+          sendToCurrentTopic(
+              producers.getSender(key),
+              key,
+              ProduceInput.readLines(request, body),
+              unacknowledgedBytes);
+      // The client's send timeout bounds the wait. Only the unacknowledged records take memory in
+      // it, so a few unavailable keys do not keep out the requests of other keys.
+      do {
+        reservation.shrinkTo(OVERHEAD_BYTES_PER_REQUEST + unacknowledgedBytes.get());
+      } while (!outcomes.waitForOutcomes(INPUT_RETENTION));
     }
     for (ErrorCode code : outcomes.getFailureCodes()) {
       session.reportFailure(code);
@@ -101,57 +90,61 @@ final class ProduceEndpoint {
     return outcomes.createResponse();
   }
 
-  private ProduceOutcomes sendBody(Request request, ProducerCache.Key key)
-      throws IOException, InterruptedException {
-    RecordSender sender = producers.getSender(key);
-    try (ParsedLineCharge charge = new ParsedLineCharge(parsedLineAccount, parsedLineReserve)) {
-      return sendToCurrentTopic(sender, key, ProduceInput.readLines(request, charge));
-    }
+  /** The parsed lines exist first beside the body, and then beside the sent records. */
+  private long estimateHeapBytes(ByteBuf body) {
+    long bodyBytes = body.readableBytes();
+    long lineCount = ProduceInput.countLines(body);
+    // The send buffer counts the shortest records at half of their heap.
+    long sentBytes =
+        Math.min(
+            bodyBytes + lineCount * OVERHEAD_BYTES_PER_RECORD, 2 * limits.getSendBufferBytes());
+    return OVERHEAD_BYTES_PER_REQUEST
+        + bodyBytes
+        + lineCount * OVERHEAD_BYTES_PER_LINE
+        + Math.max(bodyBytes, sentBytes);
   }
 
   private ProduceOutcomes sendToCurrentTopic(
-      RecordSender sender, ProducerCache.Key key, List<ProduceInput.Line> lines)
+      RecordSender sender,
+      ProducerCache.Key key,
+      List<ProduceInput.Line> lines,
+      AtomicLong unacknowledgedBytes)
       throws InterruptedException {
-    ProduceOutcomes outcomes = sendLines(sender, key, lines);
+    ProduceOutcomes outcomes = sendLines(sender, lines, unacknowledgedBytes);
     if (outcomes.waitForOutcomes(INPUT_RETENTION)
         && outcomes.getFailureCodes().contains(ErrorCode.TOPIC_NOT_FOUND)) {
       // The producer's topic is gone with all of its records, and the name may have a new topic.
-      return sendLines(producers.replaceSender(key), key, lines);
+      return sendLines(producers.replaceSender(key), lines, unacknowledgedBytes);
     }
     return outcomes;
   }
 
   private ProduceOutcomes sendLines(
-      RecordSender sender, ProducerCache.Key key, List<ProduceInput.Line> lines)
-      throws InterruptedException {
-    RetainedBodies.Key owner = new RetainedBodies.Key(key.client(), key.topic());
+      RecordSender sender, List<ProduceInput.Line> lines, AtomicLong unacknowledgedBytes) {
     ProduceOutcomes outcomes = new ProduceOutcomes(lines.size());
     long deadlineNanos = System.nanoTime() + limits.sendTimeout().toNanos();
     SendException timeout = null;
     for (ProduceInput.Line line : lines) {
       int lineNumber = line.number();
       int sizeBytes = line.sizeBytes() + OVERHEAD_BYTES_PER_RECORD;
-      HeapSemaphore.Reservation reservation =
-          timeout == null
-              ? freeBytes.tryReserveBytes(owner, sizeBytes, deadlineNanos - System.nanoTime())
-              : null;
-      if (timeout == null && reservation == null) {
+      if (timeout == null && System.nanoTime() - deadlineNanos >= 0) {
         timeout =
             new SendException(
                 ErrorCode.TIMEOUT,
                 SendException.Outcome.NOT_STORED,
                 "the send buffer stayed full for " + limits.sendTimeout().toMillis() + " ms");
       }
-      if (reservation == null) {
+      if (timeout != null) {
         outcomes.recordOutcome(lineNumber, null, timeout);
         continue;
       }
+      unacknowledgedBytes.addAndGet(sizeBytes);
       var _ =
           sender
               .sendRecord(line.sequence(), line.record())
               .whenComplete(
                   (result, error) -> {
-                    freeBytes.releaseBytes(owner, reservation);
+                    unacknowledgedBytes.addAndGet(-sizeBytes);
                     outcomes.recordOutcome(lineNumber, result, error);
                   });
     }

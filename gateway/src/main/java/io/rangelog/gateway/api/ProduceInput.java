@@ -1,5 +1,7 @@
 package io.rangelog.gateway.api;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.gateway.http.HttpException;
@@ -9,7 +11,6 @@ import io.rangelog.gateway.json.RecordParser;
 import io.rangelog.gateway.json.RecordParser.InputRecord;
 import io.rangelog.protocol.MalformedDataException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ProduceInput {
   private static final int MAX_PRODUCER_ID_LENGTH = 256;
   private static final int MAX_MESSAGE_LENGTH = 1000;
+  private static final int MIN_LINE_BYTES = "{\"key\":\"\",\"value\":\"\"}".length();
 
   /** {@code sequence} is meaningless without a producer ID. */
   record Line(int number, int sizeBytes, long sequence, InputRecord record) {}
@@ -37,7 +39,19 @@ final class ProduceInput {
     return producerId;
   }
 
-  static List<Line> readLines(Request request, ParsedLineCharge charge) throws IOException {
+  /** Returns an upper bound of the count of records in {@code body}. */
+  static int countLines(ByteBuf body) {
+    int maxLineCount = body.readableBytes() / MIN_LINE_BYTES;
+    int lineCount = 1;
+    int index = -1;
+    while (lineCount < maxLineCount
+        && (index = body.indexOf(index + 1, body.writerIndex(), (byte) '\n')) >= 0) {
+      lineCount++;
+    }
+    return lineCount;
+  }
+
+  static List<Line> readLines(Request request, ByteBuf body) throws IOException {
     String producerId = readProducerId(request);
     long firstSequence = request.getLong("firstSequence", -1, 0, RecordParser.MAX_SEQUENCE);
     if (producerId == null && firstSequence >= 0) {
@@ -52,11 +66,9 @@ final class ProduceInput {
           "a request with records needs the header Content-Length or Transfer-Encoding");
     }
     boolean linesHaveSequences = producerId != null && firstSequence < 0;
-    InputStream body = request.openBody();
-    LineReader reader = new LineReader(body, body.available());
+    LineReader reader = new LineReader(new ByteBufInputStream(body), body.readableBytes());
     List<Line> lines = new ArrayList<>();
     while (reader.readLine()) {
-      charge.addLine(reader.getLength());
       int number = (int) reader.getLineNumber();
       try {
         InputRecord record =

@@ -47,11 +47,6 @@ final class ProduceOutcomes {
     return pendingLines.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
-  /** The client's send timeout bounds the wait. */
-  void waitForOutcomes() throws InterruptedException {
-    pendingLines.await();
-  }
-
   synchronized List<ErrorCode> getFailureCodes() {
     return failures.keySet().stream().map(Cause::code).toList();
   }

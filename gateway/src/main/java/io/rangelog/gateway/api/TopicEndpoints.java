@@ -59,7 +59,8 @@ final class TopicEndpoints {
   List<Route> createRoutes(ClientPool clients) {
     return List.of(
         Route.create(HttpMethod.GET, "/v1/cluster", clients.wrapHandler(this::describeCluster)),
-        Route.create(HttpMethod.GET, "/v1/health", clients.wrapHandler(this::describeHealth)),
+        Route.create(HttpMethod.GET, "/v1/health", clients.wrapProbeHandler(this::describeHealth))
+            .toProbe(),
         Route.create(HttpMethod.GET, "/v1/topics", clients.wrapHandler(this::listTopics)),
         Route.create(HttpMethod.POST, "/v1/topics", clients.wrapHandler(this::createTopic)),
         Route.create(

@@ -6,10 +6,8 @@ import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.HttpException;
-import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -25,57 +23,81 @@ final class WorkerRegistry {
   /** Longer than a poll takes to notice that its caller has disconnected. */
   private static final long LOCK_TIMEOUT_SECONDS = 3;
 
+  private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(10);
+
   /** A worker is found only with the token, topic and group with which it joined. */
   record Key(Session session, String topic, String group, String workerId) {}
-
-  private record IdleWorker(Key key, Entry entry, long idleNanos) {}
 
   private static final class Entry {
     final GroupConsumer consumer;
     final HttpWorker worker;
-    final Duration processingTimeout;
+    final long processingTimeoutNanos;
+    final long sessionTimeoutNanos;
     final Semaphore lock = new Semaphore(1);
+
+    /** The end of the last request that was no heartbeat. */
     volatile long lastUseNanos;
 
-    Entry(GroupConsumer consumer, Duration processingTimeout, long nowNanos) {
+    /** The start of the last request. A running poll does not show that its caller is alive. */
+    volatile long lastRequestNanos;
+
+    Entry(GroupConsumer consumer, GroupOptions options, boolean sendsHeartbeats, long nowNanos) {
       this.consumer = consumer;
-      this.worker = new HttpWorker(consumer);
-      this.processingTimeout = processingTimeout;
+      this.worker = new HttpWorker(consumer, (RemoteCheckpointStore) options.checkpointStore());
+      this.processingTimeoutNanos = options.processingTimeout().toNanos();
+      this.sessionTimeoutNanos =
+          sendsHeartbeats ? options.sessionTimeout().toNanos() : Long.MAX_VALUE;
       this.lastUseNanos = nowNanos;
+      this.lastRequestNanos = nowNanos;
+    }
+
+    long computeIdleNanos(long nowNanos) {
+      return lock.availablePermits() == 0 ? 0 : nowNanos - lastUseNanos;
     }
   }
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
   private final HttpConsumerPool consumers;
-  private final long maxPrefetchedBytes;
   private final LongSupplier clock;
-  private final SharedHeapBudget.Account heapAccount = SharedHeapBudget.PROCESS.createAccount(1);
+  private volatile boolean isDraining;
 
-  WorkerRegistry(HttpConsumerPool consumers, ApiLimits limits, LongSupplier clock) {
-    this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
+  WorkerRegistry(HttpConsumerPool consumers, LongSupplier clock) {
     this.consumers = consumers;
     this.clock = clock;
   }
 
   /** Returns the new worker's ID. */
-  String joinGroup(Session session, String topic, String group, GroupOptions options) {
+  String joinGroup(
+      Session session, String topic, String group, GroupOptions options, boolean sendsHeartbeats) {
+    if (isDraining) {
+      throw HttpException.createStopping();
+    }
     consumers.reserveConsumer(session);
     GroupConsumer consumer;
     try {
-      consumer = session.getClient().joinGroup(topic, group, options);
+      GroupOptions limitedOptions =
+          options.withConsumerOptions(consumers.limitPrefetch(options.consumerOptions()));
+      consumer = session.getClient().joinGroup(topic, group, limitedOptions);
     } catch (RuntimeException e) {
       consumers.releaseConsumer(session);
       throw e;
     }
+    session.retain();
     String workerId = UUID.randomUUID().toString();
     entries.put(
         new Key(session, topic, group, workerId),
-        new Entry(consumer, options.processingTimeout(), clock.getAsLong()));
+        new Entry(consumer, options, sendsHeartbeats, clock.getAsLong()));
     return workerId;
+  }
+
+  /** Restarts the session timeout, also while another request uses the worker. */
+  void renewSession(Key key) {
+    getEntry(key).lastRequestNanos = clock.getAsLong();
   }
 
   /** Runs {@code action} while no other request uses the worker. */
   <T> T useWorker(Key key, Function<HttpWorker, T> action) throws InterruptedException {
+    renewSession(key);
     Entry entry = getEntry(key);
     if (!entry.lock.tryAcquire(LOCK_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
       throw new HttpException(
@@ -93,59 +115,64 @@ final class WorkerRegistry {
     }
   }
 
+  /** Like {@link #useWorker}. A draining gateway returns no batch, since it may miss its commit. */
+  <T> T pollWorker(Key key, Function<HttpWorker, T> poll) throws InterruptedException {
+    T result = useWorker(key, poll);
+    if (isDraining) {
+      leaveGroup(key);
+      throw createNotFoundError();
+    }
+    return result;
+  }
+
   /** Returns when the worker's keys are free. */
   void leaveGroup(Key key) {
     closeEntry(key, getEntry(key)).join();
   }
 
-  /**
-   * Closes the workers that have timed out. The longest unused ones above the memory limit lose
-   * only their prefetched records, since they may be about to commit.
-   */
-  void closeIdleWorkers() {
+  void closeExpiredWorkers() {
     long nowNanos = clock.getAsLong();
-    List<IdleWorker> idleWorkers = new ArrayList<>();
-    List<GroupConsumer> runningConsumers = new ArrayList<>();
     entries.forEach(
         (key, entry) -> {
-          if (entry.lock.availablePermits() > 0) {
-            idleWorkers.add(new IdleWorker(key, entry, nowNanos - entry.lastUseNanos));
-          } else {
-            runningConsumers.add(entry.consumer);
+          if (entry.computeIdleNanos(nowNanos) > entry.processingTimeoutNanos
+              || nowNanos - entry.lastRequestNanos > entry.sessionTimeoutNanos) {
+            var _ = closeEntry(key, entry);
           }
         });
-    long maxBytes = heapAccount.computeLimitBytes(2 * maxPrefetchedBytes) / 2;
-    long runningBytes = limitPrefetchedBytes(runningConsumers, maxBytes);
-    idleWorkers.sort(Comparator.comparingLong(IdleWorker::idleNanos));
-    long keptBytes = 0;
-    for (IdleWorker idle : idleWorkers) {
-      long sizeBytes = idle.entry().consumer.getPrefetchedBytes();
-      if (idle.idleNanos() > idle.entry().processingTimeout.toNanos()) {
-        var _ = closeEntry(idle.key(), idle.entry());
-      } else if (keptBytes + sizeBytes > maxBytes) {
-        idle.entry().consumer.discardPrefetchedRecords();
-      } else {
-        keptBytes += sizeBytes;
-      }
-    }
-    heapAccount.setUsedBytes(runningBytes + keptBytes);
+  }
+
+  List<PrefetchBudget.Holder> listHolders() {
+    long nowNanos = clock.getAsLong();
+    return entries.values().stream()
+        .map(
+            entry ->
+                new PrefetchBudget.Holder(
+                    entry.worker.getHeldBytes(),
+                    entry.computeIdleNanos(nowNanos),
+                    entry.worker::discardRecords))
+        .toList();
   }
 
   /**
-   * The polls above {@code maxBytes} fetch their records again, once it is their turn to encode.
-   * Returns the bytes of the others.
+   * Makes each worker leave once its caller has committed its open batch, so that a restart repeats
+   * no record. After {@code commitTimeout}, the others leave too. The result completes when the
+   * groups know.
    */
-  private static long limitPrefetchedBytes(List<GroupConsumer> runningConsumers, long maxBytes) {
-    long keptBytes = 0;
-    for (GroupConsumer consumer : runningConsumers) {
-      long sizeBytes = consumer.getPrefetchedBytes();
-      if (keptBytes + sizeBytes > maxBytes) {
-        consumer.discardPrefetchedRecords();
-      } else {
-        keptBytes += sizeBytes;
-      }
+  CompletableFuture<Void> drainWorkers(Duration commitTimeout) throws InterruptedException {
+    isDraining = true;
+    long startNanos = clock.getAsLong();
+    List<CompletableFuture<Void>> leaves = new ArrayList<>();
+    while (!entries.isEmpty()) {
+      boolean hasTimedOut = clock.getAsLong() - startNanos >= commitTimeout.toNanos();
+      entries.forEach(
+          (key, entry) -> {
+            if (hasTimedOut || !entry.worker.hasUncommittedRecords()) {
+              leaves.add(closeEntry(key, entry));
+            }
+          });
+      Thread.sleep(DRAIN_CHECK_INTERVAL);
     }
-    return keptBytes;
+    return CompletableFuture.allOf(leaves.toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> closeEntry(Key key, Entry entry) {
@@ -153,6 +180,7 @@ final class WorkerRegistry {
     CompletableFuture<Void> closed = entry.consumer.closeAsync();
     if (isRemoved) {
       consumers.releaseConsumer(key.session());
+      key.session().release();
     }
     return closed;
   }
@@ -160,11 +188,15 @@ final class WorkerRegistry {
   private Entry getEntry(Key key) {
     Entry entry = entries.get(key);
     if (entry == null) {
-      throw new HttpException(
-          HttpResponseStatus.NOT_FOUND,
-          "WORKER_NOT_FOUND",
-          "the worker has left, has timed out, or belongs to another broker process; join again");
+      throw createNotFoundError();
     }
     return entry;
+  }
+
+  private static HttpException createNotFoundError() {
+    return new HttpException(
+        HttpResponseStatus.NOT_FOUND,
+        "WORKER_NOT_FOUND",
+        "the worker has left, has timed out, or belongs to another broker process; join again");
   }
 }

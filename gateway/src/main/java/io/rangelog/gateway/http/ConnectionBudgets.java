@@ -8,13 +8,13 @@ import java.util.Map;
 /** The resources that the connections of one server share. Used only on its event loop. */
 final class ConnectionBudgets {
   /** The mean over all connections. One connection may use several times as much. */
-  private static final long HEAD_BYTES_PER_CONNECTION = 32 << 10;
+  private static final long HEAD_BYTES_PER_CONNECTION = 8 << 10;
 
   private static final int EXCESS_CONNECTION_DIVISOR = 4;
 
   final EvictingBudget connections;
 
-  /** The connections above the limit, whose refusal waits for the head of their request. */
+  /** The connections above the limit, which are refused unless their request is a probe. */
   final EvictingBudget excessConnections;
 
   final EvictingBudget headBytes;
@@ -33,10 +33,7 @@ final class ConnectionBudgets {
             limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION,
             SharedHeapBudget.PROCESS.createAccount(1));
     requestBytes =
-        new EvictingBudget(
-            limits.maxBufferedBytes(),
-            SharedHeapBudget.PROCESS.createAccount(1),
-            new SmallRequestReserve());
+        new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
     responseBytes =
         new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
   }

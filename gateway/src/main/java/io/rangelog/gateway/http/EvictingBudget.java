@@ -16,22 +16,12 @@ final class EvictingBudget {
   private final SequencedSet<Share> evictableShares = new LinkedHashSet<>();
 
   private final SharedHeapBudget.@Nullable Account heapAccount;
-  private final @Nullable SmallRequestReserve reserve;
   private long usedAmount;
 
   /** {@code heapAccount} is null unless the amounts are bytes of the heap. */
   EvictingBudget(long capacity, SharedHeapBudget.@Nullable Account heapAccount) {
-    this(capacity, heapAccount, /* reserve= */ null);
-  }
-
-  /** Shares in {@code reserve} may exceed the limit of {@code heapAccount}, up to the capacity. */
-  EvictingBudget(
-      long capacity,
-      SharedHeapBudget.@Nullable Account heapAccount,
-      @Nullable SmallRequestReserve reserve) {
     this.capacity = capacity;
     this.heapAccount = heapAccount;
-    this.reserve = reserve;
   }
 
   /** {@code onEviction} runs after the share was released. */
@@ -49,13 +39,11 @@ final class EvictingBudget {
   /** The amount that one holder has reserved. */
   final class Share {
     private final Runnable onEviction;
-    private final SmallRequestReserve.@Nullable Reservation reservation;
     private long amount;
     private long activeNanos;
 
     private Share(Runnable onEviction) {
       this.onEviction = onEviction;
-      this.reservation = reserve == null ? null : reserve.createReservation();
     }
 
     /**
@@ -73,7 +61,7 @@ final class EvictingBudget {
       long limit = heapAccount == null ? capacity : heapAccount.computeLimitBytes(capacity);
       // A single holder may exceed what the heap leaves, so that the largest request still
       // succeeds.
-      while (usedAmount > 0 && usedAmount + newAmount > limit && !tryUseReserve(newAmount)) {
+      while (usedAmount > 0 && usedAmount + newAmount > limit) {
         if (evictableShares.isEmpty()
             || System.nanoTime() - evictableShares.getFirst().activeNanos < minIdleNanos) {
           return false;
@@ -86,12 +74,6 @@ final class EvictingBudget {
       addUsedAmount(newAmount);
       allowEviction();
       return true;
-    }
-
-    private boolean tryUseReserve(long newAmount) {
-      return reservation != null
-          && usedAmount + newAmount <= capacity
-          && reservation.tryResize(newAmount);
     }
 
     /** Makes this the last share to be evicted. */
@@ -122,9 +104,6 @@ final class EvictingBudget {
       evictableShares.remove(this);
       addUsedAmount(-amount);
       amount = 0;
-      if (reservation != null) {
-        reservation.releaseBytes();
-      }
     }
   }
 }

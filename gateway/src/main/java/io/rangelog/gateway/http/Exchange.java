@@ -7,22 +7,26 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One request and its response, on the handler's thread. */
 final class Exchange implements Request.Source {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  /** A smaller body fits into one packet. */
+  private static final int MIN_COMPRESSED_BYTES = 1 << 10;
 
   private final HttpConnection connection;
   private final Router router;
@@ -54,7 +58,11 @@ final class Exchange implements Request.Source {
     try {
       Response response = router.routeRequest(head, this);
       body = Unpooled.EMPTY_BUFFER;
+      GzipEncoder gzip = startCompression(response);
       if (response.chunks == null) {
+        if (gzip != null) {
+          response.body = gzip.compressChunk(response.body, /* isLast= */ true);
+        }
         boolean keepAlive = HttpUtil.isKeepAlive(head);
         connection.submitLastWrite(
             encodeResponse(response, head.protocolVersion(), keepAlive),
@@ -65,7 +73,7 @@ final class Exchange implements Request.Source {
                 : null);
       } else {
         try (Response.ChunkSource chunks = response.chunks) {
-          writeChunks(response, chunks);
+          writeChunks(response, chunks, gzip);
         }
         connection.submitLastWrite(
             LastHttpContent.EMPTY_LAST_CONTENT, 0, /* keepAlive= */ false, /* refusal= */ null);
@@ -78,19 +86,26 @@ final class Exchange implements Request.Source {
   }
 
   @Override
-  public InputStream openBody() {
-    return new ByteArrayInputStream(body.array(), body.arrayOffset(), body.readableBytes());
-  }
-
-  @Override
-  public void releaseBody() {
+  public ByteBuf takeBody() {
+    ByteBuf takenBody = body;
     body = Unpooled.EMPTY_BUFFER;
     connection.submitBodyRelease();
+    return takenBody;
   }
 
   @Override
-  public boolean isConnected() {
-    return connection.isConnected();
+  public boolean mayWait() {
+    return connection.mayWait();
+  }
+
+  /** Returns null if {@code response} is sent as it is. */
+  private @Nullable GzipEncoder startCompression(Response response) {
+    if ((response.chunks == null && response.body.readableBytes() < MIN_COMPRESSED_BYTES)
+        || !GzipEncoder.isAccepted(head)) {
+      return null;
+    }
+    response.headers.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+    return new GzipEncoder();
   }
 
   private Response createRefusal() {
@@ -99,7 +114,8 @@ final class Exchange implements Request.Source {
         HttpException.createOverloaded("the unsent responses of other requests fill the limit"));
   }
 
-  private void writeChunks(Response response, Response.ChunkSource chunks)
+  private void writeChunks(
+      Response response, Response.ChunkSource chunks, @Nullable GzipEncoder gzip)
       throws IOException, InterruptedException {
     HttpResponse message =
         new DefaultHttpResponse(HttpVersion.HTTP_1_1, response.status, response.headers);
@@ -108,10 +124,15 @@ final class Exchange implements Request.Source {
     HttpUtil.setTransferEncodingChunked(
         message, head.protocolVersion().equals(HttpVersion.HTTP_1_1));
     CompletableFuture<Boolean> written = connection.submitWrite(message, 0);
-    while (written.join()) {
+    boolean isLast = false;
+    while (written.join() && !isLast) {
       ByteBuf chunk = chunks.readChunk();
       if (chunk == null) {
-        return;
+        isLast = true;
+        chunk = Unpooled.EMPTY_BUFFER;
+      }
+      if (gzip != null) {
+        chunk = gzip.compressChunk(chunk, isLast);
       }
       written = connection.submitWrite(new DefaultHttpContent(chunk), chunk.readableBytes());
     }

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -56,6 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Router router;
   private final HttpLimits limits;
   private final ConnectionBudgets budgets;
+  private final ExchangeTracker exchanges;
   private final EvictingBudget.Share connectionShare;
   private final EvictingBudget.Share excessConnectionShare;
   private final EvictingBudget.Share headShare;
@@ -75,7 +77,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean isInactive;
 
   HttpConnection(
-      SocketChannel channel, Router router, HttpLimits limits, ConnectionBudgets budgets) {
+      SocketChannel channel,
+      Router router,
+      HttpLimits limits,
+      ConnectionBudgets budgets,
+      ExchangeTracker exchanges) {
     this.channel = channel;
     this.peerAddress = channel.remoteAddress().getAddress();
     this.idleHandler =
@@ -83,6 +89,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.router = router;
     this.limits = limits;
     this.budgets = budgets;
+    this.exchanges = exchanges;
     this.connectionShare = budgets.connections.createShare(this::closeChannel);
     this.excessConnectionShare = budgets.excessConnections.createShare(this::refuseConnection);
     this.headShare = budgets.headBytes.createShare(this::closeChannel);
@@ -95,9 +102,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (budgets.addConnection(peerAddress) > limits.maxConnectionCountPerAddress()
         || !connectionShare.tryReserve(1)) {
       exceedsConnectionLimit = true;
-      // No such share is ever pinned, so this reservation succeeds.
-      excessConnectionShare.tryReserve(1);
-      scheduleWhileOpen(this::refuseConnection, EXCESS_CONNECTION_TIMEOUT_SECONDS);
+      if (excessConnectionShare.tryReserve(1)) {
+        scheduleWhileOpen(this::refuseConnection, EXCESS_CONNECTION_TIMEOUT_SECONDS);
+      } else {
+        refuseConnection();
+      }
     }
   }
 
@@ -152,8 +161,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return headMeter;
   }
 
-  boolean isConnected() {
-    return channel.isActive();
+  boolean mayWait() {
+    return channel.isActive() && !exchanges.isDraining();
   }
 
   /**
@@ -226,6 +235,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void writePart(HttpObject part, CompletableFuture<Boolean> written) {
+    if (part instanceof HttpResponse response) {
+      exchanges.countResponse(response.status().code());
+    }
     requestShare.release();
     idleHandler.resetWriteTimeout();
     connectionShare.allowEviction();
@@ -243,6 +255,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void finishExchange(boolean keepAlive) {
     isExchangeRunning = false;
+    exchanges.finishExchange();
     if (isInactive) {
       releaseResources();
     } else if (!keepAlive) {
@@ -267,8 +280,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         head = request;
       }
       if (exceedsConnectionLimit) {
-        refuseConnection();
-        return;
+        if (head == null || !router.isProbeRequest(head)) {
+          refuseConnection();
+          return;
+        }
+        HttpUtil.setKeepAlive(head, false);
       }
       if (part.decoderResult().isFailure()) {
         throw new HttpException(
@@ -337,11 +353,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void startExchange() {
+    if (!exchanges.tryStartExchange()) {
+      throw HttpException.createStopping();
+    }
     Exchange exchange = new Exchange(this, router, Objects.requireNonNull(head), body);
     head = null;
     body = Unpooled.EMPTY_BUFFER;
     isExchangeRunning = true;
     connectionShare.pin();
+    excessConnectionShare.pin();
     requestShare.pin();
     Thread.startVirtualThread(exchange::answerRequest);
   }
@@ -359,6 +379,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuseConnection() {
+    if (isExchangeRunning) {
+      // It is a probe, whose response closes the connection.
+      return;
+    }
     refuseRequest(
         HttpException.createOverloaded(
             "the limit of %d connections, or of %d from one address, is reached"
@@ -378,6 +402,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void refuseRequest(HttpException error) {
     Response response =
         head == null ? Response.createError(error) : router.createRefusal(head, error);
+    exchanges.countResponse(response.status.code());
     isRefused = true;
     head = null;
     body = Unpooled.EMPTY_BUFFER;

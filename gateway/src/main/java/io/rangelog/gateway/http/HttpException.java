@@ -23,6 +23,10 @@ public final class HttpException extends RuntimeException {
     return new HttpException(HttpResponseStatus.SERVICE_UNAVAILABLE, "OVERLOADED", message);
   }
 
+  public static HttpException createStopping() {
+    return createOverloaded("the broker is stopping; send the request to another one");
+  }
+
   public HttpResponseStatus getStatus() {
     return HttpResponseStatus.valueOf(statusCode);
   }

@@ -21,6 +21,8 @@ import io.rangelog.runtime.netty.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class HttpServer implements AutoCloseable {
   private final HttpLimits limits;
   private final OriginPolicy originPolicy;
   private final ConnectionBudgets budgets;
+  private final ExchangeTracker exchanges = new ExchangeTracker();
   private final Channel listener;
   private volatile Router router;
 
@@ -100,6 +103,16 @@ public final class HttpServer implements AutoCloseable {
     return loop;
   }
 
+  /** Returns how many responses have had each status code. */
+  public SortedMap<Integer, Long> getResponseCounts() {
+    return exchanges.getResponseCounts();
+  }
+
+  /** Refuses further requests. The result completes when the running ones are answered. */
+  public CompletableFuture<Void> startDrain() {
+    return exchanges.startDrain();
+  }
+
   /** Closes all connections. */
   @Override
   public void close() {
@@ -115,7 +128,7 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     Transport.limitUnsentBytes(channel);
-    HttpConnection connection = new HttpConnection(channel, router, limits, budgets);
+    HttpConnection connection = new HttpConnection(channel, router, limits, budgets, exchanges);
     channel.pipeline().addLast(new WriteProgressHandler(connection::onWriteProgress));
     if (tls != null) {
       SslHandler handler = tls.createServerHandler(channel.alloc());

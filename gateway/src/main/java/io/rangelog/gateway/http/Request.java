@@ -1,8 +1,8 @@
 package io.rangelog.gateway.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.rangelog.runtime.Durations;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -16,11 +16,9 @@ public final class Request {
 
   /** The part of a request that its connection holds. Thread-safe. */
   interface Source {
-    InputStream openBody();
+    ByteBuf takeBody();
 
-    void releaseBody();
-
-    boolean isConnected();
+    boolean mayWait();
   }
 
   Request(HttpHeaders headers, Map<String, String> parameters, Source source) {
@@ -83,20 +81,18 @@ public final class Request {
     return !text.equalsIgnoreCase("false");
   }
 
-  /** The stream's {@code available()} is the remaining size of the body. */
-  public InputStream openBody() {
-    return source.openBody();
-  }
-
-  /** Returns the body's memory to the server's budget before the handler ends. */
-  public void releaseBody() {
-    source.releaseBody();
+  /**
+   * Returns the body once. The server no longer counts its memory, so the handler must bound it.
+   */
+  public ByteBuf takeBody() {
+    return source.takeBody();
   }
 
   /**
-   * A handler that waits for long checks this, so that an abandoned request frees its resources.
+   * Returns false once the caller has disconnected or the server is draining. A handler that waits
+   * for long checks this.
    */
-  public boolean isConnected() {
-    return source.isConnected();
+  public boolean mayWait() {
+    return source.mayWait();
   }
 }

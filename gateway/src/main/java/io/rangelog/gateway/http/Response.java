@@ -26,7 +26,7 @@ public final class Response {
 
   final HttpResponseStatus status;
   final HttpHeaders headers = DefaultHttpHeadersFactory.headersFactory().newHeaders();
-  final ByteBuf body;
+  ByteBuf body;
   final @Nullable ChunkSource chunks;
   boolean isRepeatable;
 

@@ -10,13 +10,15 @@ import java.util.List;
  * @param path segments such as {@code {topic}} match any one segment
  * @param queryParameters any other parameter is refused, so that a misspelled one has no effect
  * @param isEventStream whether an EventSource gets the route's transient errors as events
+ * @param isProbe whether the route is also served to a connection above the limits
  */
 public record Route(
     HttpMethod method,
     String path,
     List<String> queryParameters,
     Handler handler,
-    boolean isEventStream) {
+    boolean isEventStream,
+    boolean isProbe) {
   /** Runs on a virtual thread of its own, and may block. */
   public interface Handler {
     /** An {@link HttpException} or {@link IllegalArgumentException} becomes an error response. */
@@ -25,11 +27,26 @@ public record Route(
 
   public static Route create(
       HttpMethod method, String path, Handler handler, String... queryParameters) {
-    return new Route(method, path, List.of(queryParameters), handler, /* isEventStream= */ false);
+    return new Route(
+        method,
+        path,
+        List.of(queryParameters),
+        handler,
+        /* isEventStream= */ false,
+        /* isProbe= */ false);
   }
 
   public static Route createEventStream(String path, Handler handler, String... queryParameters) {
     return new Route(
-        HttpMethod.GET, path, List.of(queryParameters), handler, /* isEventStream= */ true);
+        HttpMethod.GET,
+        path,
+        List.of(queryParameters),
+        handler,
+        /* isEventStream= */ true,
+        /* isProbe= */ false);
+  }
+
+  public Route toProbe() {
+    return new Route(method, path, queryParameters, handler, isEventStream, /* isProbe= */ true);
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,15 +64,21 @@ final class Router {
         : Response.createError(error);
   }
 
+  boolean isProbeRequest(HttpRequest head) {
+    return matchesRoute(head, Route::isProbe);
+  }
+
   private boolean isEventSourceRequest(HttpRequest head) {
-    if (!head.headers().get(HttpHeaderNames.ACCEPT, "").contains(Response.EVENT_STREAM_TYPE)) {
-      return false;
-    }
+    return head.headers().get(HttpHeaderNames.ACCEPT, "").contains(Response.EVENT_STREAM_TYPE)
+        && matchesRoute(head, Route::isEventStream);
+  }
+
+  private boolean matchesRoute(HttpRequest head, Predicate<Route> filter) {
     List<String> segments = splitPath(new QueryStringDecoder(head.uri()).rawPath());
     return entries.stream()
         .anyMatch(
             entry ->
-                entry.route().isEventStream()
+                filter.test(entry.route())
                     && entry.route().method().equals(head.method())
                     && matchesPath(entry.segments(), segments));
   }

@@ -14,6 +14,7 @@ public final class RecordJson {
   static final String KEY_BASE64 = "keyBase64";
   static final String VALUE = "value";
   static final String VALUE_BASE64 = "valueBase64";
+  static final String VALUE_JSON = "valueJson";
   static final String HEADERS = "headers";
   static final String HEADER_NAME = "name";
   static final String HEADERS_ERROR = "headersError";

@@ -4,6 +4,7 @@ import io.rangelog.client.Header;
 import io.rangelog.protocol.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ public final class RecordParser {
         throw new MalformedDataException(
             "expected an object {\"key\": \"...\", \"value\": \"...\"}");
       }
-      InputRecord record = parseRecord(parser, hasSequence);
+      InputRecord record = parseRecord(parser, array, offset, hasSequence);
       if (parser.nextToken() != null) {
         throw new MalformedDataException(
             "the line has more than one JSON value; each record must end with a line feed");
@@ -64,7 +65,8 @@ public final class RecordParser {
     }
   }
 
-  private static InputRecord parseRecord(JsonParser parser, boolean hasSequence) {
+  private static InputRecord parseRecord(
+      JsonParser parser, byte[] array, int lineOffset, boolean hasSequence) {
     byte[] key = null;
     byte[] value = null;
     List<Header> headers = null;
@@ -75,6 +77,7 @@ public final class RecordParser {
         case RecordJson.KEY_BASE64 -> key = readBase64(parser, name, key);
         case RecordJson.VALUE -> value = readText(parser, name, value);
         case RecordJson.VALUE_BASE64 -> value = readBase64(parser, name, value);
+        case RecordJson.VALUE_JSON -> value = readJson(parser, array, lineOffset, value);
         case RecordJson.HEADERS -> headers = readHeaders(parser, headers);
         case RecordJson.SEQUENCE -> sequence = readSequence(parser, hasSequence, sequence);
         // Printed by consume; the broker assigns a new one.
@@ -150,6 +153,17 @@ public final class RecordParser {
       throw new MalformedDataException("field \"" + name + "\" has an unpaired surrogate escape");
     }
     return bytes;
+  }
+
+  /** Returns the bytes of the next value as the line has them, so that no number is rounded. */
+  private static byte[] readJson(
+      JsonParser parser, byte[] array, int lineOffset, byte @Nullable [] previous) {
+    requireFirst(RecordJson.VALUE_JSON, previous);
+    parser.nextToken();
+    int startOffset = lineOffset + (int) parser.currentTokenLocation().getByteOffset();
+    parser.skipChildren().finishToken();
+    return Arrays.copyOfRange(
+        array, startOffset, lineOffset + (int) parser.currentLocation().getByteOffset());
   }
 
   private static byte[] readBase64(JsonParser parser, String name, byte @Nullable [] previous) {

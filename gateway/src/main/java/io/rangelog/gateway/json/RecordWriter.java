@@ -3,15 +3,24 @@ package io.rangelog.gateway.json;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Header;
 import io.rangelog.client.RangelogException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 
 /** Writes each record as one JSON object without line breaks. */
 public final class RecordWriter {
   private final JsonGenerator generator;
   private final boolean includeAppendTime;
+  private final boolean embedJsonValues;
 
   public RecordWriter(JsonGenerator generator, boolean includeAppendTime) {
+    this(generator, includeAppendTime, /* embedJsonValues= */ false);
+  }
+
+  /** With {@code embedJsonValues}, a value that is JSON is written as such, in "valueJson". */
+  public RecordWriter(JsonGenerator generator, boolean includeAppendTime, boolean embedJsonValues) {
+    this.embedJsonValues = embedJsonValues;
     this.generator = generator;
     this.includeAppendTime = includeAppendTime;
   }
@@ -21,7 +30,17 @@ public final class RecordWriter {
     generator.writeStartObject();
     writeBytes(
         RecordJson.KEY, RecordJson.KEY_BASE64, array, record.getKeyOffset(), record.getKeyLength());
-    writeValue(array, record.getValueOffset(), record.getValueLength());
+    int offset = record.getValueOffset();
+    int length = record.getValueLength();
+    if (embedJsonValues && JsonValues.isEmbeddable(array, offset, length)) {
+      // Valid JSON has line breaks only between tokens. They would end a server-sent event.
+      String text = new String(array, offset, length, StandardCharsets.UTF_8);
+      generator
+          .writeName(RecordJson.VALUE_JSON)
+          .writeRawValue(new SerializedString(text.replace('\n', ' ').replace('\r', ' ')));
+    } else {
+      writeValue(array, offset, length);
+    }
     List<Header> headers = readHeaders(record);
     if (!headers.isEmpty()) {
       generator.writeArrayPropertyStart(RecordJson.HEADERS);

@@ -9,7 +9,6 @@ import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.api.ProducerCache.RecordSender;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Response;
-import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.http.TestRequests;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,11 +16,11 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** The clients are never called, so they open no connection. */
+/** No running client is called, so they open no connection. */
 class ClientPoolTest {
   private final List<String> openedTokens = new ArrayList<>();
   private long nowNanos;
-  private final ClientPool pool = new ClientPool(this::openClient, 2, 16, () -> nowNanos);
+  private final ClientPool pool = new ClientPool(this::openClient, 2, () -> nowNanos);
 
   @AfterEach
   void closePool() {
@@ -68,7 +67,7 @@ class ClientPoolTest {
     ProducerCache.Key key = new ProducerCache.Key(client, "parcels", null);
     RecordSender first = (_, _) -> new CompletableFuture<>();
     RecordSender second = (_, _) -> new CompletableFuture<>();
-    try (ClientPool onePool = new ClientPool(_ -> client, 1, 16, () -> nowNanos)) {
+    try (ClientPool onePool = new ClientPool(_ -> client, 1, () -> nowNanos)) {
       onePool.acquireSession("a").release();
       onePool.getProducers().addSender(key, first);
       assertThat(onePool.getProducers().addSender(key, second)).isSameAs(first);
@@ -80,18 +79,23 @@ class ClientPoolTest {
   }
 
   @Test
-  void refusesRequestsAboveTheLimitOfRunningOnes() throws Exception {
-    try (ClientPool limitedPool = new ClientPool(this::openClient, 2, 1, () -> nowNanos)) {
-      Response response = Response.createText(200, "text/plain", "");
-      Route.Handler second = limitedPool.wrapHandler((_, _) -> response);
-      Route.Handler first = limitedPool.wrapHandler((request, _) -> second.handleRequest(request));
+  void probeIsAnsweredWhileOtherTokensUseAllClients() throws Exception {
+    List.of("a", "b").forEach(pool::acquireSession);
+    Response response = Response.createText(200, "text/plain", "");
 
-      assertThatThrownBy(() -> first.handleRequest(TestRequests.createEmpty()))
-          .isInstanceOfSatisfying(
-              HttpException.class, e -> assertThat(e.getCode()).isEqualTo("OVERLOADED"));
+    assertThatThrownBy(
+            () -> pool.wrapHandler((_, _) -> response).handleRequest(TestRequests.createEmpty()))
+        .hasMessageContaining("limit of 2 tokens");
+    assertThat(pool.wrapProbeHandler((_, _) -> response).handleRequest(TestRequests.createEmpty()))
+        .isSameAs(response);
+  }
 
-      assertThat(second.handleRequest(TestRequests.createEmpty())).isSameAs(response);
-    }
+  @Test
+  void errorOnALoopFailsTheCallsOfAllClientsAndLaterRequestsOpenNewOnes() {
+    RangelogClient client = pool.acquireSession("a").getClient();
+    pool.abortClients(new IllegalStateException("planted"));
+    assertThatThrownBy(() -> client.getAdmin().listTopics()).hasMessageContaining("planted");
+    assertThat(pool.acquireSession("a").getClient()).isNotSameAs(client);
   }
 
   private void useToken(String token) {

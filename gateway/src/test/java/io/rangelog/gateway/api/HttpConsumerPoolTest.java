@@ -8,6 +8,7 @@ import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -18,11 +19,11 @@ class HttpConsumerPoolTest {
 
   /** The clients are never called, so they open no connection. */
   private final ClientPool clients =
-      new ClientPool(_ -> RangelogClient.connect("broker.invalid:7400"), 2, 16, () -> 0);
+      new ClientPool(_ -> RangelogClient.connect("broker.invalid:7400"), 2, () -> 0);
 
   private final Session session = clients.acquireSession("");
   private final HttpConsumerPool pool =
-      new HttpConsumerPool(new ApiLimits(2, 16, 4, 100, 0, Duration.ZERO), () -> nowNanos);
+      new HttpConsumerPool(new ApiLimits(2, 4, 100, 1, 0, Duration.ZERO), () -> nowNanos);
 
   @AfterEach
   void closeClients() {
@@ -47,24 +48,24 @@ class HttpConsumerPoolTest {
         List.of(addIdleConsumer("a"), addIdleConsumer("b"), addIdleConsumer("c"));
     idle.get(1).prefetchedBytes = 60;
     idle.get(2).prefetchedBytes = 60;
-    pool.closeIdleLeases();
+    new PrefetchBudget(100, new SharedHeapBudget()).enforceLimit(pool.listHolders());
     assertThat(idle).map(consumer -> consumer.isClosed).containsExactly(false, true, false);
 
     nowNanos += HttpConsumerPool.IDLE_TIMEOUT.toNanos();
-    pool.closeIdleLeases();
+    pool.closeExpiredLeases();
     assertThat(idle).allMatch(consumer -> consumer.isClosed);
     assertThat(pool.hasConsumers()).isFalse();
   }
 
   @Test
-  void closesTheNewestRunningPollsAboveTwiceTheMemoryLimit() {
+  void closesTheNewestRunningPollsAboveTheMemoryLimit() {
     List<String> keys = List.of("a", "b", "c");
     List<FakeConsumer> consumers = keys.stream().map(this::addIdleConsumer).toList();
     List<HttpConsumerPool.Lease> leases =
         keys.stream().map(key -> pool.takeIdleLease(session, key)).toList();
-    consumers.forEach(consumer -> consumer.prefetchedBytes = 80);
+    consumers.forEach(consumer -> consumer.prefetchedBytes = 40);
 
-    pool.closeIdleLeases();
+    new PrefetchBudget(100, new SharedHeapBudget()).enforceLimit(pool.listHolders());
 
     assertThat(consumers).map(consumer -> consumer.isClosed).containsExactly(false, false, true);
     pool.releaseLease(leases.getLast(), "c");
@@ -77,6 +78,14 @@ class HttpConsumerPoolTest {
     assertThat(pool.takeIdleLease(clients.acquireSession("other"), "a")).isNull();
     assertThat(pool.takeIdleLease(session, "a")).isNotNull();
     assertThat(pool.takeIdleLease(session, "a")).isNull();
+  }
+
+  @Test
+  void idleConsumerDoesNotKeepTheClientOfItsToken() {
+    addIdleConsumer("a");
+    session.release();
+    List.of("second", "third").forEach(clients::acquireSession);
+    assertThatThrownBy(() -> clients.acquireSession("")).hasMessageContaining("limit of 2 tokens");
   }
 
   @Test

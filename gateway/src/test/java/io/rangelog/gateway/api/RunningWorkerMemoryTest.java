@@ -2,15 +2,17 @@ package io.rangelog.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.TestRequests;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,14 +49,18 @@ class RunningWorkerMemoryTest {
 
   @Test
   void runningWorkerAboveTheLimitLosesItsPrefetchedRecords() throws InterruptedException {
-    ApiLimits limits = new ApiLimits(2, 16, 4, 100, 0, Duration.ZERO);
+    ApiLimits limits = new ApiLimits(2, 4, 100, 1, 0, Duration.ZERO);
     RangelogClient client =
         createFake(RangelogClient.class, name -> name.equals("joinGroup") ? consumer : null);
-    Session session = new ClientPool(_ -> client, 2, 16, () -> 0).acquireSession("");
-    WorkerRegistry registry =
-        new WorkerRegistry(new HttpConsumerPool(limits, () -> 0), limits, () -> 0);
+    Session session = new ClientPool(_ -> client, 2, () -> 0).acquireSession("");
+    WorkerRegistry registry = new WorkerRegistry(new HttpConsumerPool(limits, () -> 0), () -> 0);
     String workerId =
-        registry.joinGroup(session, "parcels", "billing", GroupOptions.createDefault());
+        registry.joinGroup(
+            session,
+            "parcels",
+            "billing",
+            GroupOptions.createDefault(),
+            /* sendsHeartbeats= */ false);
 
     for (int sizeBytes : new int[] {100, 101}) {
       assertThat(calledMethods).isEmpty();
@@ -62,7 +68,9 @@ class RunningWorkerMemoryTest {
       registry.useWorker(
           new WorkerRegistry.Key(session, "parcels", "billing", workerId),
           worker -> {
-            registry.closeIdleWorkers();
+            List<PrefetchBudget.Holder> holders = new ArrayList<>(registry.listHolders());
+            holders.addFirst(new PrefetchBudget.Holder(50, /* idleNanos= */ 0, () -> {}));
+            new PrefetchBudget(150, new SharedHeapBudget()).enforceLimit(holders);
             return worker;
           });
     }
@@ -73,16 +81,18 @@ class RunningWorkerMemoryTest {
   @Test
   void workerPollsOnlyWhenItsRecordsFitTheEncodingBudget() throws InterruptedException {
     prefetchedBytes = 1 << 20;
+    EncodingBudget budget = new EncodingBudget(64 << 20, new SharedHeapBudget());
+    Request request = TestRequests.createEmpty();
+    PollSettings settings =
+        new PollSettings(
+            Duration.ZERO, 10, /* includeAppendTime= */ false, /* embedJsonValues= */ false);
     Thread poll =
         new Thread(
             () ->
-                BatchWriter.writeGroupBatch(
-                    consumer,
-                    new PollSettings(Duration.ZERO, 10, /* includeAppendTime= */ false),
-                    TestRequests.createEmpty(),
-                    Unpooled.buffer()));
+                new BatchWriter(budget, new MessagePackEncoder(), settings, request)
+                    .writeGroupBatch(consumer));
 
-    EncodingBudget.PROCESS.runEncoder(
+    budget.runEncoder(
         Integer.MAX_VALUE,
         () -> {
           poll.start();

@@ -15,6 +15,8 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,6 +70,37 @@ class HttpServerTest {
     for (int i = 0; i < 300; i++) {
       assertThat(readResponse(socket)).startsWith("HTTP/1.1 200");
     }
+  }
+
+  @Test
+  void connectionAboveTheLimitServesNoRequestAfterItsProbe() throws Exception {
+    startServer(LONG_TIMEOUT, 1);
+    sendText("POST /block HTTP/1.1\r\n\r\n");
+    blockedHandlers.acquire();
+
+    Socket probe = sendText("GET /healthz HTTP/1.1\r\n\r\nPOST /echo/a HTTP/1.1\r\n\r\n");
+    assertThat(readResponse(probe)).startsWith("HTTP/1.1 200").contains("connection: close");
+    assertThat(readResponse(sendText("POST /echo/a HTTP/1.1\r\n\r\n"))).contains("OVERLOADED");
+    assertThat(echoCount).hasValue(0);
+    assertThat(server.getResponseCounts()).isEqualTo(Map.of(200, 1L, 503, 1L));
+  }
+
+  @Test
+  void drainAnswersTheRunningRequestsAndStartsNoOther() throws Exception {
+    startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
+    Socket running = sendText("POST /block HTTP/1.1\r\n\r\n");
+    blockedHandlers.acquire();
+
+    CompletableFuture<Void> drained = server.startDrain();
+    assertThat(readResponse(sendText("POST /echo/a HTTP/1.1\r\n\r\n")))
+        .contains("OVERLOADED", "stopping");
+    assertThat(echoCount).hasValue(0);
+    assertThat(drained).isNotDone();
+
+    handlerRelease.countDown();
+    drained.join();
+    server.close();
+    assertThat(readResponse(running)).startsWith("HTTP/1.1 200");
   }
 
   @Test
@@ -343,9 +376,6 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-event-source-stops-at-connection-limit.md",
-      withExceptions = AssertionError.class)
   void addressAtItsConnectionLimitGetsTheLivenessCheck() throws Exception {
     startServer(LONG_TIMEOUT, 1);
     sendText("POST /block HTTP/1.1\r\n\r\n");
@@ -373,7 +403,8 @@ class HttpServerTest {
             Route.create(HttpMethod.POST, "/echo/{name}", this::echoBody, "id"),
             Route.create(HttpMethod.POST, "/block", this::blockHandler),
             Route.create(
-                HttpMethod.GET, "/healthz", _ -> Response.createText(200, "text/plain", "ok")),
+                    HttpMethod.GET, "/healthz", _ -> Response.createText(200, "text/plain", "ok"))
+                .toProbe(),
             Route.createEventStream("/events", this::echoBody),
             Route.create(
                 HttpMethod.GET,
@@ -391,9 +422,9 @@ class HttpServerTest {
                 })));
   }
 
-  private Response echoBody(Request request) throws IOException {
+  private Response echoBody(Request request) {
     echoCount.incrementAndGet();
-    String body = new String(request.openBody().readAllBytes(), UTF_8);
+    String body = request.takeBody().toString(UTF_8);
     return Response.createText(200, "text/plain", request.getPathParameter("name") + ":" + body);
   }
 

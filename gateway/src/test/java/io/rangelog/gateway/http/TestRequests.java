@@ -1,7 +1,8 @@
 package io.rangelog.gateway.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
-import java.io.InputStream;
 import java.util.Map;
 
 /** Requests for the tests of handlers. */
@@ -15,15 +16,12 @@ public final class TestRequests {
         Map.of(),
         new Request.Source() {
           @Override
-          public InputStream openBody() {
-            return InputStream.nullInputStream();
+          public ByteBuf takeBody() {
+            return Unpooled.EMPTY_BUFFER;
           }
 
           @Override
-          public void releaseBody() {}
-
-          @Override
-          public boolean isConnected() {
+          public boolean mayWait() {
             return true;
           }
         });

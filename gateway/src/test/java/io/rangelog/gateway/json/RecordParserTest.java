@@ -11,6 +11,7 @@ import io.rangelog.protocol.MalformedDataException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordParserTest {
   @Test
@@ -23,6 +24,18 @@ class RecordParserTest {
     assertThat(record.key).isEqualTo("é📦\n".getBytes(UTF_8));
     assertThat(record.value).containsExactly(0xff, 0);
     assertThat(record.headers).containsExactly(new Header("n", new byte[] {'v'}));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{\"é\": [1.10, \"}\"] }", "\"a\\\"b\"", "12345678901234567890.10", "null", "0"})
+  void storesAJsonValueByteForByte(String value) {
+    for (String suffix : new String[] {"}", " }", ",\"headers\":[]}"}) {
+      byte[] input = ("xx{\"key\":\"é\",\"valueJson\": " + value + suffix).getBytes(UTF_8);
+      assertThat(RecordParser.parseLine(input, 2, input.length - 2).value)
+          .asString(UTF_8)
+          .isEqualTo(value);
+    }
   }
 
   @Test
@@ -47,6 +60,8 @@ class RecordParserTest {
           {"key": "k", "value": null}; "value" must be a string
           {"key": "k", "value": "v", "weight": "3"}; unknown field "weight"
           {"key": "k", "keyBase64": "aw==", "value": "v"}; repeats an earlier field
+          {"key": "k", "value": "v", "valueJson": 1}; repeats an earlier field
+          {"key": "k", "valueJson": [1}; invalid JSON
           {"key": "k", "valueBase64": "!"}; not Base64
           {"key": "\\ud83d", "value": "v"}; surrogate
           {"key": "k", "value": "v", "headers": {}}; must be an array

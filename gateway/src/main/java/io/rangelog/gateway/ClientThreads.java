@@ -1,0 +1,40 @@
+package io.rangelog.gateway;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.netty.ClientLimits;
+import io.rangelog.runtime.netty.NettyRuntime;
+import io.rangelog.runtime.netty.TlsContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The I/O threads that the clients of all tokens share. Each starts with its first client. */
+final class ClientThreads implements AutoCloseable {
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  private final NettyRuntime runtime;
+  private final List<EventLoop> loops = new ArrayList<>();
+  private int nextLoopIndex;
+
+  ClientThreads(@Nullable TlsContext tls, Consumer<Throwable> fatalErrorHandler) {
+    runtime = new NettyRuntime("gateway", fatalErrorHandler, tls, ClientLimits.createDefault());
+  }
+
+  synchronized RangelogClient createClient(ClientConfig config) {
+    if (nextLoopIndex == loops.size()) {
+      loops.add(runtime.createLoop("client-" + nextLoopIndex));
+    }
+    EventLoop loop = loops.get(nextLoopIndex);
+    nextLoopIndex = (nextLoopIndex + 1) % THREAD_COUNT;
+    return RangelogClient.create(config, loop, runtime.getNetwork());
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+  }
+}

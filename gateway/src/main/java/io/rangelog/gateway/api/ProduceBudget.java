@@ -1,0 +1,79 @@
+package io.rangelog.gateway.api;
+
+import io.rangelog.gateway.http.HttpException;
+import io.rangelog.runtime.SharedHeapBudget;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds the heap of produce requests, from their arrival until each record has its outcome.
+ * Thread-safe.
+ *
+ * <p>Records that wait for an unavailable key cannot be evicted, so their owners must never take
+ * everything. While a fraction f of the limit is free, one owner may hold f * f of it. However much
+ * N stalled owners send, another can then still hold about 1 / (N * N) of the limit.
+ */
+final class ProduceBudget {
+  /** This part of the capacity is available however full the heap is. */
+  private static final int MIN_LIMIT_DIVISOR = 6;
+
+  private final long capacityBytes;
+  private final SharedHeapBudget.Account account;
+  private final Map<Object, Long> bytesByOwner = new HashMap<>();
+  private long limitBytes;
+
+  ProduceBudget(long capacityBytes, SharedHeapBudget heapBudget) {
+    this.capacityBytes = capacityBytes;
+    this.account = heapBudget.createAccount(1);
+  }
+
+  /** The bytes of one request. */
+  final class Reservation implements AutoCloseable {
+    private final Object owner;
+    private long sizeBytes;
+
+    private Reservation(Object owner) {
+      this.owner = owner;
+    }
+
+    void shrinkTo(long maxSizeBytes) {
+      setSizeBytes(Math.min(sizeBytes, maxSizeBytes));
+    }
+
+    @Override
+    public void close() {
+      setSizeBytes(0);
+    }
+
+    private void setSizeBytes(long newSizeBytes) {
+      synchronized (ProduceBudget.this) {
+        account.addUsedBytes(newSizeBytes - sizeBytes);
+        bytesByOwner.merge(owner, newSizeBytes - sizeBytes, Long::sum);
+        bytesByOwner.remove(owner, 0L);
+        sizeBytes = newSizeBytes;
+      }
+    }
+  }
+
+  /** Throws OVERLOADED if {@code owner} would hold too much. */
+  synchronized Reservation reserveBytes(Object owner, long sizeBytes) {
+    long usedBytes = account.getUsedBytes();
+    long heapLimitBytes =
+        Math.max(account.computeLimitBytes(capacityBytes), capacityBytes / MIN_LIMIT_DIVISOR);
+    // Other buffers must not take all the room that stalled owners have left.
+    limitBytes = Math.max(heapLimitBytes, Math.min(limitBytes, usedBytes + usedBytes / 2));
+    double freeBytes = limitBytes - usedBytes;
+    long allowedBytes = (long) (freeBytes * freeBytes / limitBytes);
+    long heldBytes = bytesByOwner.getOrDefault(owner, 0L);
+    if (heldBytes + sizeBytes > allowedBytes) {
+      throw HttpException.createOverloaded(
+          "the request needs %d bytes of memory; this token's requests to the topic hold %d, and may now hold %d"
+              .formatted(sizeBytes, heldBytes, allowedBytes));
+    }
+    Reservation reservation = new Reservation(owner);
+    reservation.setSizeBytes(sizeBytes);
+    // In a small heap, one request can take the whole limit.
+    limitBytes = Math.clamp(sizeBytes + sizeBytes / 4, limitBytes, capacityBytes);
+    return reservation;
+  }
+}

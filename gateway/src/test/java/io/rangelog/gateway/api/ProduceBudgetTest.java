@@ -1,0 +1,83 @@
+package io.rangelog.gateway.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.gateway.GatewayLimits;
+import io.rangelog.gateway.http.HttpException;
+import io.rangelog.runtime.SharedHeapBudget;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProduceBudgetTest {
+  private static final long MEBIBYTE = 1 << 20;
+  private static final ApiLimits LIMITS =
+      new GatewayLimits(768 * MEBIBYTE, 20_000).createApiLimits();
+
+  private final SharedHeapBudget heapBudget = new SharedHeapBudget();
+  private final ProduceBudget budget = new ProduceBudget(LIMITS.maxProduceBytes(), heapBudget);
+
+  @ParameterizedTest
+  @CsvSource({"3, 12288", "8, 2048", "20, 512", "100, 16"})
+  void stalledOwnersLeaveRoomForAnother(int ownerCount, long expectedKibibytes) {
+    for (int owner = 0; owner < ownerCount; owner++) {
+      reserveAll(owner, 64 * MEBIBYTE);
+    }
+    assertThat(tryReserve("invoices", expectedKibibytes << 10)).isTrue();
+    assertThat(heapBudget.getChargedBytes()).isLessThan(LIMITS.maxProduceBytes());
+  }
+
+  /** The client sheds the records of unavailable keys only once its own buffer is full. */
+  @Test
+  void singleOwnerCanFillItsSendBufferWithTheShortestRecords() {
+    assertThat(reserveAll("scans", 4096)).isGreaterThan(3 * LIMITS.getSendBufferBytes());
+  }
+
+  @Test
+  void ownerContinuesWhenItsRecordsAreAcknowledged() {
+    try (ProduceBudget.Reservation first = budget.reserveBytes("scans", 120 * MEBIBYTE)) {
+      assertThat(tryReserve("scans", MEBIBYTE)).isFalse();
+      first.shrinkTo(MEBIBYTE);
+      budget.reserveBytes("scans", 120 * MEBIBYTE).close();
+    }
+    assertThat(heapBudget.getChargedBytes()).isZero();
+  }
+
+  @Test
+  void requestAboveTheFreeHeapIsRefused() {
+    heapBudget.setMeasurement(512 * MEBIBYTE, 400 * MEBIBYTE);
+    assertThat(tryReserve("scans", 57 * MEBIBYTE)).isFalse();
+    assertThat(heapBudget.getChargedBytes()).isZero();
+    assertThat(tryReserve("scans", 56 * MEBIBYTE)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "80"})
+  void stalledOwnerAndOtherBuffersLeaveRoomInASmallHeap(long requestMebibytes) {
+    heapBudget.setMeasurement(256 * MEBIBYTE, 96 * MEBIBYTE);
+    reserveAll("scans", requestMebibytes * MEBIBYTE);
+    heapBudget.createAccount(1).setUsedBytes(75 * MEBIBYTE);
+    assertThat(tryReserve("invoices", 4 * MEBIBYTE)).isTrue();
+  }
+
+  /** Sends the largest requests that are admitted until none is, and returns their bytes. */
+  private long reserveAll(Object owner, long maxRequestBytes) {
+    long reservedBytes = 0;
+    for (long sizeBytes = maxRequestBytes; sizeBytes >= 4096; sizeBytes /= 2) {
+      while (tryReserve(owner, sizeBytes)) {
+        reservedBytes += sizeBytes;
+      }
+    }
+    return reservedBytes;
+  }
+
+  private boolean tryReserve(Object owner, long sizeBytes) {
+    try {
+      budget.reserveBytes(owner, sizeBytes);
+      return true;
+    } catch (HttpException e) {
+      assertThat(e.getCode()).isEqualTo("OVERLOADED");
+      return false;
+    }
+  }
+}
