@@ -1,5 +1,7 @@
 package io.rangelog.broker;
 
+import io.rangelog.protocol.version.VersionFailures;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.ClusterNode;
@@ -225,6 +227,9 @@ public final class Broker {
                   .formatted(
                       config.cluster().advertisedAddress(),
                       ClusterIds.formatId(hello.getClusterId())));
+    }
+    if (!WireVersion.isClient(hello.getKind()) && hello.getMaxVersion() < features.getMinPeerWireVersion()) {
+      return new Network.Refuse(VersionFailures.createPeerTooOld(features.getVersion()));
     }
     return SharedConnection.admitSessions(
         hello,

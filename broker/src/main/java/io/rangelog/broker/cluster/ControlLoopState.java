@@ -198,7 +198,7 @@ final class ControlLoopState implements PeerLinks.Listener {
 
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     if (member != null) {
-      FeatureRules.findRefusal(request, local.getFeatures())
+      FeatureRules.findRefusal(request, local.getFeatures(), store.getView())
           .ifPresentOrElse(
               failure -> responder.accept(ControlResponse.newBuilder().setFailure(failure).build()),
               () -> Objects.requireNonNull(member).routeRequest(request, responder));

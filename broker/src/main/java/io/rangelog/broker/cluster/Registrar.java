@@ -12,7 +12,7 @@ import io.rangelog.broker.cluster.routing.LeaderTable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps this broker's disk, address and rack in the registry. */
+/** Keeps this broker's disk, address and rack in the registry, and confirms finalizations. */
 final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
   private static final long RETRY_INTERVAL_NANOS = 200_000_000;
@@ -73,8 +73,18 @@ final class Registrar {
 
   void tick() {
     requestRegistration();
+    if (store.isDurablyPrepared() && local.isIntervalDue(RETRY_INTERVAL_NANOS)) {
+      confirmPreparation();
+    }
     if (!isDiskRegistered() && local.isIntervalDue(PROGRESS_LOG_INTERVAL_NANOS)) {
       LOG.warn("Broker {} is not registered yet: {}", local.getBrokerId(), obstacle);
+    }
+  }
+
+  private void confirmPreparation() {
+    GroupLeader leader = leaders.findOrRequestLeader(ClusterView.ROOT_GROUP);
+    if (leader != null) {
+      leaders.send(leader, LeaderMessage.newBuilder().setGroup(ClusterView.ROOT_GROUP).setPreparedStateVersion(store.getDurableVersion()).build());
     }
   }
 

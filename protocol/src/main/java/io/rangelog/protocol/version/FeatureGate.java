@@ -1,5 +1,6 @@
 package io.rangelog.protocol.version;
 
+import io.rangelog.protocol.WireVersion;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,6 +48,11 @@ public final class FeatureGate {
   /** A result of true implies that no broker of an older release is or can become a member. */
   public boolean isEnabled(FeatureVersion requiredVersion) {
     return getVersion().isAtLeast(requiredVersion);
+  }
+
+  /** Returns the lowest wire version on which this broker exchanges frames with a peer. */
+  public int getMinPeerWireVersion() {
+    return isEnabled(FeatureVersion.V0_3) ? WireVersion.V0_3 : WireVersion.MIN_PEER;
   }
 
   /** Runs {@code listener} on the control loop whenever the version becomes known or rises. */

@@ -20,10 +20,10 @@ public final class VersionFailures {
   }
 
   /** Refuses a broker of the previous release after the finalization. */
-  public static Failure createPeerTooOld(int brokerId, FeatureVersion clusterVersion) {
+  public static Failure createPeerTooOld(FeatureVersion clusterVersion) {
     return createFailure(
-        "the cluster's upgrade to release %s is finalized, but broker %d runs an older one: upgrade it"
-            .formatted(clusterVersion.getRelease(), brokerId));
+        "the cluster's upgrade to release %s is finalized, but the connecting broker runs an older one: upgrade it"
+            .formatted(clusterVersion.getRelease()));
   }
 
   private static Failure createFailure(String message) {

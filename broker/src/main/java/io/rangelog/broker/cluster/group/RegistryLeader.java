@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.registry.UpgradeFinalizer;
 import io.rangelog.broker.cluster.ClusterTimeouts;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
@@ -44,8 +45,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader of the root group. It registers brokers, keeps their modes, marks the absent ones and
- * places the groups. One proposal is in flight at a time, and carries everything that has changed
+ * The leader of the root group. It registers brokers, keeps their modes, marks the absent ones,
+ * places the groups and finalizes upgrades. One proposal is in flight at a time, and carries everything that has changed
  * since the last.
  */
 final class RegistryLeader implements GroupService.Role {
@@ -70,7 +71,8 @@ final class RegistryLeader implements GroupService.Role {
   private final RaftNode<ClusterState> node;
   private final GroupEnvironment environment;
   private final LeaderTable leaders;
-  private final CallGate modeGate;
+  private final CallGate callGate;
+  private final UpgradeFinalizer finalizer;
 
   /** The committed registry with all changes that this leader has accepted since. */
   private final Map<Integer, Registration> brokersById = new TreeMap<>();
@@ -97,8 +99,9 @@ final class RegistryLeader implements GroupService.Role {
     this.node = node;
     this.environment = environment;
     this.leaders = leaders;
-    this.modeGate =
-        new CallGate(local.getLoop().getRandom(), node::confirmLeadership, this::setMode);
+    this.finalizer = new UpgradeFinalizer(local);
+    this.callGate =
+        new CallGate(local.getLoop().getRandom(), node::confirmLeadership, this::handleCall);
     this.state = state;
     for (Registration broker : nextState.getBrokersList()) {
       brokersById.put(broker.getEndpoint().getBrokerId(), broker);
@@ -117,9 +120,11 @@ final class RegistryLeader implements GroupService.Role {
     } else if (message.hasHistoryRequest()) {
       commitCallbacks.add(() -> sendHistoryResponse(sender, message.getHistoryRequest()));
       proposeChanges(state.toBuilder());
-    } else if (message.getRequest().hasSetBrokerMode()) {
+    } else if (message.hasPreparedStateVersion()) {
+      finalizer.onConfirmation(sender.getIdentity().getDiskId(), message.getPreparedStateVersion());
+    } else if (message.getRequest().hasSetBrokerMode() || message.getRequest().hasFinalizeUpgrade()) {
       Consumer<ControlResponse.Builder> responder = createResponder(sender, message.getRequest());
-      modeGate.onRequest(message.getRequest(), response -> responder.accept(response.toBuilder()));
+      callGate.onRequest(message.getRequest(), response -> responder.accept(response.toBuilder()));
     } else if (message.getRequest().hasGetHealth()) {
       reportHealth(
           message.getRequest().getGetHealth(), createResponder(sender, message.getRequest()));
@@ -161,6 +166,15 @@ final class RegistryLeader implements GroupService.Role {
       response.setState(state);
     }
     directory.sendResponse(recipient, PeerFrame.newBuilder().setHistoryResponse(response));
+  }
+
+  private void handleCall(ControlRequest call, Consumer<ControlResponse> responder) {
+    if (call.hasFinalizeUpgrade()) {
+      finalizer.addCall(responder);
+      proposeChanges(state.toBuilder());
+    } else {
+      setMode(call, responder);
+    }
   }
 
   private void setMode(ControlRequest call, Consumer<ControlResponse> responder) {
@@ -287,6 +301,11 @@ final class RegistryLeader implements GroupService.Role {
 
   private void reviewCluster() {
     reviewTimer = local.getLoop().schedule(REVIEW_INTERVAL_NANOS, this::reviewCluster);
+    if (state.getPreparedFeatureVersion() != 0) {
+      for (Registration broker : finalizer.listUnconfirmedBrokers(state)) {
+        links.send(broker.getEndpoint().getAddress(), PeerFrame.newBuilder().setState(state));
+      }
+    }
     updateAbsence();
     ClusterState.Builder next = state.toBuilder();
     if (!proposing && local.getUptimeNanos() >= nextPlanningNanos) {
@@ -331,6 +350,7 @@ final class RegistryLeader implements GroupService.Role {
       return;
     }
     next.clearBrokers().addAllBrokers(brokersById.values());
+    commitCallbacks.addAll(finalizer.addNextStep(state, next));
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();
     if (!next.build().equals(state)) {

@@ -81,6 +81,11 @@ final class FrameChannel {
     return peer;
   }
 
+  /** Returns whether the upgrade is finalized, and no handshake has shown a current peer. */
+  boolean mayHaveOldPeer() {
+    return connection.getWireVersion() < local.getFeatures().getMinPeerWireVersion();
+  }
+
   void close() {
     connection.close();
   }

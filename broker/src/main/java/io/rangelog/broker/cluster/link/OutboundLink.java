@@ -55,9 +55,14 @@ final class OutboundLink implements ConnectionHandler {
   static Hello createHello(LocalBroker local) {
     return Hello.newBuilder()
         .setKind(ConnectionKind.PEER_CONTROL)
+.setMinVersion(local.getFeatures().getMinPeerWireVersion())
         .setClusterId(local.getSender().getClusterId())
         .setSender(local.getIdentity())
         .build();
+  }
+
+  boolean mayHaveOldPeer() {
+    return channel != null && channel.mayHaveOldPeer();
   }
 
   boolean isDown() {

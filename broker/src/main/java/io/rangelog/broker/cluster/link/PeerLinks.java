@@ -45,6 +45,7 @@ public final class PeerLinks {
     this.local = local;
     this.network = network;
     this.listener = listener;
+local.getFeatures().addListener(this::closeLinksToOldPeers);
   }
 
   /** Sends the body of {@code frame} to {@code address}, which may be this broker's own. */
@@ -120,6 +121,12 @@ public final class PeerLinks {
     }
   }
 
+  /** The previous release would pass on the finalized registry without its feature version. */
+  private void closeLinksToOldPeers() {
+    outboundLinks.values().stream().filter(OutboundLink::mayHaveOldPeer).forEach(OutboundLink::close);
+    closeInboundLinks(link -> link.channel.mayHaveOldPeer());
+  }
+
   private void closeIdleLinks() {
     var iterator = outboundLinks.values().iterator();
     while (iterator.hasNext()) {
@@ -153,6 +160,11 @@ public final class PeerLinks {
 
     @Override
     public void onFrame(FrameType type, byte[] payload) {
+      // The handshake may have been accepted just before the finalization.
+      if (channel.mayHaveOldPeer()) {
+        closeInboundLinks(this::equals);
+        return;
+      }
       PeerFrame frame = channel.parseFrame(type, payload);
       Sender sender = channel.getPeer();
       boolean first = !hasReceivedFrame;

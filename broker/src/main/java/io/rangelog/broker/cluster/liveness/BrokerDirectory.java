@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.liveness;
 
+import java.util.Optional;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.LocalBroker;
@@ -69,6 +71,10 @@ public final class BrokerDirectory {
     @Nullable String movedAddress;
 
     BrokerLoad load = BrokerLoad.NONE;
+
+/** Of the gossiped process. */
+FeatureVersion release = FeatureVersion.OLDEST;
+
     long incarnation;
     boolean alive;
     long changedNanos;
@@ -303,7 +309,7 @@ public final class BrokerDirectory {
 
   /** Notes what SWIM knows. {@code serving} is false unless SWIM holds the broker alive. */
   public void observeGossip(
-      int brokerId, BrokerIdentity identity, boolean serving, BrokerLoad load) {
+      int brokerId, BrokerIdentity identity, boolean serving, BrokerLoad load, FeatureVersion release) {
     Entry entry = entries.get(brokerId);
     if (entry != null) {
       entry.gossiped = new Presence(identity, serving);
@@ -313,8 +319,16 @@ public final class BrokerDirectory {
         onChange.run();
       }
       entry.load = load;
+entry.release = release;
       update(entry);
     }
+  }
+
+  /** Returns the newest feature version that the broker supports, if it is alive and has told. */
+  public Optional<FeatureVersion> findRelease(int brokerId) {
+    return Optional.ofNullable(entries.get(brokerId))
+        .filter(entry -> entry.alive && entry.incarnation == entry.gossiped.identity().getIncarnation())
+        .map(entry -> entry.release);
   }
 
   /** Notes that a link went down or came back, and returns the brokers behind it. */

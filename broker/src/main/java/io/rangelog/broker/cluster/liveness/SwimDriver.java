@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.liveness;
 
+import io.rangelog.protocol.version.FeatureVersion;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
@@ -78,7 +79,7 @@ public final class SwimDriver implements SwimHost {
       publishedSlowDisk = slowDisk;
       node.updatePayload(gossip.toByteArray(), urgent);
     }
-    directory.observeGossip(local.getBrokerId(), local.getIdentity(), gossip.getServing(), load);
+    directory.observeGossip(local.getBrokerId(), local.getIdentity(), gossip.getServing(), load, local.getFeatures().getSupportedVersion());
     directory.observeSender(local.getSender());
   }
 
@@ -131,7 +132,9 @@ public final class SwimDriver implements SwimHost {
             load.getDelays(),
             new BrokerUtilization(
                 load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent()),
-            load.getChecks()));
+            load.getChecks()),
+        // The next release will gossip a higher number while it runs together with this one.
+        FeatureVersion.fromNumber(Math.clamp(gossip.getSupportedFeatureVersion(), FeatureVersion.OLDEST.getNumber(), FeatureVersion.NEWEST.getNumber())));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 
@@ -139,6 +142,7 @@ public final class SwimDriver implements SwimHost {
     BrokerGossip.Builder gossip = BrokerGossip.newBuilder();
     gossip
         .setIdentity(local.getIdentity())
+.setSupportedFeatureVersion(local.getFeatures().getSupportedVersion().getNumber())
         .setServing(local.getSender().getServing())
         .setLoad(
             BrokerGossip.Load.newBuilder()

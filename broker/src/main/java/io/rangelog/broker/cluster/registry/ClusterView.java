@@ -44,6 +44,11 @@ public final class ClusterView {
     return FeatureVersion.fromNumber(state.getFeatureVersion());
   }
 
+  /** Returns whether the next version may finalize the upgrade. */
+  public boolean isUpgradePrepared() {
+    return state.getPreparedFeatureVersion() != 0;
+  }
+
   /** Returns the ID of the last restore of the whole cluster, or 0. */
   public long getRestoreId() {
     return state.getRestoresCount() == 0 ? 0 : state.getRestoresList().getLast().getId();

@@ -23,7 +23,7 @@ public final class MembershipStore {
   /** The membership at the last start. Without one, no other file of the directory can be used. */
   private static final String COPY_LOG_NAME = "membership-copy";
 
-  /** Written until the upgrade is finalized. Release 0.2 refuses to start on any other version. */
+  /** Written until a finalization starts. Release 0.2 refuses to start on any other version. */
   private static final int ROLLBACK_FORMAT_VERSION = 1;
 
   private static final int FORMAT_VERSION = 2;
@@ -38,7 +38,6 @@ public final class MembershipStore {
   private volatile boolean durable;
   private boolean writable;
   private boolean writing;
-  private RegistryPosition writtenPosition = RegistryPosition.getDefaultInstance();
 
   /**
    * Recovers the membership, and sets the disk ID and cluster of {@code local}.
@@ -94,6 +93,11 @@ public final class MembershipStore {
     return durableView.getVersion();
   }
 
+  /** Returns whether the previous release would refuse the data directory for a pending finalization. */
+  public boolean isDurablyPrepared() {
+    return view.equals(durableView) && view.isUpgradePrepared();
+  }
+
   public RegistryPosition getDurablePosition() {
     return durableView.getPosition();
   }
@@ -144,11 +148,17 @@ public final class MembershipStore {
   public boolean offerState(ClusterState state) {
     if (!hasCluster()
         || state.getClusterId() != view.getClusterId()
-        || state.getVersion() <= view.getVersion()) {
+        || (state.getVersion() <= view.getVersion() && !restoresPreparation(state))) {
       return false;
     }
     replaceState(state);
     return true;
+  }
+
+  /** A decommissioned broker of the previous release passes a state on without its new fields. */
+  private boolean restoresPreparation(ClusterState state) {
+    return state.getPreparedFeatureVersion() != 0
+        && state.toBuilder().clearPreparedFeatureVersion().build().equals(view.getState());
   }
 
   /** Caches {@code state}, whatever its version. */
@@ -176,7 +186,7 @@ public final class MembershipStore {
   }
 
   private void writeNewerState() {
-    if (writable && !writing && !view.getPosition().equals(writtenPosition)) {
+    if (writable && !writing && !view.equals(durableView)) {
       write(() -> {});
     }
   }
@@ -184,7 +194,6 @@ public final class MembershipStore {
   private void write(Runnable onDurable) {
     writing = true;
     ClusterView writtenView = view;
-    writtenPosition = view.getPosition();
     log.replace(
         List.of(encodeMembership()),
         () -> {
@@ -197,7 +206,7 @@ public final class MembershipStore {
     FeatureVersion version = local.getFeatures().getVersion();
     return LocalMembership.newBuilder()
         .setFormatVersion(
-            version.isAtLeast(FeatureVersion.V0_3) ? FORMAT_VERSION : ROLLBACK_FORMAT_VERSION)
+            version.isAtLeast(FeatureVersion.V0_3) || view.isUpgradePrepared() ? FORMAT_VERSION : ROLLBACK_FORMAT_VERSION)
         .setFeatureVersion(version.getNumber())
         .setBrokerId(local.getBrokerId())
         .setStorageDiskId(local.getStorage().getDiskId())
