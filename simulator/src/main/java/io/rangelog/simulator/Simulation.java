@@ -1,5 +1,6 @@
 package io.rangelog.simulator;
 
+import io.rangelog.simulator.upgrade.UpgradeOperator;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.checker.AvailabilityChecker;
@@ -47,6 +48,7 @@ public final class Simulation {
   private final Redundancy redundancy;
   private final LossBudget lossBudget;
   private final LossOperator lossOperator;
+  private final @Nullable UpgradeOperator upgradeOperator;
   private final Workload workload;
   private final FaultSchedule faultSchedule;
   private final TraceHash traceHash;
@@ -84,6 +86,13 @@ public final class Simulation {
         new Faults(scheduler, network, cluster, workload.getClientHosts(), history, lossBudget);
     faultSchedule =
         new FaultSchedule(scheduler, faults, cluster, model, scenario, this::handleFault);
+    upgradeOperator =
+        scenario.mixesReleases()
+            ? new UpgradeOperator(workload.getProbeSession(), workload.getClientHosts(), cluster, faults, history, name -> addCount(name, 1))
+            : null;
+    if (upgradeOperator != null) {
+      network.addObserver(upgradeOperator.getFrameChecker());
+    }
   }
 
   public static RunResult runSeed(long seed) {
@@ -127,6 +136,7 @@ public final class Simulation {
     for (int index = scenario.founderCount(); index < scenario.brokerCount(); index++) {
       scheduler.schedule(random.nextLong(scenario.durationNanos()), cluster::addBroker);
     }
+if (upgradeOperator != null) { upgradeOperator.start(scenario.durationNanos()); }
     runFaults(scenario.durationNanos());
     // The recoveries that a declaration starts must tolerate faults too.
     if (random.nextBoolean() && lossOperator.runUntilDeclarations(random.nextInt(1, 4))) {

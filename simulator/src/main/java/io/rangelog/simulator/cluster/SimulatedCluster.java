@@ -34,6 +34,7 @@ public final class SimulatedCluster {
   private final ShardObserver shardObserver;
   private final RandomGenerator random;
   private final List<BrokerHost> brokers = new ArrayList<>();
+  private ReleasePolicy releases = ReleasePolicy.CURRENT;
   private long clusterId;
   private boolean observed = true;
   private @Nullable StorageObserver storageObserver;
@@ -65,6 +66,11 @@ public final class SimulatedCluster {
   public void observeOnlyStorage(StorageObserver observer) {
     observed = false;
     storageObserver = observer;
+  }
+
+  /** Applies to the processes that start later. */
+  public void setReleasePolicy(ReleasePolicy policy) {
+    releases = policy;
   }
 
   /** Starts a broker with the next ID on an empty disk. */
@@ -107,6 +113,7 @@ public final class SimulatedCluster {
   SimulatedProcess createProcess(int brokerId, long clockOffsetNanos) {
     SimulatedProcess process = scheduler.createProcess(Hosts.formatBrokerHost(brokerId));
     process.setWallClockOffsetNanos(clockOffsetNanos);
+process.setMaxWireVersion(releases.selectWireVersion(brokerId));
     process.setMaxPassDelayNanos(scenario.maxPassDelayNanos());
     return process;
   }
@@ -139,9 +146,9 @@ public final class SimulatedCluster {
         Broker.start(
             config,
             runtime,
-            storageObserver == null
+releases.observeStorage(brokerId,             storageObserver == null
                 ? storage
-                : new ObservedStorage(storage, brokerId, storageObserver),
+                : new ObservedStorage(storage, brokerId, storageObserver)),
             shard -> {
               TopicShard topicShard =
                   new TopicShard(
@@ -153,6 +160,7 @@ public final class SimulatedCluster {
                   ? shardObserver.observeShard(brokerId, shard, topicShard)
                   : topicShard;
             });
+releases.onBrokerStarted(broker);
     // A restart forgets the request, so an operator repeats it until the cluster exists.
     if (brokerId < scenario.founderCount()
         && (observed ? model.getTopics().isEmpty() : findClusterId() == 0)) {

@@ -75,6 +75,16 @@ public final class Faults {
     diskFaults.takeBackups(endNanos);
   }
 
+  /** Injects a rolling restart that lasts {@code durationNanos}. */
+  public void restartBrokers(long durationNanos) {
+    var _ = injectFault(FaultKind.ROLLING_RESTART, cluster.getBroker(0), durationNanos);
+  }
+
+  /** Kills {@code broker}, and starts it again at once. */
+  public void restartBroker(BrokerHost broker) {
+    var _ = injectFault(FaultKind.CRASH, broker, 1);
+  }
+
   void prepareRestore(BrokerHost broker) {
     diskFaults.prepareRestore(broker);
   }

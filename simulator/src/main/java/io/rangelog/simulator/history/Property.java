@@ -1,6 +1,6 @@
 package io.rangelog.simulator.history;
 
-/** What a run must satisfy: the five promises, the invariants, and three general properties. */
+/** What a run must satisfy: the five promises, the invariants, and general properties. */
 public enum Property {
   P1("an acknowledged record is durable"),
   P2("records of one key are read in acknowledged order"),
@@ -17,6 +17,7 @@ public enum Property {
   GROUP("a group skips no record, keeps key order, and fences replaced workers"),
   REPLICA_AGREEMENT("replicas hold prefixes of one sequence"),
   WELL_FORMED("brokers and clients accept each other's frames"),
+  COMPATIBILITY("the previous release can run until an upgrade is finalized"),
   CONVERGENCE("the cluster recovers after faults stop");
 
   private final String description;

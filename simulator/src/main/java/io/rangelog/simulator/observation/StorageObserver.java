@@ -11,13 +11,13 @@ public interface StorageObserver {
   default void recordProcess(int brokerId, long diskId, Lineage lineage) {}
 
   /** Takes what a restarted broker found on its disk. */
-  void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams);
+  default void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams) {}
 
-  void recordAppend(int brokerId, Block encoded);
+  default void recordAppend(int brokerId, Block encoded) {}
 
-  void recordDurable(int brokerId, long streamId, long position);
+  default void recordDurable(int brokerId, long streamId, long position) {}
 
-  void recordDelete(int brokerId, long streamId);
+  default void recordDelete(int brokerId, long streamId) {}
 
   default void recordMetadata(int brokerId, long streamId, byte[] metadata) {}
 

@@ -58,6 +58,9 @@ public record SimulationScenario(
   /** Lower seeds draw neither a small span budget nor a short producer window. */
   public static final long FIRST_SMALL_LIMIT_SEED = 20_000_000;
 
+  /** The million seeds from this one on upgrade the cluster from the previous release. */
+  public static final long FIRST_UPGRADE_SEED = 25_000_000;
+
   /** From this seed on, a run loses records or restores the cluster, and has no small limits. */
   public static final long FIRST_LOSS_SEED = 30_000_000;
 
@@ -119,6 +122,10 @@ public record SimulationScenario(
             .map(plan -> plan.limitRetention(idleTimeoutNanos))
             .toList(),
         faults);
+  }
+
+  public boolean mixesReleases() {
+    return seed >= FIRST_UPGRADE_SEED && seed < FIRST_UPGRADE_SEED + 1_000_000;
   }
 
   public boolean expiresProducerIds() {

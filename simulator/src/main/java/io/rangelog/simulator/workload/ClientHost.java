@@ -46,9 +46,16 @@ public final class ClientHost {
     config.setClusterId(clusterId);
   }
 
+  /** Makes this and all later processes act as the release with that highest wire version. */
+  public void setMaxWireVersion(int version) {
+    process.setMaxWireVersion(version);
+  }
+
   /** Starts a new process and all applications. The previous process must have ended. */
   public void restart() {
+    int wireVersion = process.getMaxWireVersion();
     process = scheduler.createProcess(host);
+    process.setMaxWireVersion(wireVersion);
     session = createSession(network, process, config.build());
     applications.forEach(this::startApplication);
   }
