@@ -35,6 +35,18 @@ public interface Admin {
 
   CompletableFuture<ClusterStatus> getClusterStatusAsync();
 
+  /**
+   * Enables the formats and features of the brokers' release, and returns the feature version, such
+   * as {@code 0.3}. No broker can return to the previous release afterwards. Fails with {@link
+   * ErrorCode#UNSUPPORTED_VERSION} while any broker runs that release or is down, unless it is
+   * decommissioned or declared lost.
+   */
+  default String finalizeUpgrade() {
+    return awaitResult(finalizeUpgradeAsync());
+  }
+
+  CompletableFuture<String> finalizeUpgradeAsync();
+
   /** Returns the unavailable and under-replicated keys, history and metadata of the cluster. */
   default Health getHealth() {
     return getHealthWithout(List.of());

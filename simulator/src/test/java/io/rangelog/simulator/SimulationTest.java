@@ -22,25 +22,32 @@ class SimulationTest {
     }
   }
 
+  private static CampaignReport runCleanSeeds(long firstSeed, int seedCount) {
+    CampaignReport report = new CampaignReport();
+    List<RunResult> results = LongStream.range(firstSeed, firstSeed + seedCount).parallel().mapToObj(Simulation::runSeed).toList();
+    results.forEach(SimulationTest::assertClean);
+    results.forEach(report::addResult);
+    return report;
+  }
+
   @Test
   void seedsWithSmallLimitsAreClean() {
-    LongStream.range(0, 20)
-        .parallel()
-        .mapToObj(index -> Simulation.runSeed(SimulationScenario.FIRST_SMALL_LIMIT_SEED + index))
-        .toList()
-        .forEach(SimulationTest::assertClean);
+    runCleanSeeds(SimulationScenario.FIRST_SMALL_LIMIT_SEED, 20);
+  }
+
+  @Test
+  void seedsWithMixedReleasesAreCleanAndReachEveryStep() {
+    CampaignReport report = runCleanSeeds(SimulationScenario.FIRST_UPGRADE_SEED, 16);
+
+    for (String event : List.of("upgrades", "rollbacks", "failed finalizations", "finalizations")) {
+      assertThat(report.getTotal(event)).as(event).isPositive();
+    }
   }
 
   @Test
   void fixedSeedsAreCleanAndReachEveryFaultAndTrigger() {
-    CampaignReport report = new CampaignReport();
-    List<RunResult> results =
-        LongStream.rangeClosed(1, FIXED_SEED_COUNT)
-            .parallel()
-            .mapToObj(Simulation::runSeed)
-            .toList();
-    results.forEach(SimulationTest::assertClean);
-    results.forEach(report::addResult);
+    CampaignReport report = runCleanSeeds(1, FIXED_SEED_COUNT);
+
     for (FaultKind kind : FaultKind.values()) {
       assertThat(report.getTotal("fault " + kind)).as("%s", kind).isPositive();
     }

@@ -22,7 +22,7 @@ final class AccessRules {
   static Requirement getRequirement(ControlRequest request) {
     return switch (request.getBodyCase()) {
       case GET_CLUSTER_STATUS, LIST_TOPICS -> new Requirement.AnyToken();
-      case SET_BROKER_MODE, DECLARE_BROKER_LOST, RESTORE_CLUSTER, INIT_CLUSTER ->
+      case SET_BROKER_MODE, FINALIZE_UPGRADE, DECLARE_BROKER_LOST, RESTORE_CLUSTER, INIT_CLUSTER ->
           new Requirement.ClusterAdmin();
       // With some findings filtered out, a broker could seem safe to stop when it is not.
       case GET_HEALTH ->
@@ -71,7 +71,7 @@ final class AccessRules {
       case FAILURE,
           NEW_TICKET,
           BROKER_MODE,
-          BROKER_LOST,
+          BROKER_LOST, FEATURE_VERSION,
           RESTORE_APPLIED,
           CLUSTER_STATUS,
           TOPIC_STATE,

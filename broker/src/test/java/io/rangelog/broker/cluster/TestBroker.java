@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.protocol.WireVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
@@ -41,6 +42,7 @@ final class TestBroker implements DataPlane {
   ControlPlane controlPlane;
   BrokerLoad load = BrokerLoad.NONE;
   int commandCount;
+  int maxWireVersion = WireVersion.CURRENT;
   List<String> aliasAddresses = List.of();
   Map<String, List<String>> ipAddressesByHost = Map.of();
 
@@ -87,6 +89,7 @@ final class TestBroker implements DataPlane {
     identity = null;
     shards.clear();
     process = cluster.scheduler.createProcess(host);
+process.setMaxWireVersion(maxWireVersion);
     EventLoop dataLoop = process.createLoop("data");
     storage =
         LogStorage.open(

@@ -123,6 +123,15 @@ public final class ClusterCommand {
   }
 
   @Command(
+      name = "finalize-upgrade",
+      description = "Enables the formats and features of the release that all brokers now run. No broker can roll back afterwards.")
+  void finalizeUpgrade(@Mixin ClientOptions clientOptions) throws IOException {
+    try (RangelogClient client = clientOptions.connectClient()) {
+      streams.error().println("The upgrade is finalized. Feature version: " + client.getAdmin().finalizeUpgrade());
+    }
+  }
+
+  @Command(
       name = "status",
       description =
           "Shows the brokers, the metadata shards, and what is unavailable or under-replicated.")

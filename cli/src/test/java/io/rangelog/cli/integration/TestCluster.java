@@ -23,18 +23,22 @@ final class TestCluster implements AfterEachCallback {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
 
   /** Without the optimizing compiler, several JVMs start quickly on a machine with two cores. */
-  private static final String FAST_START_OPTION = "-XX:TieredStopAtLevel=1";
+  static final String FAST_START_OPTION = "-XX:TieredStopAtLevel=1";
 
   private Path directory;
   private LocalCluster cluster;
 
   void startCluster(Path clusterDirectory, int brokerCount, String... options) throws IOException {
-    directory = clusterDirectory;
     List<String> arguments =
-        new ArrayList<>(List.of("cluster", "up", "--dir=" + directory, "--brokers=" + brokerCount));
+        new ArrayList<>(List.of("cluster", "up", "--dir=" + clusterDirectory, "--brokers=" + brokerCount));
     arguments.add("--jvm-option=" + FAST_START_OPTION);
     arguments.addAll(List.of(options));
-    CommandResult result = CommandResult.runCommand("", arguments);
+    attachCluster(clusterDirectory, CommandResult.runCommand("", arguments));
+  }
+
+  /** Takes over the brokers of a {@code cluster up} that has ended with {@code result}. */
+  void attachCluster(Path clusterDirectory, CommandResult result) throws IOException {
+    directory = clusterDirectory;
     cluster = LocalCluster.open(directory);
     result.requireSuccess();
   }

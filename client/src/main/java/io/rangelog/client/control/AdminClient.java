@@ -15,6 +15,7 @@ import io.rangelog.protocol.proto.CreateTopic;
 import io.rangelog.protocol.proto.DeclareBrokerLost;
 import io.rangelog.protocol.proto.DeleteTopic;
 import io.rangelog.protocol.proto.DescribeTopic;
+import io.rangelog.protocol.proto.FinalizeUpgrade;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.Health;
@@ -63,6 +64,13 @@ public final class AdminClient implements Admin {
     return submitRequest(
         ControlRequest.newBuilder().setInitCluster(InitCluster.getDefaultInstance()),
         ControlResponse::getClusterStatus);
+  }
+
+  @Override
+  public CompletableFuture<String> finalizeUpgradeAsync() {
+    return submitRequest(
+        ControlRequest.newBuilder().setFinalizeUpgrade(FinalizeUpgrade.getDefaultInstance()),
+        ControlResponse::getFeatureVersion);
   }
 
   @Override

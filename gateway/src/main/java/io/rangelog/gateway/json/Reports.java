@@ -1,5 +1,6 @@
 package io.rangelog.gateway.json;
 
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.ClusterStatus;
@@ -30,6 +31,7 @@ public final class Reports {
   public static ObjectNode describeCluster(ClusterStatus status) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     report.put("clusterId", formatId(status.getClusterId()));
+    report.put("featureVersion", status.getFeatureVersion().isEmpty() ? FeatureVersion.OLDEST.getRelease() : status.getFeatureVersion());
     report.put("brokerCount", status.getBrokersCount());
     report.put(
         "aliveBrokerCount",
@@ -44,6 +46,7 @@ public final class Reports {
           .put("address", broker.getEndpoint().getAddress())
           .put("alive", broker.getAlive())
           .put("mode", broker.getMode().name().toLowerCase(Locale.ROOT))
+.put("release", broker.getRelease().isEmpty() ? "unknown" : broker.getRelease())
           .put("recordsPerSecond", broker.getLedRecordsPerSecond())
           .put("utilizationPercent", broker.getUtilizationPercent())
           .put("leaderWeightPercent", broker.getLeaderWeightPercent());

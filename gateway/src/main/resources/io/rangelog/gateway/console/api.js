@@ -3,11 +3,11 @@
 
 /**
  * @typedef {{id: number, rack: string, address: string, alive: boolean, mode: string,
- *   recordsPerSecond: number}} Broker
+ *   recordsPerSecond: number, release: string}} Broker
  * @typedef {{broker: number, mainCause: "pause" | "cpu" | "disk" | "network", pauseMillis: number,
  *   cpuMillis: number, diskMillis: number, networkMillis: number, slowPeers: number[]}} Delays
  * @typedef {{brokerCount: number, aliveBrokerCount: number, brokers: Broker[],
- *   delays: Delays[]}} Cluster
+ *   delays: Delays[], featureVersion: string}} Cluster
  * @typedef {{sampledRecordCount: number, keys: {recordPercent: number, leader: number | null,
  *   key: string | null, keyBase64: string | null}[]}} HotKeys
  * @typedef {{topic: string, name: string, workerCount: number, state: string, lagSeconds: number,

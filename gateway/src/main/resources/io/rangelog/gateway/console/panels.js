@@ -101,6 +101,15 @@ export function createHotKeys({ keys }) {
   );
 }
 
+/**
+ * @param {string} release
+ * @param {string} featureVersion
+ */
+function describeRelease(release, featureVersion) {
+  const suffix = release === featureVersion ? "" : `, features of ${featureVersion}`;
+  return release === "unknown" ? [] : [createElement("div", `Release ${release}${suffix}`)];
+}
+
 /** @param {Cluster} cluster */
 export function createRacks(cluster) {
   const maxRate = Math.max(1, ...cluster.brokers.map((broker) => broker.recordsPerSecond));
@@ -120,6 +129,7 @@ export function createRacks(cluster) {
         broker.mode === "active" ? "" : `, ${broker.mode}`,
         broker.recordsPerSecond === maxRate ? ", busiest" : "",
         createElement("div", broker.address),
+        ...describeRelease(broker.release, cluster.featureVersion),
         createElement("div", `Leads ${formatCount(broker.recordsPerSecond)} records/s`),
         ...cluster.delays
           .filter((delays) => delays.broker === broker.id)

@@ -1,5 +1,12 @@
 package io.rangelog.broker.cluster.registry;
 
+import java.util.Optional;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.VersionFailures;
+import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.protocol.version.RequestFeatures;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.broker.cluster.DeclaredLosses;

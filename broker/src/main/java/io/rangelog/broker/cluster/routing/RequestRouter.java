@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.routing;
 
+import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.broker.cluster.registry.FeatureRules;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
@@ -108,6 +110,8 @@ public final class RequestRouter {
       responder.accept(ControlResponse.newBuilder().setClusterStatus(createStatus()).build());
     } else if (request.hasGetHealth() || request.hasSetBrokerMode()) {
       routeOperatorRequest(request, responder);
+    } else if (request.hasFinalizeUpgrade()) {
+ routeFinalization(request, responder);
     } else if (request.hasTopicId() && shard >= shardCount) {
       responder.accept(
           Failures.createResponse(
@@ -206,6 +210,15 @@ public final class RequestRouter {
     return builder.build();
   }
 
+  /** An old leader of the registry would not answer, so this broker names the old ones. */
+  private void routeFinalization(ControlRequest request, Consumer<ControlResponse> responder) {
+    FeatureRules.findFinalizationRefusal(store.getView().getBrokers(), local.getLosses(), directory::findRelease)
+        .filter(_ -> request.getTicket() == 0)
+        .ifPresentOrElse(
+            failure -> responder.accept(ControlResponse.newBuilder().setFailure(failure).build()),
+            () -> admitCall(ClusterView.ROOT_GROUP, request, responder));
+  }
+
   private void admitCall(int shard, ControlRequest request, Consumer<ControlResponse> responder) {
     if (request.getSerializedSize() > MAX_REQUEST_BYTES) {
       responder.accept(createInvalid("the request exceeds " + MAX_REQUEST_BYTES + " bytes"));
@@ -286,6 +299,7 @@ public final class RequestRouter {
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setClusterId(view.getClusterId())
+.setFeatureVersion(view.getFeatureVersion().getRelease())
             .setElectionCount(leaders.countElections())
             .setPeerTraffic(local.getTrafficMeter().getTotals());
     for (BrokerInfo broker : directory.getBrokers()) {
@@ -294,6 +308,7 @@ public final class RequestRouter {
             .addBrokersBuilder()
             .setEndpoint(broker.endpoint())
             .setAlive(broker.alive())
+.setRelease(directory.findRelease(broker.getBrokerId()).map(FeatureVersion::getRelease).orElse(""))
             .setLedRecordsPerSecond(broker.alive() ? broker.load().ledRecordsPerSecond() : 0)
             .setDelays(broker.load().delays())
             .setUtilizationPercent(broker.alive() ? broker.load().utilization().percent() : 0)

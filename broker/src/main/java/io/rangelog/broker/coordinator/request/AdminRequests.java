@@ -69,7 +69,7 @@ public final class AdminRequests {
           LOCATE,
           GET_CLUSTER_STATUS,
           GET_HEALTH,
-          SET_BROKER_MODE,
+          SET_BROKER_MODE, FINALIZE_UPGRADE,
           DECLARE_BROKER_LOST,
           RESTORE_CLUSTER,
           GROUP_REQUEST,

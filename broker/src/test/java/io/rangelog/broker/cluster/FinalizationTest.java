@@ -1,0 +1,118 @@
+package io.rangelog.broker.cluster;
+
+import io.rangelog.protocol.proto.BrokerMode;
+import java.util.List;
+import io.rangelog.protocol.proto.ControlRequest;
+import org.junit.jupiter.api.Test;
+import io.rangelog.protocol.WireVersion;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.FinalizeUpgrade;
+
+class FinalizationTest {
+  private final TestCluster cluster = new TestCluster(1, 5, 1, TestCluster.SHORT_TIMEOUTS);
+  private final TestBroker first = cluster.getBroker(0);
+  private final TestBroker last = cluster.getBroker(4);
+
+  @Test
+  void newClusterStartsAtTheNewestVersion() {
+    cluster.startAll();
+
+    assertThat(cluster.getStatus(last).getFeatureVersion()).isEqualTo("0.3");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+  }
+
+  @Test
+  void oldBrokerPreventsTheFinalizationUntilItIsUpgraded() {
+    startWithOneOldFounder();
+    assertThat(finalizeUpgrade().getFailure().getMessage()).contains("brokers [4] run an older release");
+
+    restartLastBroker(WireVersion.CURRENT);
+    waitForRelease("0.3");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.2");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+
+    cluster.brokers.forEach(TestBroker::crash);
+    cluster.startAll().waitForStatus(status -> status.getFeatureVersion().equals("0.3"), 1_000);
+  }
+
+  @Test
+  void rollbackThatNoHintShowsYetPreventsTheFinalization() {
+    startUpgraded();
+
+    cluster.isolate(last);
+    restartLastBroker(WireVersion.V0_2);
+
+    assertThat(finalizeUpgrade().getFailure().getMessage()).contains("brokers [4] have not confirmed");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.2");
+  }
+
+  @Test
+  void stoppedBrokerPreventsTheFinalizationUntilItIsDeclaredLost() {
+    startUpgraded();
+    last.crash();
+    cluster.waitUntilHealthy(5_000);
+    assertThat(cluster.getStatus(first).getBrokers(4).getRelease()).isEmpty();
+    assertThat(finalizeUpgrade().getFailure().getCode()).isEqualTo(StatusCode.UNSUPPORTED_VERSION);
+
+    assertThat(cluster.declareLost(first, 4, false).hasBrokerLost()).isTrue();
+
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+  }
+
+  @Test
+  void decommissionedOldBrokerIsIgnoredAndThenDisconnected() {
+    startWithOneOldFounder();
+    for (BrokerMode mode : List.of(BrokerMode.DECOMMISSIONING, BrokerMode.DECOMMISSIONED)) {
+      ControlRequest.Builder request = ControlRequest.newBuilder();
+      request.getSetBrokerModeBuilder().setBrokerId(4).setMode(mode);
+      assertThat(cluster.callBroker(first, request).getBrokerMode()).isEqualTo(mode);
+      cluster.runFor(10_000);
+    }
+
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+
+    cluster.runFor(10_000);
+    assertThat(cluster.getStatus(first).getBrokersList()).hasSize(4);
+  }
+
+  @Test
+  void oldBrokerCannotJoinAFinalizedCluster() {
+    cluster.startAll();
+    TestBroker joiner = cluster.addBroker(5);
+    joiner.maxWireVersion = WireVersion.V0_2;
+
+    joiner.startProcess();
+    cluster.runFor(10_000);
+
+    assertThat(joiner.node.getClusterId()).isZero();
+  }
+
+  private void startWithOneOldFounder() {
+    last.maxWireVersion = WireVersion.V0_2;
+    cluster.startAll();
+    waitForRelease("0.2");
+  }
+
+  private void startUpgraded() {
+    startWithOneOldFounder();
+    restartLastBroker(WireVersion.CURRENT);
+    waitForRelease("0.3");
+    cluster.runFor(5_000);
+  }
+
+  private void waitForRelease(String release) {
+    cluster.waitForStatus(status -> status.getBrokers(4).getRelease().equals(release), 5_000);
+  }
+
+  private void restartLastBroker(int maxWireVersion) {
+    last.crash();
+    last.maxWireVersion = maxWireVersion;
+    last.startProcess();
+  }
+
+  private ControlResponse finalizeUpgrade() {
+    return cluster.callBroker(first, ControlRequest.newBuilder().setFinalizeUpgrade(FinalizeUpgrade.getDefaultInstance()));
+  }
+}

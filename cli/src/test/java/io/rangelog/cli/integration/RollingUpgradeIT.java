@@ -1,0 +1,99 @@
+package io.rangelog.cli.integration;
+
+import java.nio.file.Path;
+import io.rangelog.cli.CommandResult;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import io.rangelog.client.RangelogClient;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Test;
+import java.io.IOException;
+import tools.jackson.databind.JsonNode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.rangelog.cli.integration.NumberedRecords.assertExactRecords;
+import static io.rangelog.cli.integration.NumberedRecords.createInput;
+import static io.rangelog.cli.integration.TestCluster.waitUntil;
+
+/** Runs brokers and clients of the previous release together with those of this one. */
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RollingUpgradeIT {
+  private static final int STEP_RECORD_COUNT = 200;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  @TempDir Path directory;
+  private PreviousRelease previous;
+  private int chargeCount;
+
+  @Test
+  void upgradesRollsBackAndFinalizesUnderLoad(@TempDir Path commandDirectory) throws Exception {
+    previous = PreviousRelease.build(commandDirectory);
+    cluster.attachCluster(
+        directory,
+        startOldBrokers(" --brokers=3 --set=cluster.raft.snapshotThresholdBytes=1 --jvm-option=" + TestCluster.FAST_START_OPTION));
+    cluster.runCommand("topic create parcels --ranges 4 --no-autoscale");
+    cluster.runCommand("topic create charges --ranges 2");
+    tryFinalization().requireFailure("UNSUPPORTED_VERSION", "needs release 0.3");
+
+    try (RangelogClient client = cluster.connectClient();
+        BackgroundTraffic traffic = new BackgroundTraffic(client, "parcels")) {
+      upgradeBroker(0, traffic);
+      tryFinalization().requireFailure("UNSUPPORTED_VERSION", "an older");
+      upgradeBroker(1, traffic);
+      upgradeBroker(2, traffic);
+      exchangeChargesWithOldClients();
+
+      // An attempt that fails must leave the option to roll back.
+      cluster.getBroker(2).kill();
+      tryFinalization().requireFailure("UNSUPPORTED_VERSION", "brokers [2] have not confirmed");
+      changeRanges(traffic, "split");
+      cluster.getBroker(1).kill();
+      startOldBrokers("").requireSuccess();
+      changeRanges(traffic, "handoff");
+      upgradeBroker(1, traffic);
+      upgradeBroker(2, traffic);
+
+      tryFinalization().requireSuccess();
+      changeRanges(traffic, "handoff");
+      exchangeChargesWithOldClients();
+      JsonNode status = cluster.runCommand("cluster status --json").parseOutput();
+      assertThat(status.required("featureVersion").asString()).isEqualTo("0.3");
+      assertThat(status.required("brokers").findValuesAsString("release")).containsExactly("0.3", "0.3", "0.3");
+      int recordCount = traffic.stopAndVerify();
+      assertExactRecords(runOldClient("consume parcels --until-end", ""), 0, recordCount);
+    }
+
+    cluster.getBroker(0).kill();
+    startOldBrokers("").requireFailure("CLUSTER_NOT_READY", "has membership format 2");
+    cluster.startMissingBrokers(3);
+  }
+
+  private void upgradeBroker(int brokerId, BackgroundTraffic traffic) throws Exception {
+    cluster.getBroker(brokerId).stop();
+    cluster.startMissingBrokers(3);
+    changeRanges(traffic, brokerId == 1 ? "split" : "handoff");
+  }
+
+  private void changeRanges(BackgroundTraffic traffic, String operation) throws Exception {
+    cluster.runCommand("topic " + operation + " parcels --count 2");
+    traffic.waitForProgress();
+  }
+
+  /** Repeats all earlier charges too, so the producer state and the group's cursor must survive. */
+  private void exchangeChargesWithOldClients() throws Exception {
+    chargeCount += STEP_RECORD_COUNT;
+    runOldClient("produce charges --producer-id till --first-sequence 0", createInput(0, chargeCount));
+    assertExactRecords(runOldClient("consume charges --group billing --until-end", ""), chargeCount - STEP_RECORD_COUNT, chargeCount);
+  }
+
+  private String runOldClient(String commandLine, String input) throws Exception {
+    return previous.tryCommand(commandLine + " --bootstrap=" + cluster.getBroker(0).getAddress(), input).requireSuccess().output();
+  }
+
+  private CommandResult startOldBrokers(String options) throws Exception {
+    return previous.tryCommand("cluster up --dir=" + directory + options, "");
+  }
+
+  private CommandResult tryFinalization() throws IOException {
+    return cluster.tryCommand("cluster finalize-upgrade", "");
+  }
+}
