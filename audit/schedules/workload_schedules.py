@@ -23,7 +23,7 @@ def count_forwarded_frames(brokers):
 
 
 @contextlib.contextmanager
-def record_history(cluster, records_per_second, duration_seconds):
+def record_history(cluster, records_per_second, duration_seconds, audit=AUDIT):
     """Yields the function that starts a phase, and checks the history on exit."""
     history = cluster.directory / "history"
     history.mkdir()
@@ -37,7 +37,7 @@ def record_history(cluster, records_per_second, duration_seconds):
             print(time.time_ns() // 1_000_000, name, file=faults_file)
 
     with subprocess.Popen(
-        [AUDIT, "record", *arguments, records_per_second, duration_seconds]
+        [audit, "record", *arguments, records_per_second, duration_seconds]
     ) as recorder:
         time.sleep(30)
         yield start_phase
@@ -46,8 +46,8 @@ def record_history(cluster, records_per_second, duration_seconds):
     frame_count = count_forwarded_frames(cluster.brokers)
     log_step(f"RESULT {frame_count:.0f} forwarded frames since the last restart")
     assert recorder.returncode == 0 and frame_count > 0
-    subprocess.run([AUDIT, "read-back", *arguments], check=True)
-    subprocess.run([AUDIT, "check", history], check=True)
+    subprocess.run([audit, "read-back", *arguments], check=True)
+    subprocess.run([audit, "check", history], check=True)
 
 
 def end_phase(cluster, delay_seconds):
