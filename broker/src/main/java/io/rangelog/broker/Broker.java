@@ -1,7 +1,5 @@
 package io.rangelog.broker;
 
-import io.rangelog.protocol.version.VersionFailures;
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.ClusterNode;
@@ -23,6 +21,7 @@ import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ConnectionKind;
@@ -33,6 +32,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.protocol.version.VersionFailures;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.SharedConnection;
@@ -228,7 +228,8 @@ public final class Broker {
                       config.cluster().advertisedAddress(),
                       ClusterIds.formatId(hello.getClusterId())));
     }
-    if (!WireVersion.isClient(hello.getKind()) && hello.getMaxVersion() < features.getMinPeerWireVersion()) {
+    if (!WireVersion.isClient(hello.getKind())
+        && hello.getMaxVersion() < features.getMinPeerWireVersion()) {
       return new Network.Refuse(VersionFailures.createPeerTooOld(features.getVersion()));
     }
     return SharedConnection.admitSessions(

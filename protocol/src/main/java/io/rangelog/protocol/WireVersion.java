@@ -38,9 +38,15 @@ public final class WireVersion {
     };
   }
 
-  /** Adds the range of a process whose highest version is {@code maxVersion}. A higher minimum in {@code hello} stays. */
+  /**
+   * Adds the range of a process whose highest version is {@code maxVersion}. A higher minimum in
+   * {@code hello} stays.
+   */
   public static Hello addOffer(Hello hello, int maxVersion) {
-    return hello.toBuilder().setMinVersion(Math.max(hello.getMinVersion(), getMinVersion(hello))).setMaxVersion(maxVersion).build();
+    return hello.toBuilder()
+        .setMinVersion(Math.max(hello.getMinVersion(), getMinVersion(hello)))
+        .setMaxVersion(maxVersion)
+        .build();
   }
 
   /** Selects the highest offered version up to {@code maxVersion}, or refuses the offer. */

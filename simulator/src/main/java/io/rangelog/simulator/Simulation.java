@@ -1,6 +1,5 @@
 package io.rangelog.simulator;
 
-import io.rangelog.simulator.upgrade.UpgradeOperator;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.checker.AvailabilityChecker;
@@ -26,6 +25,7 @@ import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.trace.LogCapture;
 import io.rangelog.simulator.trace.TraceHash;
 import io.rangelog.simulator.trace.Tracer;
+import io.rangelog.simulator.upgrade.UpgradeOperator;
 import io.rangelog.simulator.workload.Workload;
 import java.io.PrintWriter;
 import java.util.EnumMap;
@@ -88,7 +88,13 @@ public final class Simulation {
         new FaultSchedule(scheduler, faults, cluster, model, scenario, this::handleFault);
     upgradeOperator =
         scenario.mixesReleases()
-            ? new UpgradeOperator(workload.getProbeSession(), workload.getClientHosts(), cluster, faults, history, name -> addCount(name, 1))
+            ? new UpgradeOperator(
+                workload.getProbeSession(),
+                workload.getClientHosts(),
+                cluster,
+                faults,
+                history,
+                name -> addCount(name, 1))
             : null;
     if (upgradeOperator != null) {
       network.addObserver(upgradeOperator.getFrameChecker());
@@ -136,7 +142,9 @@ public final class Simulation {
     for (int index = scenario.founderCount(); index < scenario.brokerCount(); index++) {
       scheduler.schedule(random.nextLong(scenario.durationNanos()), cluster::addBroker);
     }
-if (upgradeOperator != null) { upgradeOperator.start(scenario.durationNanos()); }
+    if (upgradeOperator != null) {
+      upgradeOperator.start(scenario.durationNanos());
+    }
     runFaults(scenario.durationNanos());
     // The recoveries that a declaration starts must tolerate faults too.
     if (random.nextBoolean() && lossOperator.runUntilDeclarations(random.nextInt(1, 4))) {

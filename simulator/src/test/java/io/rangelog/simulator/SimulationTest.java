@@ -24,7 +24,11 @@ class SimulationTest {
 
   private static CampaignReport runCleanSeeds(long firstSeed, int seedCount) {
     CampaignReport report = new CampaignReport();
-    List<RunResult> results = LongStream.range(firstSeed, firstSeed + seedCount).parallel().mapToObj(Simulation::runSeed).toList();
+    List<RunResult> results =
+        LongStream.range(firstSeed, firstSeed + seedCount)
+            .parallel()
+            .mapToObj(Simulation::runSeed)
+            .toList();
     results.forEach(SimulationTest::assertClean);
     results.forEach(report::addResult);
     return report;

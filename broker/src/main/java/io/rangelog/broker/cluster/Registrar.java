@@ -84,7 +84,12 @@ final class Registrar {
   private void confirmPreparation() {
     GroupLeader leader = leaders.findOrRequestLeader(ClusterView.ROOT_GROUP);
     if (leader != null) {
-      leaders.send(leader, LeaderMessage.newBuilder().setGroup(ClusterView.ROOT_GROUP).setPreparedStateVersion(store.getDurableVersion()).build());
+      leaders.send(
+          leader,
+          LeaderMessage.newBuilder()
+              .setGroup(ClusterView.ROOT_GROUP)
+              .setPreparedStateVersion(store.getDurableVersion())
+              .build());
     }
   }
 

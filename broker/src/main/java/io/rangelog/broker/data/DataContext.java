@@ -28,7 +28,12 @@ public record DataContext(
   }
 
   public Hello createHello(ConnectionKind kind) {
-    return Hello.newBuilder().setKind(kind).setMinVersion(features.getMinPeerWireVersion()).setClusterId(clusterId).setSender(identity).build();
+    return Hello.newBuilder()
+        .setKind(kind)
+        .setMinVersion(features.getMinPeerWireVersion())
+        .setClusterId(clusterId)
+        .setSender(identity)
+        .build();
   }
 
   /** Addresses are reused, so a connection whose answers count for one broker must name it. */

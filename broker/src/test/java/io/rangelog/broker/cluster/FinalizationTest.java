@@ -1,14 +1,15 @@
 package io.rangelog.broker.cluster;
 
-import io.rangelog.protocol.proto.BrokerMode;
-import java.util.List;
-import io.rangelog.protocol.proto.ControlRequest;
-import org.junit.jupiter.api.Test;
-import io.rangelog.protocol.WireVersion;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.rangelog.protocol.proto.StatusCode;
+
+import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.FinalizeUpgrade;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class FinalizationTest {
   private final TestCluster cluster = new TestCluster(1, 5, 1, TestCluster.SHORT_TIMEOUTS);
@@ -26,7 +27,8 @@ class FinalizationTest {
   @Test
   void oldBrokerPreventsTheFinalizationUntilItIsUpgraded() {
     startWithOneOldFounder();
-    assertThat(finalizeUpgrade().getFailure().getMessage()).contains("brokers [4] run an older release");
+    assertThat(finalizeUpgrade().getFailure().getMessage())
+        .contains("brokers [4] run an older release");
 
     restartLastBroker(WireVersion.CURRENT);
     waitForRelease("0.3");
@@ -44,7 +46,8 @@ class FinalizationTest {
     cluster.isolate(last);
     restartLastBroker(WireVersion.V0_2);
 
-    assertThat(finalizeUpgrade().getFailure().getMessage()).contains("brokers [4] have not confirmed");
+    assertThat(finalizeUpgrade().getFailure().getMessage())
+        .contains("brokers [4] have not confirmed");
     assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.2");
   }
 
@@ -113,6 +116,8 @@ class FinalizationTest {
   }
 
   private ControlResponse finalizeUpgrade() {
-    return cluster.callBroker(first, ControlRequest.newBuilder().setFinalizeUpgrade(FinalizeUpgrade.getDefaultInstance()));
+    return cluster.callBroker(
+        first,
+        ControlRequest.newBuilder().setFinalizeUpgrade(FinalizeUpgrade.getDefaultInstance()));
   }
 }

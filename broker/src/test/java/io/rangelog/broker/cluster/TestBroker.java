@@ -1,11 +1,11 @@
 package io.rangelog.broker.cluster;
 
-import io.rangelog.protocol.WireVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.version.FeatureGate;
@@ -89,7 +89,7 @@ final class TestBroker implements DataPlane {
     identity = null;
     shards.clear();
     process = cluster.scheduler.createProcess(host);
-process.setMaxWireVersion(maxWireVersion);
+    process.setMaxWireVersion(maxWireVersion);
     EventLoop dataLoop = process.createLoop("data");
     storage =
         LogStorage.open(

@@ -124,10 +124,14 @@ public final class ClusterCommand {
 
   @Command(
       name = "finalize-upgrade",
-      description = "Enables the formats and features of the release that all brokers now run. No broker can roll back afterwards.")
+      description =
+          "Enables the formats and features of the release that all brokers now run. No broker can roll back afterwards.")
   void finalizeUpgrade(@Mixin ClientOptions clientOptions) throws IOException {
     try (RangelogClient client = clientOptions.connectClient()) {
-      streams.error().println("The upgrade is finalized. Feature version: " + client.getAdmin().finalizeUpgrade());
+      streams
+          .error()
+          .println(
+              "The upgrade is finalized. Feature version: " + client.getAdmin().finalizeUpgrade());
     }
   }
 

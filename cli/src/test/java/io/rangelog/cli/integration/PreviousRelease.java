@@ -1,11 +1,12 @@
 package io.rangelog.cli.integration;
 
-import java.nio.file.Path;
-import java.util.List;
 import io.rangelog.cli.CommandResult;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
+
 /** The command of the previous release, which {@code bin/build-previous-release} provides. */
 record PreviousRelease(String launcher, Path directory) {
   /** {@code directory} takes the input and output files of the commands. */
@@ -15,13 +16,15 @@ record PreviousRelease(String launcher, Path directory) {
   }
 
   /** Runs a command whose arguments are separated by spaces. */
-  CommandResult tryCommand(String commandLine, String input) throws IOException, InterruptedException {
+  CommandResult tryCommand(String commandLine, String input)
+      throws IOException, InterruptedException {
     List<String> command = new ArrayList<>(List.of(commandLine.split(" ", -1)));
     command.addFirst(launcher);
     return runProcess(command, input, directory);
   }
 
-  private static CommandResult runProcess(List<String> command, String input, Path directory) throws IOException, InterruptedException {
+  private static CommandResult runProcess(List<String> command, String input, Path directory)
+      throws IOException, InterruptedException {
     Path outputFile = directory.resolve("stdout");
     Path errorFile = directory.resolve("stderr");
     Process process =
@@ -31,7 +34,8 @@ record PreviousRelease(String launcher, Path directory) {
             .redirectError(errorFile.toFile())
             .start();
     try {
-      return new CommandResult(process.waitFor(), Files.readString(outputFile), Files.readString(errorFile));
+      return new CommandResult(
+          process.waitFor(), Files.readString(outputFile), Files.readString(errorFile));
     } finally {
       process.destroyForcibly();
     }

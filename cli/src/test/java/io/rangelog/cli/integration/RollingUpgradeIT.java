@@ -1,18 +1,18 @@
 package io.rangelog.cli.integration;
 
-import java.nio.file.Path;
-import io.rangelog.cli.CommandResult;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import io.rangelog.client.RangelogClient;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import tools.jackson.databind.JsonNode;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.rangelog.cli.integration.NumberedRecords.assertExactRecords;
 import static io.rangelog.cli.integration.NumberedRecords.createInput;
-import static io.rangelog.cli.integration.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.cli.CommandResult;
+import io.rangelog.client.RangelogClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Runs brokers and clients of the previous release together with those of this one. */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -29,7 +29,9 @@ class RollingUpgradeIT {
     previous = PreviousRelease.build(commandDirectory);
     cluster.attachCluster(
         directory,
-        startOldBrokers(" --brokers=3 --set=cluster.raft.snapshotThresholdBytes=1 --jvm-option=" + TestCluster.FAST_START_OPTION));
+        startOldBrokers(
+            " --brokers=3 --set=cluster.raft.snapshotThresholdBytes=1 --jvm-option="
+                + TestCluster.FAST_START_OPTION));
     cluster.runCommand("topic create parcels --ranges 4 --no-autoscale");
     cluster.runCommand("topic create charges --ranges 2");
     tryFinalization().requireFailure("UNSUPPORTED_VERSION", "needs release 0.3");
@@ -57,7 +59,8 @@ class RollingUpgradeIT {
       exchangeChargesWithOldClients();
       JsonNode status = cluster.runCommand("cluster status --json").parseOutput();
       assertThat(status.required("featureVersion").asString()).isEqualTo("0.3");
-      assertThat(status.required("brokers").findValuesAsString("release")).containsExactly("0.3", "0.3", "0.3");
+      assertThat(status.required("brokers").findValuesAsString("release"))
+          .containsExactly("0.3", "0.3", "0.3");
       int recordCount = traffic.stopAndVerify();
       assertExactRecords(runOldClient("consume parcels --until-end", ""), 0, recordCount);
     }
@@ -81,12 +84,19 @@ class RollingUpgradeIT {
   /** Repeats all earlier charges too, so the producer state and the group's cursor must survive. */
   private void exchangeChargesWithOldClients() throws Exception {
     chargeCount += STEP_RECORD_COUNT;
-    runOldClient("produce charges --producer-id till --first-sequence 0", createInput(0, chargeCount));
-    assertExactRecords(runOldClient("consume charges --group billing --until-end", ""), chargeCount - STEP_RECORD_COUNT, chargeCount);
+    runOldClient(
+        "produce charges --producer-id till --first-sequence 0", createInput(0, chargeCount));
+    assertExactRecords(
+        runOldClient("consume charges --group billing --until-end", ""),
+        chargeCount - STEP_RECORD_COUNT,
+        chargeCount);
   }
 
   private String runOldClient(String commandLine, String input) throws Exception {
-    return previous.tryCommand(commandLine + " --bootstrap=" + cluster.getBroker(0).getAddress(), input).requireSuccess().output();
+    return previous
+        .tryCommand(commandLine + " --bootstrap=" + cluster.getBroker(0).getAddress(), input)
+        .requireSuccess()
+        .output();
   }
 
   private CommandResult startOldBrokers(String options) throws Exception {

@@ -30,7 +30,8 @@ final class TestCluster implements AfterEachCallback {
 
   void startCluster(Path clusterDirectory, int brokerCount, String... options) throws IOException {
     List<String> arguments =
-        new ArrayList<>(List.of("cluster", "up", "--dir=" + clusterDirectory, "--brokers=" + brokerCount));
+        new ArrayList<>(
+            List.of("cluster", "up", "--dir=" + clusterDirectory, "--brokers=" + brokerCount));
     arguments.add("--jvm-option=" + FAST_START_OPTION);
     arguments.addAll(List.of(options));
     attachCluster(clusterDirectory, CommandResult.runCommand("", arguments));

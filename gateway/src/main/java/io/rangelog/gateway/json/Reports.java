@@ -1,12 +1,12 @@
 package io.rangelog.gateway.json;
 
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.Interval;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.Durations;
 import java.time.Duration;
 import java.time.Instant;
@@ -31,7 +31,11 @@ public final class Reports {
   public static ObjectNode describeCluster(ClusterStatus status) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     report.put("clusterId", formatId(status.getClusterId()));
-    report.put("featureVersion", status.getFeatureVersion().isEmpty() ? FeatureVersion.OLDEST.getRelease() : status.getFeatureVersion());
+    report.put(
+        "featureVersion",
+        status.getFeatureVersion().isEmpty()
+            ? FeatureVersion.OLDEST.getRelease()
+            : status.getFeatureVersion());
     report.put("brokerCount", status.getBrokersCount());
     report.put(
         "aliveBrokerCount",
@@ -46,7 +50,7 @@ public final class Reports {
           .put("address", broker.getEndpoint().getAddress())
           .put("alive", broker.getAlive())
           .put("mode", broker.getMode().name().toLowerCase(Locale.ROOT))
-.put("release", broker.getRelease().isEmpty() ? "unknown" : broker.getRelease())
+          .put("release", broker.getRelease().isEmpty() ? "unknown" : broker.getRelease())
           .put("recordsPerSecond", broker.getLedRecordsPerSecond())
           .put("utilizationPercent", broker.getUtilizationPercent())
           .put("leaderWeightPercent", broker.getLeaderWeightPercent());

@@ -1,8 +1,9 @@
 package io.rangelog.simulator.cluster;
 
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.broker.Broker;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.storage.Storage;
+
 /** Selects the release of each broker process. */
 public interface ReleasePolicy {
   /** Every process runs this release. */

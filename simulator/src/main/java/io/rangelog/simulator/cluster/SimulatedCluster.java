@@ -113,7 +113,7 @@ public final class SimulatedCluster {
   SimulatedProcess createProcess(int brokerId, long clockOffsetNanos) {
     SimulatedProcess process = scheduler.createProcess(Hosts.formatBrokerHost(brokerId));
     process.setWallClockOffsetNanos(clockOffsetNanos);
-process.setMaxWireVersion(releases.selectWireVersion(brokerId));
+    process.setMaxWireVersion(releases.selectWireVersion(brokerId));
     process.setMaxPassDelayNanos(scenario.maxPassDelayNanos());
     return process;
   }
@@ -146,9 +146,11 @@ process.setMaxWireVersion(releases.selectWireVersion(brokerId));
         Broker.start(
             config,
             runtime,
-releases.observeStorage(brokerId,             storageObserver == null
-                ? storage
-                : new ObservedStorage(storage, brokerId, storageObserver)),
+            releases.observeStorage(
+                brokerId,
+                storageObserver == null
+                    ? storage
+                    : new ObservedStorage(storage, brokerId, storageObserver)),
             shard -> {
               TopicShard topicShard =
                   new TopicShard(
@@ -160,7 +162,7 @@ releases.observeStorage(brokerId,             storageObserver == null
                   ? shardObserver.observeShard(brokerId, shard, topicShard)
                   : topicShard;
             });
-releases.onBrokerStarted(broker);
+    releases.onBrokerStarted(broker);
     // A restart forgets the request, so an operator repeats it until the cluster exists.
     if (brokerId < scenario.founderCount()
         && (observed ? model.getTopics().isEmpty() : findClusterId() == 0)) {

@@ -1,25 +1,26 @@
 package io.rangelog.simulator.upgrade;
 
-import io.rangelog.broker.cluster.proto.LeaderMessage;
-import io.rangelog.simulated.Frame;
 import com.google.protobuf.ByteString;
-import java.util.Set;
-import io.rangelog.simulator.history.Property;
-import io.rangelog.protocol.proto.ControlRequest;
-import io.rangelog.protocol.WireVersion;
-import io.rangelog.protocol.Messages;
-import java.util.function.Predicate;
-import java.util.Map;
-import java.util.Iterator;
-import java.util.function.BooleanSupplier;
+import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.proto.DiscoveryResponse;
+import io.rangelog.broker.cluster.proto.LeaderMessage;
+import io.rangelog.broker.cluster.proto.LocalMembership;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
-import java.util.List;
-import io.rangelog.broker.cluster.proto.ClusterState;
-import io.rangelog.broker.cluster.proto.LocalMembership;
-import io.rangelog.broker.cluster.proto.DiscoveryResponse;
+import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
 /**
  * Checks that nothing which the previous release cannot read is stored before the finalization, or
  * is ever delivered to one of its processes. A protocol's hints are exempt, one by one.
@@ -30,11 +31,14 @@ final class FormatChecker implements FrameObserver {
       Set.of(
           "rangelog.cluster.ClusterState." + ClusterState.PREPARED_FEATURE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.LeaderMessage." + LeaderMessage.PREPARED_STATE_VERSION_FIELD_NUMBER,
-          "rangelog.cluster.DiscoveryResponse.Founder." + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
+          "rangelog.cluster.DiscoveryResponse.Founder."
+              + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
           "rangelog.ControlRequest." + ControlRequest.FINALIZE_UPGRADE_FIELD_NUMBER);
 
   private static final Set<Integer> RELEASED_FRAME_CODES =
-      Set.of(1, 2, 3, 10, 11, 20, 21, 22, 23, 24, 25, 26, 27, 28, 30, 31, 32, 33, 34, 35, 36, 40, 50, 51, 52, 53, 54, 60, 61);
+      Set.of(
+          1, 2, 3, 10, 11, 20, 21, 22, 23, 24, 25, 26, 27, 28, 30, 31, 32, 33, 34, 35, 36, 40, 50,
+          51, 52, 53, 54, 60, 61);
 
   /** The frames that a broker receives. A client may discard the new fields of a response. */
   private static final Map<FrameType, String> TYPE_NAMES_BY_FRAME =
@@ -64,7 +68,9 @@ final class FormatChecker implements FrameObserver {
   public void onDeliver(Frame frame) {
     String host = frame.getDestinationHost();
     boolean isReceiverOld =
-        frame.fromClient() ? isOldBrokerHost.test(host) : frame.connection().hello().getMaxVersion() < WireVersion.CURRENT;
+        frame.fromClient()
+            ? isOldBrokerHost.test(host)
+            : frame.connection().hello().getMaxVersion() < WireVersion.CURRENT;
     if (!isReceiverOld) {
       return;
     }
@@ -94,13 +100,19 @@ final class FormatChecker implements FrameObserver {
       } else if (name.startsWith("cluster-lost-disks")) {
         checkMessage(name, "rangelog.cluster.LossDeclarations", entry);
       } else if (name.contains("membership")) {
-        if (Messages.parse(LocalMembership.parser(), entry.toByteArray()).getCluster().getState().getPreparedFeatureVersion() == 0) {
+        if (Messages.parse(LocalMembership.parser(), entry.toByteArray())
+                .getCluster()
+                .getState()
+                .getPreparedFeatureVersion()
+            == 0) {
           checkMessage(name, "rangelog.cluster.LocalMembership", entry);
         }
       } else if (name.startsWith("raft-")) {
         checkMessage(name, "rangelog.raft.StoredRecord", entry);
         StoredRecord record = Messages.parse(StoredRecord.parser(), entry.toByteArray());
-        record.getEntriesList().forEach(logEntry -> checkRaftData(name, "Command", logEntry.getCommand()));
+        record
+            .getEntriesList()
+            .forEach(logEntry -> checkRaftData(name, "Command", logEntry.getCommand()));
         if (record.hasSnapshot()) {
           checkRaftData(name, "Snapshot", iterator.next());
         }
@@ -121,8 +133,13 @@ final class FormatChecker implements FrameObserver {
       if (data.byteAt(GROUP_VERSION_OFFSET) > MAX_GROUP_VERSION) {
         throw new Violation(Property.COMPATIBILITY, "%s has a new group format", logName);
       }
-      offset = GROUP_HEADER_BYTES + data.substring(GROUP_VERSION_OFFSET + 1).asReadOnlyByteBuffer().getInt();
-      checkMessage(logName, "rangelog.consumergroup.Group" + kind, data.substring(GROUP_HEADER_BYTES, offset));
+      offset =
+          GROUP_HEADER_BYTES
+              + data.substring(GROUP_VERSION_OFFSET + 1).asReadOnlyByteBuffer().getInt();
+      checkMessage(
+          logName,
+          "rangelog.consumergroup.Group" + kind,
+          data.substring(GROUP_HEADER_BYTES, offset));
     }
     // ShardObserver puts its count of commands before the topics' snapshot.
     offset += kind.equals("Snapshot") ? Integer.BYTES : 0;
@@ -133,7 +150,8 @@ final class FormatChecker implements FrameObserver {
     Set<String> parts = ReleasedSchema.listUnknownParts(typeName, bytes);
     parts.removeAll(DISCARDABLE_FIELDS);
     if (!parts.isEmpty()) {
-      throw new Violation(Property.COMPATIBILITY, "%s has the new fields or values %s", subject, parts);
+      throw new Violation(
+          Property.COMPATIBILITY, "%s has the new fields or values %s", subject, parts);
     }
   }
 }

@@ -1,15 +1,6 @@
 package io.rangelog.simulator.upgrade;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import java.util.Set;
-import java.io.InputStream;
-import java.util.TreeSet;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.List;
-import java.util.Objects;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.Descriptors.Descriptor;
@@ -20,24 +11,46 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** The messages of the previous release, as {@code bin/record-schema-fixture} has recorded them. */
 final class ReleasedSchema {
   private static final Map<String, Descriptor> TYPES_BY_NAME = readTypes();
 
   private static final Map<String, Integer> MAX_FORMAT_VERSIONS =
-      Map.of("Command", 3, "Snapshot", 3, "StoredRecord", 3, "ProducerStatePage", 3, "StoredStream", 1);
+      Map.of(
+          "Command",
+          3,
+          "Snapshot",
+          3,
+          "StoredRecord",
+          3,
+          "ProducerStatePage",
+          3,
+          "StoredStream",
+          1);
 
   private ReleasedSchema() {}
 
   /**
-   * Lists the parts of a message that the previous release would discard or refuse. An unknown field
-   * has the form {@code TYPE.NUMBER}.
+   * Lists the parts of a message that the previous release would discard or refuse. An unknown
+   * field has the form {@code TYPE.NUMBER}.
    */
   static Set<String> listUnknownParts(String typeName, ByteString bytes) {
     Set<String> parts = new TreeSet<>();
     try {
-      addUnknownParts(DynamicMessage.parseFrom(Objects.requireNonNull(TYPES_BY_NAME.get(typeName), typeName), bytes), parts);
+      addUnknownParts(
+          DynamicMessage.parseFrom(
+              Objects.requireNonNull(TYPES_BY_NAME.get(typeName), typeName), bytes),
+          parts);
     } catch (InvalidProtocolBufferException e) {
       parts.add(typeName + ": " + e.getMessage());
     }
@@ -46,9 +59,14 @@ final class ReleasedSchema {
 
   private static void addUnknownParts(Message message, Set<String> parts) {
     String typeName = message.getDescriptorForType().getFullName();
-    message.getUnknownFields().asMap().keySet().forEach(number -> parts.add(typeName + "." + number));
+    message
+        .getUnknownFields()
+        .asMap()
+        .keySet()
+        .forEach(number -> parts.add(typeName + "." + number));
     for (Map.Entry<FieldDescriptor, Object> entry : message.getAllFields().entrySet()) {
-      for (Object value : entry.getValue() instanceof List<?> values ? values : List.of(entry.getValue())) {
+      for (Object value :
+          entry.getValue() instanceof List<?> values ? values : List.of(entry.getValue())) {
         if (value instanceof Message nested) {
           addUnknownParts(nested, parts);
         } else if (isUnknownValue(entry.getKey(), value)) {
@@ -63,7 +81,8 @@ final class ReleasedSchema {
       return constant.getType().findValueByNumber(constant.getNumber()) == null;
     }
     return field.getName().equals("format_version")
-        && (Integer) value > MAX_FORMAT_VERSIONS.getOrDefault(field.getContainingType().getName(), 1);
+        && (Integer) value
+            > MAX_FORMAT_VERSIONS.getOrDefault(field.getContainingType().getName(), 1);
   }
 
   private static Map<String, Descriptor> readTypes() {

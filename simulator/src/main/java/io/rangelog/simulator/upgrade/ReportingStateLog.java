@@ -1,14 +1,16 @@
 package io.rangelog.simulator.upgrade;
 
-import java.util.function.Function;
 import io.rangelog.storage.StateLog;
 import java.util.List;
+import java.util.function.Function;
+
 /**
  * Forwards to a state log.
  *
  * @param onWrite takes the entries of each write, and returns what runs once they are durable
  */
-record ReportingStateLog(StateLog delegate, Function<List<byte[]>, Runnable> onWrite) implements StateLog {
+record ReportingStateLog(StateLog delegate, Function<List<byte[]>, Runnable> onWrite)
+    implements StateLog {
   @Override
   public List<byte[]> takeRecoveredEntries() {
     return delegate.takeRecoveredEntries();

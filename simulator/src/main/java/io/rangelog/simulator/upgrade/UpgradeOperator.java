@@ -1,38 +1,39 @@
 package io.rangelog.simulator.upgrade;
 
-import java.util.function.Consumer;
-import io.rangelog.simulator.scenario.Draws;
-import io.rangelog.storage.Storage;
 import io.rangelog.broker.Broker;
-import java.util.Set;
-import io.rangelog.storage.StateLog;
-import io.rangelog.simulator.cluster.BrokerHost;
-import io.rangelog.simulated.SimulatedProcess;
-import io.rangelog.simulator.history.Property;
-import io.rangelog.simulator.workload.ClientHost;
-import io.rangelog.simulator.observation.ObservedStorage;
-import io.rangelog.simulator.history.History;
-import java.util.random.RandomGenerator;
-import io.rangelog.client.ErrorCode;
-import io.rangelog.protocol.WireVersion;
-import io.rangelog.simulator.observation.StorageObserver;
-import io.rangelog.simulator.cluster.ReleasePolicy;
-import io.rangelog.protocol.Messages;
-import java.util.Map;
-import io.rangelog.protocol.version.FeatureVersion;
-import java.util.HashMap;
-import io.rangelog.simulator.fault.Faults;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.simulated.Scheduler;
-import io.rangelog.simulator.cluster.SimulatedCluster;
-import java.util.HashSet;
-import io.rangelog.simulator.workload.ClientSession;
-import io.rangelog.simulated.FrameObserver;
-import java.util.List;
 import io.rangelog.broker.cluster.MemberStatus;
-import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.simulated.FrameObserver;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.ReleasePolicy;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.fault.Faults;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.simulator.observation.ObservedStorage;
+import io.rangelog.simulator.observation.StorageObserver;
+import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.ClientSession;
+import io.rangelog.storage.StateLog;
+import io.rangelog.storage.Storage;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
 /**
  * Forms the cluster on the previous release, and draws the release of every later process, so that
  * each fault that restarts a broker may upgrade it or roll it back. It adds rolling restarts, and
@@ -68,7 +69,9 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
     this.history = history;
     this.eventCounter = eventCounter;
     this.random = session.scheduler().splitRandom();
-    this.checker = new FormatChecker(host -> Hosts.isBrokerHost(host) && isOld(Hosts.parseBrokerId(host)), () -> finalized);
+    this.checker =
+        new FormatChecker(
+            host -> Hosts.isBrokerHost(host) && isOld(Hosts.parseBrokerId(host)), () -> finalized);
     cluster.setReleasePolicy(this);
     for (ClientHost client : clients) {
       client.setMaxWireVersion(random.nextBoolean() ? WireVersion.V0_2 : WireVersion.CURRENT);
@@ -88,14 +91,20 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
     for (long startNanos : List.of(upgradeStartNanos - restartNanos, upgradeStartNanos)) {
       scheduler.schedule(startNanos, () -> faults.restartBrokers(restartNanos));
     }
-    scheduler.schedule(random.nextLong(durationNanos), () -> session.loop().execute(this::finalizeUpgrade));
+    scheduler.schedule(
+        random.nextLong(durationNanos), () -> session.loop().execute(this::finalizeUpgrade));
   }
 
   @Override
   public int selectWireVersion(int brokerId) {
     double oldProbability = session.scheduler().getNowNanos() < rollbackEndNanos ? 0.4 : 0.05;
-    boolean isFounder = brokerId < cluster.getScenario().founderCount() && !wireVersionsByBrokerId.containsKey(brokerId);
-    boolean old = !finalized && !preparedIds.contains(brokerId) && (isFounder || Draws.drawChance(random, oldProbability));
+    boolean isFounder =
+        brokerId < cluster.getScenario().founderCount()
+            && !wireVersionsByBrokerId.containsKey(brokerId);
+    boolean old =
+        !finalized
+            && !preparedIds.contains(brokerId)
+            && (isFounder || Draws.drawChance(random, oldProbability));
     int version = old ? WireVersion.V0_2 : WireVersion.CURRENT;
     Integer previous = wireVersionsByBrokerId.put(brokerId, version);
     if (previous != null && previous != version) {
@@ -131,7 +140,9 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
         log,
         entries -> {
           checker.checkLogEntries(name, entries);
-          return name.equals("cluster-membership") ? recordMembership(brokerId, entries.getLast()) : () -> {};
+          return name.equals("cluster-membership")
+              ? recordMembership(brokerId, entries.getLast())
+              : () -> {};
         });
   }
 
@@ -149,7 +160,8 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
         session.client().getAdmin().finalizeUpgradeAsync(),
         _ -> {
           if (!finalized) {
-            throw new Violation(Property.COMPATIBILITY, "a finalization succeeded without an effect");
+            throw new Violation(
+                Property.COMPATIBILITY, "a finalization succeeded without an effect");
           }
         },
         failure -> {
@@ -166,8 +178,13 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
     for (BrokerHost broker : cluster.getBrokers()) {
       if (isOld(broker.getBrokerId())) {
         MemberStatus status = broker.getMemberStatus();
-        if (status != null && status.serving() && !history.hasDeclarationRequest(broker.getHost())) {
-          throw new Violation(Property.COMPATIBILITY, "the upgrade was finalized while %s runs the previous release", broker.getHost());
+        if (status != null
+            && status.serving()
+            && !history.hasDeclarationRequest(broker.getHost())) {
+          throw new Violation(
+              Property.COMPATIBILITY,
+              "the upgrade was finalized while %s runs the previous release",
+              broker.getHost());
         }
         session.scheduler().schedule(0, () -> faults.restartBroker(broker));
       }
@@ -175,7 +192,8 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
   }
 
   private boolean isOld(int brokerId) {
-    SimulatedProcess process = brokerId < cluster.getBrokers().size() ? cluster.getBroker(brokerId).getProcess() : null;
+    SimulatedProcess process =
+        brokerId < cluster.getBrokers().size() ? cluster.getBroker(brokerId).getProcess() : null;
     return process != null && process.getMaxWireVersion() < WireVersion.CURRENT;
   }
 }

@@ -1,6 +1,5 @@
 package io.rangelog.broker.cluster.group;
 
-import io.rangelog.broker.cluster.registry.UpgradeFinalizer;
 import io.rangelog.broker.cluster.ClusterTimeouts;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
@@ -17,6 +16,7 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.GroupPlanner;
 import io.rangelog.broker.cluster.registry.ModeRules;
+import io.rangelog.broker.cluster.registry.UpgradeFinalizer;
 import io.rangelog.broker.cluster.routing.CallGate;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.consensus.raft.RaftNode;
@@ -46,8 +46,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader of the root group. It registers brokers, keeps their modes, marks the absent ones,
- * places the groups and finalizes upgrades. One proposal is in flight at a time, and carries everything that has changed
- * since the last.
+ * places the groups and finalizes upgrades. One proposal is in flight at a time, and carries
+ * everything that has changed since the last.
  */
 final class RegistryLeader implements GroupService.Role {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryLeader.class);
@@ -122,7 +122,8 @@ final class RegistryLeader implements GroupService.Role {
       proposeChanges(state.toBuilder());
     } else if (message.hasPreparedStateVersion()) {
       finalizer.onConfirmation(sender.getIdentity().getDiskId(), message.getPreparedStateVersion());
-    } else if (message.getRequest().hasSetBrokerMode() || message.getRequest().hasFinalizeUpgrade()) {
+    } else if (message.getRequest().hasSetBrokerMode()
+        || message.getRequest().hasFinalizeUpgrade()) {
       Consumer<ControlResponse.Builder> responder = createResponder(sender, message.getRequest());
       callGate.onRequest(message.getRequest(), response -> responder.accept(response.toBuilder()));
     } else if (message.getRequest().hasGetHealth()) {

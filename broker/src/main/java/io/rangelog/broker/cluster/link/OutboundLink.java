@@ -55,7 +55,7 @@ final class OutboundLink implements ConnectionHandler {
   static Hello createHello(LocalBroker local) {
     return Hello.newBuilder()
         .setKind(ConnectionKind.PEER_CONTROL)
-.setMinVersion(local.getFeatures().getMinPeerWireVersion())
+        .setMinVersion(local.getFeatures().getMinPeerWireVersion())
         .setClusterId(local.getSender().getClusterId())
         .setSender(local.getIdentity())
         .build();

@@ -45,7 +45,7 @@ public final class PeerLinks {
     this.local = local;
     this.network = network;
     this.listener = listener;
-local.getFeatures().addListener(this::closeLinksToOldPeers);
+    local.getFeatures().addListener(this::closeLinksToOldPeers);
   }
 
   /** Sends the body of {@code frame} to {@code address}, which may be this broker's own. */
@@ -123,7 +123,9 @@ local.getFeatures().addListener(this::closeLinksToOldPeers);
 
   /** The previous release would pass on the finalized registry without its feature version. */
   private void closeLinksToOldPeers() {
-    outboundLinks.values().stream().filter(OutboundLink::mayHaveOldPeer).forEach(OutboundLink::close);
+    outboundLinks.values().stream()
+        .filter(OutboundLink::mayHaveOldPeer)
+        .forEach(OutboundLink::close);
     closeInboundLinks(link -> link.channel.mayHaveOldPeer());
   }
 

@@ -1,7 +1,5 @@
 package io.rangelog.broker.cluster.liveness;
 
-import java.util.Optional;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.LocalBroker;
@@ -14,11 +12,13 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +72,8 @@ public final class BrokerDirectory {
 
     BrokerLoad load = BrokerLoad.NONE;
 
-/** Of the gossiped process. */
-FeatureVersion release = FeatureVersion.OLDEST;
+    /** Of the gossiped process. */
+    FeatureVersion release = FeatureVersion.OLDEST;
 
     long incarnation;
     boolean alive;
@@ -309,7 +309,11 @@ FeatureVersion release = FeatureVersion.OLDEST;
 
   /** Notes what SWIM knows. {@code serving} is false unless SWIM holds the broker alive. */
   public void observeGossip(
-      int brokerId, BrokerIdentity identity, boolean serving, BrokerLoad load, FeatureVersion release) {
+      int brokerId,
+      BrokerIdentity identity,
+      boolean serving,
+      BrokerLoad load,
+      FeatureVersion release) {
     Entry entry = entries.get(brokerId);
     if (entry != null) {
       entry.gossiped = new Presence(identity, serving);
@@ -319,7 +323,7 @@ FeatureVersion release = FeatureVersion.OLDEST;
         onChange.run();
       }
       entry.load = load;
-entry.release = release;
+      entry.release = release;
       update(entry);
     }
   }
@@ -327,7 +331,8 @@ entry.release = release;
   /** Returns the newest feature version that the broker supports, if it is alive and has told. */
   public Optional<FeatureVersion> findRelease(int brokerId) {
     return Optional.ofNullable(entries.get(brokerId))
-        .filter(entry -> entry.alive && entry.incarnation == entry.gossiped.identity().getIncarnation())
+        .filter(
+            entry -> entry.alive && entry.incarnation == entry.gossiped.identity().getIncarnation())
         .map(entry -> entry.release);
   }
 

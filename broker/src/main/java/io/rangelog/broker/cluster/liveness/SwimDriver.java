@@ -1,6 +1,5 @@
 package io.rangelog.broker.cluster.liveness;
 
-import io.rangelog.protocol.version.FeatureVersion;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
@@ -16,6 +15,7 @@ import io.rangelog.consensus.swim.SwimHost;
 import io.rangelog.consensus.swim.SwimMember;
 import io.rangelog.consensus.swim.SwimNode;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -79,7 +79,12 @@ public final class SwimDriver implements SwimHost {
       publishedSlowDisk = slowDisk;
       node.updatePayload(gossip.toByteArray(), urgent);
     }
-    directory.observeGossip(local.getBrokerId(), local.getIdentity(), gossip.getServing(), load, local.getFeatures().getSupportedVersion());
+    directory.observeGossip(
+        local.getBrokerId(),
+        local.getIdentity(),
+        gossip.getServing(),
+        load,
+        local.getFeatures().getSupportedVersion());
     directory.observeSender(local.getSender());
   }
 
@@ -134,7 +139,11 @@ public final class SwimDriver implements SwimHost {
                 load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent()),
             load.getChecks()),
         // The next release will gossip a higher number while it runs together with this one.
-        FeatureVersion.fromNumber(Math.clamp(gossip.getSupportedFeatureVersion(), FeatureVersion.OLDEST.getNumber(), FeatureVersion.NEWEST.getNumber())));
+        FeatureVersion.fromNumber(
+            Math.clamp(
+                gossip.getSupportedFeatureVersion(),
+                FeatureVersion.OLDEST.getNumber(),
+                FeatureVersion.NEWEST.getNumber())));
     gossip.getLedGroupsList().forEach(leaderListener);
   }
 
@@ -142,7 +151,7 @@ public final class SwimDriver implements SwimHost {
     BrokerGossip.Builder gossip = BrokerGossip.newBuilder();
     gossip
         .setIdentity(local.getIdentity())
-.setSupportedFeatureVersion(local.getFeatures().getSupportedVersion().getNumber())
+        .setSupportedFeatureVersion(local.getFeatures().getSupportedVersion().getNumber())
         .setServing(local.getSender().getServing())
         .setLoad(
             BrokerGossip.Load.newBuilder()

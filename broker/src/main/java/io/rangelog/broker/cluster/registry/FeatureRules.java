@@ -1,37 +1,45 @@
 package io.rangelog.broker.cluster.registry;
 
-import java.util.Optional;
-import io.rangelog.protocol.proto.Failure;
-import io.rangelog.protocol.proto.ControlRequest;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.VersionFailures;
-import io.rangelog.protocol.version.FeatureVersion;
-import io.rangelog.protocol.version.RequestFeatures;
-import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.protocol.version.RequestFeatures;
+import io.rangelog.protocol.version.VersionFailures;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
+
 /** Decides what the cluster's feature version permits, and when it may rise. */
 public final class FeatureRules {
   private FeatureRules() {}
 
   /** Refuses a request with a field that needs the finalization of the upgrade. */
-  public static Optional<Failure> findRefusal(ControlRequest request, FeatureGate features, ClusterView view) {
+  public static Optional<Failure> findRefusal(
+      ControlRequest request, FeatureGate features, ClusterView view) {
     if (features.isEnabled(FeatureVersion.NEWEST)) {
       return Optional.empty();
     }
     // A prepared broker may not have heard yet of a finalization whose call has returned.
     return RequestFeatures.findFinalizedFeature(request)
         .map(VersionFailures::createNotFinalized)
-        .map(failure -> view.isUpgradePrepared() ? failure.toBuilder().setCode(StatusCode.UNAVAILABLE).build() : failure);
+        .map(
+            failure ->
+                view.isUpgradePrepared()
+                    ? failure.toBuilder().setCode(StatusCode.UNAVAILABLE).build()
+                    : failure);
   }
 
   /** Lists the brokers that are neither decommissioned nor declared lost. */
   static List<Registration> listRequiredBrokers(List<Registration> brokers, DeclaredLosses losses) {
     return brokers.stream()
-        .filter(broker -> broker.getMode() != BrokerMode.DECOMMISSIONED && !losses.isLost(broker.getDiskId()))
+        .filter(
+            broker ->
+                broker.getMode() != BrokerMode.DECOMMISSIONED && !losses.isLost(broker.getDiskId()))
         .toList();
   }
 
@@ -41,21 +49,31 @@ public final class FeatureRules {
    * @param findRelease returns the newest version that a broker's running process supports
    */
   public static Optional<Failure> findFinalizationRefusal(
-      List<Registration> brokers, DeclaredLosses losses, IntFunction<Optional<FeatureVersion>> findRelease) {
+      List<Registration> brokers,
+      DeclaredLosses losses,
+      IntFunction<Optional<FeatureVersion>> findRelease) {
     List<Integer> oldIds =
         listRequiredBrokers(brokers, losses).stream()
             .map(broker -> broker.getEndpoint().getBrokerId())
-            .filter(id -> !findRelease.apply(id).orElse(FeatureVersion.NEWEST).isAtLeast(FeatureVersion.NEWEST))
+            .filter(
+                id ->
+                    !findRelease
+                        .apply(id)
+                        .orElse(FeatureVersion.NEWEST)
+                        .isAtLeast(FeatureVersion.NEWEST))
             .toList();
     return oldIds.isEmpty()
         ? Optional.empty()
-        : Optional.of(createFinalizationFailure("the brokers %s run an older release".formatted(oldIds)));
+        : Optional.of(
+            createFinalizationFailure("the brokers %s run an older release".formatted(oldIds)));
   }
 
   static Failure createFinalizationFailure(String reason) {
     return Failure.newBuilder()
         .setCode(StatusCode.UNSUPPORTED_VERSION)
-        .setMessage("cannot finalize the upgrade to release %s: %s".formatted(FeatureVersion.NEWEST.getRelease(), reason))
+        .setMessage(
+            "cannot finalize the upgrade to release %s: %s"
+                .formatted(FeatureVersion.NEWEST.getRelease(), reason))
         .build();
   }
 }

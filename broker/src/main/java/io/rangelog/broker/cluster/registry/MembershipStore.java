@@ -93,9 +93,19 @@ public final class MembershipStore {
     return durableView.getVersion();
   }
 
-  /** Returns whether the previous release would refuse the data directory for a pending finalization. */
+  /**
+   * Returns whether the previous release would refuse the data directory for a pending
+   * finalization.
+   */
   public boolean isDurablyPrepared() {
-    return view.equals(durableView) && view.isUpgradePrepared();
+    return view.equals(durableView) && isPrepared();
+  }
+
+  /** A broker never confirms the finalization of a later release than its own. */
+  private boolean isPrepared() {
+    return view.isUpgradePrepared()
+        && view.getState().getPreparedFeatureVersion()
+            <= local.getFeatures().getSupportedVersion().getNumber();
   }
 
   public RegistryPosition getDurablePosition() {
@@ -206,7 +216,9 @@ public final class MembershipStore {
     FeatureVersion version = local.getFeatures().getVersion();
     return LocalMembership.newBuilder()
         .setFormatVersion(
-            version.isAtLeast(FeatureVersion.V0_3) || view.isUpgradePrepared() ? FORMAT_VERSION : ROLLBACK_FORMAT_VERSION)
+            version.isAtLeast(FeatureVersion.V0_3) || isPrepared()
+                ? FORMAT_VERSION
+                : ROLLBACK_FORMAT_VERSION)
         .setFeatureVersion(version.getNumber())
         .setBrokerId(local.getBrokerId())
         .setStorageDiskId(local.getStorage().getDiskId())

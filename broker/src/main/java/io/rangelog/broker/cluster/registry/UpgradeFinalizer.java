@@ -1,17 +1,18 @@
 package io.rangelog.broker.cluster.registry;
 
-import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import java.util.List;
 import io.rangelog.broker.cluster.proto.ClusterState;
-import org.slf4j.Logger;
-import java.util.HashMap;
-import org.slf4j.LoggerFactory;
-import io.rangelog.protocol.version.FeatureVersion;
-import java.util.function.Consumer;
-import java.util.ArrayList;
-import java.util.Map;
+import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.version.FeatureVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Raises the feature version, on the registry's leader, in two steps. A first version of the
  * registry is marked as prepared. Each broker stores that in a format on which the previous release
@@ -49,7 +50,10 @@ public final class UpgradeFinalizer {
   /** Lists the brokers that have yet to confirm the {@code committed} state. */
   public List<Registration> listUnconfirmedBrokers(ClusterState committed) {
     return FeatureRules.listRequiredBrokers(committed.getBrokersList(), local.getLosses()).stream()
-        .filter(broker -> confirmedVersionsByDiskId.getOrDefault(broker.getDiskId(), 0L) != committed.getVersion())
+        .filter(
+            broker ->
+                confirmedVersionsByDiskId.getOrDefault(broker.getDiskId(), 0L)
+                    != committed.getVersion())
         .toList();
   }
 
@@ -65,17 +69,23 @@ public final class UpgradeFinalizer {
       return List.of();
     }
     List<Integer> unconfirmedIds =
-        listUnconfirmedBrokers(committed).stream().map(broker -> broker.getEndpoint().getBrokerId()).toList();
-    boolean isConfirmed = committed.getPreparedFeatureVersion() == target && unconfirmedIds.isEmpty();
+        listUnconfirmedBrokers(committed).stream()
+            .map(broker -> broker.getEndpoint().getBrokerId())
+            .toList();
+    boolean isConfirmed =
+        committed.getPreparedFeatureVersion() == target && unconfirmedIds.isEmpty();
     if (committed.getFeatureVersion() == target || (isConfirmed && !hasOtherChanges)) {
       LOG.info("Finalizing the upgrade to release {}", FeatureVersion.NEWEST.getRelease());
       next.setFeatureVersion(target);
-      return finishCalls(ControlResponse.newBuilder().setFeatureVersion(FeatureVersion.NEWEST.getRelease()));
+      return finishCalls(
+          ControlResponse.newBuilder().setFeatureVersion(FeatureVersion.NEWEST.getRelease()));
     }
     if (!isConfirmed && local.getUptimeNanos() >= deadlineNanos) {
       String reason =
-          "the brokers %s have not confirmed their release. Start them on this release, or decommission them".formatted(unconfirmedIds);
-      return finishCalls(ControlResponse.newBuilder().setFailure(FeatureRules.createFinalizationFailure(reason)));
+          "the brokers %s have not confirmed their release. Start them on this release, or decommission them"
+              .formatted(unconfirmedIds);
+      return finishCalls(
+          ControlResponse.newBuilder().setFailure(FeatureRules.createFinalizationFailure(reason)));
     }
     next.setPreparedFeatureVersion(target);
     return List.of();
@@ -83,7 +93,9 @@ public final class UpgradeFinalizer {
 
   private List<Runnable> finishCalls(ControlResponse.Builder response) {
     List<Runnable> callbacks =
-        responders.stream().<Runnable>map(responder -> () -> responder.accept(response.build())).toList();
+        responders.stream()
+            .<Runnable>map(responder -> () -> responder.accept(response.build()))
+            .toList();
     responders.clear();
     return callbacks;
   }

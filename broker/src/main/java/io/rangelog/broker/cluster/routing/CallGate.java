@@ -96,7 +96,8 @@ public final class CallGate {
       case CREATE_TOPIC,
           ALTER_TOPIC,
           DELETE_TOPIC,
-          SET_BROKER_MODE, FINALIZE_UPGRADE,
+          SET_BROKER_MODE,
+          FINALIZE_UPGRADE,
           DECLARE_BROKER_LOST,
           RESTORE_CLUSTER ->
           true;

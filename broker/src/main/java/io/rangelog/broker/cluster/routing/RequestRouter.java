@@ -1,7 +1,5 @@
 package io.rangelog.broker.cluster.routing;
 
-import io.rangelog.protocol.version.FeatureVersion;
-import io.rangelog.broker.cluster.registry.FeatureRules;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
@@ -9,6 +7,7 @@ import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
 import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.registry.FeatureRules;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.ShardIds;
@@ -20,6 +19,7 @@ import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +111,7 @@ public final class RequestRouter {
     } else if (request.hasGetHealth() || request.hasSetBrokerMode()) {
       routeOperatorRequest(request, responder);
     } else if (request.hasFinalizeUpgrade()) {
- routeFinalization(request, responder);
+      routeFinalization(request, responder);
     } else if (request.hasTopicId() && shard >= shardCount) {
       responder.accept(
           Failures.createResponse(
@@ -212,7 +212,8 @@ public final class RequestRouter {
 
   /** An old leader of the registry would not answer, so this broker names the old ones. */
   private void routeFinalization(ControlRequest request, Consumer<ControlResponse> responder) {
-    FeatureRules.findFinalizationRefusal(store.getView().getBrokers(), local.getLosses(), directory::findRelease)
+    FeatureRules.findFinalizationRefusal(
+            store.getView().getBrokers(), local.getLosses(), directory::findRelease)
         .filter(_ -> request.getTicket() == 0)
         .ifPresentOrElse(
             failure -> responder.accept(ControlResponse.newBuilder().setFailure(failure).build()),
@@ -299,7 +300,7 @@ public final class RequestRouter {
     ClusterStatus.Builder status =
         ClusterStatus.newBuilder()
             .setClusterId(view.getClusterId())
-.setFeatureVersion(view.getFeatureVersion().getRelease())
+            .setFeatureVersion(view.getFeatureVersion().getRelease())
             .setElectionCount(leaders.countElections())
             .setPeerTraffic(local.getTrafficMeter().getTotals());
     for (BrokerInfo broker : directory.getBrokers()) {
@@ -308,7 +309,11 @@ public final class RequestRouter {
             .addBrokersBuilder()
             .setEndpoint(broker.endpoint())
             .setAlive(broker.alive())
-.setRelease(directory.findRelease(broker.getBrokerId()).map(FeatureVersion::getRelease).orElse(""))
+            .setRelease(
+                directory
+                    .findRelease(broker.getBrokerId())
+                    .map(FeatureVersion::getRelease)
+                    .orElse(""))
             .setLedRecordsPerSecond(broker.alive() ? broker.load().ledRecordsPerSecond() : 0)
             .setDelays(broker.load().delays())
             .setUtilizationPercent(broker.alive() ? broker.load().utilization().percent() : 0)

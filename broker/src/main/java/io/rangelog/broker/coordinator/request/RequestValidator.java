@@ -47,7 +47,8 @@ public final class RequestValidator {
       case LIST_TOPICS, DELETE_TOPIC, DESCRIBE_TOPIC, GET_ROUTES, LIST_SEALS -> Optional.empty();
       case GET_CLUSTER_STATUS,
           GET_HEALTH,
-          SET_BROKER_MODE, FINALIZE_UPGRADE,
+          SET_BROKER_MODE,
+          FINALIZE_UPGRADE,
           DECLARE_BROKER_LOST,
           RESTORE_CLUSTER,
           INIT_CLUSTER,
