@@ -36,6 +36,7 @@
     <module>audit</module>
     <module>bench-kafka</module>
     <module>examples</module>
+    <module>connectors/flink</module>
   </modules>
 
   <properties>

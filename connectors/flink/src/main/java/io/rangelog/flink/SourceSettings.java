@@ -1,0 +1,21 @@
+package io.rangelog.flink;
+
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.StartPosition;
+import java.io.Serializable;
+import java.time.Duration;
+import org.apache.flink.util.function.SerializableSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link RangelogSource.Builder} collects, and documents. */
+record SourceSettings(
+    SerializableSupplier<ClientConfig> clientConfig,
+    String topic,
+    SerializableSupplier<StartPosition> start,
+    SerializableSupplier<ConsumerOptions> consumerOptions,
+    boolean isBounded,
+    int splitCount,
+    @Nullable Duration watermarkDelay,
+    boolean continuesAfterDataLoss)
+    implements Serializable {}

@@ -1,0 +1,261 @@
+package io.rangelog.flink;
+
+import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.Header;
+import io.rangelog.client.Producer;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.examples.testing.ExampleFixture;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.serialization.SimpleStringSchema;
+import org.apache.flink.api.common.state.CheckpointListener;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
+import org.apache.flink.util.Collector;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs jobs in Flink's MiniCluster against three broker processes. Record n has the key n mod 100. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RangelogSourceIT {
+  private static final int KEY_COUNT = 100;
+
+  private static final Queue<String> violations = new ConcurrentLinkedQueue<>();
+  private static final Map<Integer, Integer> countsByKey = new ConcurrentHashMap<>();
+  private static final AtomicBoolean isFailureRequested = new AtomicBoolean();
+  private static final AtomicLong lastCheckpointId = new AtomicLong();
+  private static final AtomicLong lastTimestamp = new AtomicLong();
+  private static final AtomicLong lastTimerTimestamp = new AtomicLong();
+
+  @TempDir private static Path directory;
+  private static ExampleFixture fixture;
+  private static RangelogClient client;
+
+  private String topic;
+  private int sentCount;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    fixture = new ExampleFixture(directory);
+    fixture.getCluster().startBrokers(3);
+    fixture.getCluster().waitUntilReady();
+    client = RangelogClient.connect(fixture.getCluster().getBootstrap());
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    client.close();
+    fixture.close();
+  }
+
+  @BeforeEach
+  void createTopic(TestInfo test) {
+    topic = test.getTestMethod().orElseThrow().getName();
+    client.getAdmin().createTopic(topic, 6, TopicSettings.newBuilder().setAutoscale(false).build());
+    violations.clear();
+    countsByKey.clear();
+    lastCheckpointId.set(0);
+  }
+
+  @Test
+  void countsEachRecordOnceAcrossFailuresRescalingAndSplits() throws Exception {
+    AtomicBoolean isFinished = new AtomicBoolean();
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isFinished.get()) {
+                produceWhileRangesChange(1000);
+              }
+            });
+    RangelogSource<String> source = createBuilder().setWatermarkDelay(Duration.ZERO).build();
+    String savepoint = null;
+    try {
+      for (int parallelism : List.of(2, 5)) {
+        JobClient job = startCountingJob(source, parallelism, savepoint);
+        waitForCheckpoints();
+        isFailureRequested.set(true);
+        waitUntil("the job has failed", () -> !isFailureRequested.get());
+        fixture.getCluster().getBroker(parallelism % 2).kill();
+        fixture.getCluster().getBroker(parallelism % 2).start();
+        fixture.getCluster().waitUntilReady();
+        waitForCheckpoints();
+        savepoint = job.stopWithSavepoint(false, directory.toUri().toString(), SavepointFormatType.CANONICAL).get();
+      }
+    } finally {
+      isFinished.set(true);
+      load.get();
+    }
+    produceWhileRangesChange(KEY_COUNT);
+    JobClient job = startCountingJob(source, 3, savepoint);
+    waitForAllRecords();
+    job.cancel().get();
+  }
+
+  @Test
+  void restartsFromItsStartIfItFailsBeforeFirstCheckpoint() throws Exception {
+    produceWhileRangesChange(1000);
+    isFailureRequested.set(true);
+    DataStream<String> values = createStream(createBuilder().setBounded(true).build(), 3, null);
+    values.getExecutionEnvironment().getCheckpointConfig().disableCheckpointing();
+    countByKey(values).execute();
+
+    assertThat(isFailureRequested).isFalse();
+    waitForAllRecords();
+  }
+
+  @Test
+  void watermarksPassEveryRecordOfIdleTopicAndMakeNoneLate() throws Exception {
+    for (int i = 0; i < 5; i++) {
+      produceWhileRangesChange(20_000);
+    }
+    // One record leaves most streams idle, and the third reader has no split.
+    produceRecords(1);
+    RangelogSource<String> source = createBuilder().setSplitCount(2).setWatermarkDelay(Duration.ZERO).build();
+    JobClient job = startCountingJob(source, 3, null);
+
+    waitForAllRecords();
+    waitUntil("the last timer has fired", () -> lastTimerTimestamp.get() == lastTimestamp.get());
+    job.cancel().get();
+  }
+
+  @Test
+  void boundedSourceReturnsExactlyItsRecords() throws Exception {
+    produceWhileRangesChange(3000);
+    RangelogSource<String> source = createBuilder().setBounded(true).build();
+
+    assertThat(createStream(source, 4, null).executeAndCollect(10_000).stream().map(Integer::valueOf).sorted())
+        .isEqualTo(IntStream.range(0, 3000).boxed().toList());
+  }
+
+  @Test
+  void missingTopicFailsJob() {
+    topic = "missing";
+
+    assertThatThrownBy(() -> createStream(createBuilder().build(), 1, null).executeAndCollect(1))
+        .hasStackTraceContaining("TOPIC_NOT_FOUND");
+  }
+
+  private RangelogSource.Builder<String> createBuilder() {
+    return RangelogSource.createBuilder(topic, new SimpleStringSchema()).setBootstrap(fixture.getCluster().getBootstrap());
+  }
+
+  private void produceWhileRangesChange(int recordCount) {
+    produceRecords(recordCount);
+    for (ForceOperations.Kind kind : List.of(ForceOperations.Kind.SPLIT, ForceOperations.Kind.HANDOFF)) {
+      client.getAdmin().forceOperations(topic, kind, 2);
+    }
+  }
+
+  private void produceRecords(int recordCount) {
+    try (Producer producer = client.createProducer(topic)) {
+      for (int i = 0; i < recordCount; i++, sentCount++) {
+        var _ = producer.send(encodeNumber(sentCount % KEY_COUNT), encodeNumber(sentCount), List.of(new Header("kind", encodeNumber(sentCount % 7))));
+      }
+      producer.flush();
+    }
+  }
+
+  private void waitForAllRecords() throws Exception {
+    waitUntil("the job has counted every record", () -> !violations.isEmpty() || countsByKey.values().stream().reduce(0, Integer::sum) == sentCount);
+    assertThat(violations).isEmpty();
+  }
+
+  private static void waitForCheckpoints() throws Exception {
+    long expectedId = lastCheckpointId.get() + 5;
+    waitUntil("checkpoint " + expectedId + " is complete", () -> lastCheckpointId.get() >= expectedId);
+  }
+
+  private static byte[] encodeNumber(int number) {
+    return Integer.toString(number).getBytes(UTF_8);
+  }
+
+  private static JobClient startCountingJob(RangelogSource<String> source, int parallelism, String savepoint) throws Exception {
+    return countByKey(createStream(source, parallelism, savepoint)).executeAsync();
+  }
+
+  private static StreamExecutionEnvironment countByKey(DataStream<String> values) {
+    values.keyBy(value -> Integer.parseInt(value) % KEY_COUNT).process(new SequenceChecker()).uid("checker");
+    return values.getExecutionEnvironment();
+  }
+
+  private static DataStream<String> createStream(RangelogSource<String> source, int parallelism, String savepoint) {
+    Configuration config =
+        Configuration.fromMap(
+            Map.of(
+                "execution.checkpointing.interval", "200ms",
+                "restart-strategy.type", "fixed-delay",
+                "restart-strategy.fixed-delay.attempts", "1",
+                "restart-strategy.fixed-delay.delay", "0s",
+                "rest.bind-address", "127.0.0.1"));
+    if (savepoint != null) {
+      config.set(StateRecoveryOptions.SAVEPOINT_PATH, savepoint);
+    }
+    return StreamExecutionEnvironment.createLocalEnvironment(parallelism, config)
+        .fromSource(source, WatermarkStrategy.noWatermarks(), "parcels")
+        .uid("source");
+  }
+
+  /** Counts each key's records in Flink's state, which a gap or a repeat would contradict. */
+  private static final class SequenceChecker extends KeyedProcessFunction<Integer, String, String> implements CheckpointListener {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void processElement(String value, Context context, Collector<String> output) throws Exception {
+      if (isFailureRequested.getAndSet(false)) {
+        throw new IllegalStateException("injected failure");
+      }
+      ValueState<Integer> state = getRuntimeContext().getState(new ValueStateDescriptor<>("count", Types.INT));
+      int count = state.value() == null ? 0 : state.value();
+      int expected = count * KEY_COUNT + context.getCurrentKey();
+      if (Integer.parseInt(value) != expected) {
+        violations.add("expected record " + expected + ", but received " + value);
+      }
+      if (context.timestamp() <= context.timerService().currentWatermark()) {
+        violations.add("record " + value + " is late");
+      }
+      context.timerService().registerEventTimeTimer(context.timestamp());
+      lastTimestamp.accumulateAndGet(context.timestamp(), Math::max);
+      state.update(count + 1);
+      countsByKey.put(context.getCurrentKey(), count + 1);
+    }
+
+    @Override
+    public void onTimer(long timestamp, OnTimerContext context, Collector<String> output) {
+      lastTimerTimestamp.accumulateAndGet(timestamp, Math::max);
+    }
+
+    @Override
+    public void notifyCheckpointComplete(long checkpointId) {
+      lastCheckpointId.set(checkpointId);
+    }
+  }
+}
