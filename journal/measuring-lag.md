@@ -1,0 +1,18 @@
+# Measuring lag in the benchmark
+
+**Problem.** `bench run` printed PASSED and a replay time of 8 s for consumers whose lag was still rising. The replay time ended with the last record
+that was scheduled before the join, and the drain after the load hid the rest.
+
+| Option | Why not, or why |
+|---|---|
+| The highest latency in each window | A worker that receives nothing adds no sample, so starvation looks like health. |
+| Ask the brokers for each consumer's lag | It trusts the system under test, adds load, and does not work for Kafka. |
+| The age of the oldest record that is delivered *after* a time | Chosen. Every record arrives by the end of a passing run, so this is exact, and it costs one minimum per delivery. It is known only after the run. |
+
+A run whose consumers end behind says `LAGGING`, and still exits with 0, because it broke no promise.
+
+A group's workers share one checker, since keys move between them. A group may repeat records after a refused commit, and the repeat can arrive before
+the refusal. The checker therefore counts repeats, and fails at the end if they exceed the records that refused commits covered.
+
+A filtered service must be checked for gaps without a bit per record that it does not receive. The header's value is therefore a function of the key, and each value
+has its own sequence numbers. Filters on headers that change from record to record of one key are left to the simulator.
