@@ -31,6 +31,18 @@ class ReportedRateTest {
   }
 
   @Test
+  void rateFollowsAChangeWithinThreeSeconds() {
+    cluster.createTopic(FakeCluster.TOPIC_NAME, 4, TopicSettings.newBuilder().setAutoscale(false));
+
+    for (int recordsPerSecond : new int[] {10_000, 1000, 20_000, 0}) {
+      cluster.setUniformTraffic(recordsPerSecond);
+      cluster.runForSeconds(3);
+
+      assertThat(sumRates(describeTopic())).isCloseTo(recordsPerSecond, withinPercentage(5));
+    }
+  }
+
+  @Test
   void rateOfAnIdleTopicIsZeroSoonAfterACoordinatorChange() {
     cluster.createTopic(4);
     assertThat(describeTopic().getRatesPending()).isFalse();

@@ -14,7 +14,10 @@ import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.api.connector.source.SplitsAssignment;
 import org.jspecify.annotations.Nullable;
 
-/** Divides the start cursor once, and gives each reader adjacent slices. Its state is the unassigned splits. */
+/**
+ * Divides the start cursor once, and gives each reader adjacent slices. Its state is the unassigned
+ * splits.
+ */
 final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<CursorSplit>> {
   private static final long PROGRESS_INTERVAL_MILLIS = 1000;
 
@@ -25,7 +28,10 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
   private final Map<Integer, List<CursorSplit>> unassignedBySubtask = new TreeMap<>();
   private CompletableFuture<?> progressRequest = CompletableFuture.completedFuture(null);
 
-  CursorEnumerator(SplitEnumeratorContext<CursorSplit> context, SourceSettings settings, @Nullable List<CursorSplit> restoredSplits) {
+  CursorEnumerator(
+      SplitEnumeratorContext<CursorSplit> context,
+      SourceSettings settings,
+      @Nullable List<CursorSplit> restoredSplits) {
     this.context = context;
     this.settings = settings;
     this.restoredSplits = restoredSplits;
@@ -37,10 +43,12 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
   public void start() {
     List<CursorSplit> splits = restoredSplits == null ? createSplits() : restoredSplits;
     for (int i = 0; i < splits.size(); i++) {
-      addSplitsBack(List.of(splits.get(i)), (int) ((long) i * context.currentParallelism() / splits.size()));
+      addSplitsBack(
+          List.of(splits.get(i)), (int) ((long) i * context.currentParallelism() / splits.size()));
     }
     if (settings.watermarkDelay() != null && !settings.isBounded()) {
-      context.callAsync(() -> true, (result, failure) -> requestProgress(), 0, PROGRESS_INTERVAL_MILLIS);
+      context.callAsync(
+          () -> true, (result, failure) -> requestProgress(), 0, PROGRESS_INTERVAL_MILLIS);
     }
   }
 
@@ -76,9 +84,15 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
   }
 
   private List<CursorSplit> createSplits() {
-    List<Cursor> cursors = client.resolveCursor(settings.topic(), settings.start().get()).split(settings.splitCount());
-    Cursor end = settings.isBounded() ? client.resolveCursor(settings.topic(), StartPosition.latest()) : null;
-    return IntStream.range(0, cursors.size()).mapToObj(i -> new CursorSplit(Integer.toString(i), cursors.get(i), end)).toList();
+    List<Cursor> cursors =
+        client.resolveCursor(settings.topic(), settings.start().get()).split(settings.splitCount());
+    Cursor end =
+        settings.isBounded()
+            ? client.resolveCursor(settings.topic(), StartPosition.latest())
+            : null;
+    return IntStream.range(0, cursors.size())
+        .mapToObj(i -> new CursorSplit(Integer.toString(i), cursors.get(i), end))
+        .toList();
   }
 
   /**

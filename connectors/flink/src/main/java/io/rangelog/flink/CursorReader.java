@@ -1,14 +1,14 @@
 package io.rangelog.flink;
 
 import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RecordBatch;
-import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.StartPosition;
-import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.PositionLines;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +49,11 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
   private boolean hasAllSplits;
   private long nextWatermarkNanos = System.nanoTime();
 
-  CursorReader(RangelogClient client, SourceSettings settings, RecordDeserializer<T> deserializer, Counter recordCounter) {
+  CursorReader(
+      RangelogClient client,
+      SourceSettings settings,
+      RecordDeserializer<T> deserializer,
+      Counter recordCounter) {
     this.client = client;
     this.settings = settings;
     this.deserializer = deserializer;
@@ -133,7 +137,8 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
     }
     List<Cursor> cursors = getCursor().split(splits.size());
     return IntStream.range(0, splits.size())
-        .mapToObj(i -> new CursorSplit(splits.get(i).splitId(), cursors.get(i), splits.get(i).end()))
+        .mapToObj(
+            i -> new CursorSplit(splits.get(i).splitId(), cursors.get(i), splits.get(i).end()))
         .toList();
   }
 
@@ -144,7 +149,11 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
 
   private void openConsumer(Cursor cursor) {
     startCursor = cursor;
-    consumer = client.createConsumerAsync(settings.topic(), StartPosition.after(cursor), settings.consumerOptions().get().withEnd(splits.get(0).end()));
+    consumer =
+        client.createConsumerAsync(
+            settings.topic(),
+            StartPosition.after(cursor),
+            settings.consumerOptions().get().withEnd(splits.get(0).end()));
   }
 
   private Cursor getCursor() {
@@ -157,8 +166,10 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
       return;
     }
     nextWatermarkNanos = System.nanoTime() + WATERMARK_INTERVAL_NANOS;
-    long completeNanos = PositionLines.findMinPosition(CursorCodec.decode(getCursor().toBytes()).positions());
+    long completeNanos =
+        PositionLines.findMinPosition(CursorCodec.decode(getCursor().toBytes()).positions());
     // Later records may fall into the same millisecond.
-    output.emitWatermark(new Watermark(TimeUnit.NANOSECONDS.toMillis(completeNanos) - 1 - delay.toMillis()));
+    output.emitWatermark(
+        new Watermark(TimeUnit.NANOSECONDS.toMillis(completeNanos) - 1 - delay.toMillis()));
   }
 }

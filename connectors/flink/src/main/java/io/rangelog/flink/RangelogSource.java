@@ -19,9 +19,9 @@ import org.apache.flink.api.connector.source.SplitEnumerator;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.api.java.typeutils.ResultTypeQueryable;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
-import org.apache.flink.util.function.SerializableSupplier;
 import org.apache.flink.metrics.MetricGroup;
 import org.apache.flink.util.UserCodeClassLoader;
+import org.apache.flink.util.function.SerializableSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,17 +36,20 @@ public final class RangelogSource<T>
   private final RecordDeserializer<T> deserializer;
   private final TypeInformation<T> type;
 
-  private RangelogSource(SourceSettings settings, RecordDeserializer<T> deserializer, TypeInformation<T> type) {
+  private RangelogSource(
+      SourceSettings settings, RecordDeserializer<T> deserializer, TypeInformation<T> type) {
     this.settings = settings;
     this.deserializer = deserializer;
     this.type = type;
   }
 
   public static <T> Builder<T> createBuilder(String topic, DeserializationSchema<T> valueSchema) {
-    return createBuilder(topic, valueSchema.getProducedType(), RecordDeserializer.createForValues(valueSchema));
+    return createBuilder(
+        topic, valueSchema.getProducedType(), RecordDeserializer.createForValues(valueSchema));
   }
 
-  public static <T> Builder<T> createBuilder(String topic, TypeInformation<T> type, RecordDeserializer<T> deserializer) {
+  public static <T> Builder<T> createBuilder(
+      String topic, TypeInformation<T> type, RecordDeserializer<T> deserializer) {
     return new Builder<>(topic, type, deserializer);
   }
 
@@ -66,12 +69,14 @@ public final class RangelogSource<T>
   }
 
   @Override
-  public SplitEnumerator<CursorSplit, List<CursorSplit>> createEnumerator(SplitEnumeratorContext<CursorSplit> context) {
+  public SplitEnumerator<CursorSplit, List<CursorSplit>> createEnumerator(
+      SplitEnumeratorContext<CursorSplit> context) {
     return new CursorEnumerator(context, settings, null);
   }
 
   @Override
-  public SplitEnumerator<CursorSplit, List<CursorSplit>> restoreEnumerator(SplitEnumeratorContext<CursorSplit> context, List<CursorSplit> unassignedSplits) {
+  public SplitEnumerator<CursorSplit, List<CursorSplit>> restoreEnumerator(
+      SplitEnumeratorContext<CursorSplit> context, List<CursorSplit> unassignedSplits) {
     return new CursorEnumerator(context, settings, unassignedSplits);
   }
 
@@ -90,7 +95,8 @@ public final class RangelogSource<T>
     return type;
   }
 
-  private record DeserializerContext(SourceReaderContext reader) implements DeserializationSchema.InitializationContext {
+  private record DeserializerContext(SourceReaderContext reader)
+      implements DeserializationSchema.InitializationContext {
     @Override
     public MetricGroup getMetricGroup() {
       return reader.metricGroup().addGroup("deserializer");
@@ -102,7 +108,9 @@ public final class RangelogSource<T>
     }
   }
 
-  /** The suppliers run in Flink's processes, so a token that one reads stays out of the job graph. */
+  /**
+   * The suppliers run in Flink's processes, so a token that one reads stays out of the job graph.
+   */
   public static final class Builder<T> {
     private final String topic;
     private final TypeInformation<T> type;
@@ -137,10 +145,15 @@ public final class RangelogSource<T>
       return this;
     }
 
-    /** Sets each reader's filter, compression and prefetch limit. The options must have no end or key. */
+    /**
+     * Sets each reader's filter, compression and prefetch limit. The options must have no end or
+     * key.
+     */
     public Builder<T> setConsumerOptions(SerializableSupplier<ConsumerOptions> consumerOptions) {
       ConsumerOptions options = consumerOptions.get();
-      checkArgument(!options.hasEnd() && options.key() == null, "consumerOptions must have no end and no key; use setBounded for an end");
+      checkArgument(
+          !options.hasEnd() && options.key() == null,
+          "consumerOptions must have no end and no key; use setBounded for an end");
       this.consumerOptions = consumerOptions;
       return this;
     }
@@ -153,7 +166,11 @@ public final class RangelogSource<T>
 
     /** Sets the highest parallelism that the job's state can ever use. The default is 720. */
     public Builder<T> setSplitCount(int splitCount) {
-      checkArgument(splitCount >= 1 && splitCount <= TopicCursor.MAX_SLICE_COUNT, "splitCount must be from 1 to %s, but is %s", TopicCursor.MAX_SLICE_COUNT, splitCount);
+      checkArgument(
+          splitCount >= 1 && splitCount <= TopicCursor.MAX_SLICE_COUNT,
+          "splitCount must be from 1 to %s, but is %s",
+          TopicCursor.MAX_SLICE_COUNT,
+          splitCount);
       this.splitCount = splitCount;
       return this;
     }
@@ -185,7 +202,17 @@ public final class RangelogSource<T>
         throw new IllegalStateException("call setBootstrap or setClientConfig before build");
       }
       return new RangelogSource<>(
-          new SourceSettings(clientConfig, topic, start, consumerOptions, isBounded, splitCount, watermarkDelay, continuesAfterDataLoss), deserializer, type);
+          new SourceSettings(
+              clientConfig,
+              topic,
+              start,
+              consumerOptions,
+              isBounded,
+              splitCount,
+              watermarkDelay,
+              continuesAfterDataLoss),
+          deserializer,
+          type);
     }
   }
 }

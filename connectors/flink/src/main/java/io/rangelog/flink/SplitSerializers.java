@@ -22,7 +22,8 @@ final class SplitSerializers {
 
   static final SimpleVersionedSerializer<List<CursorSplit>> SPLIT_LIST =
       new Serializer<>(
-          (splits, output) -> SimpleVersionedSerialization.writeVersionAndSerializeList(SPLIT, splits, output),
+          (splits, output) ->
+              SimpleVersionedSerialization.writeVersionAndSerializeList(SPLIT, splits, output),
           input -> SimpleVersionedSerialization.readVersionAndDeserializeList(SPLIT, input));
 
   private record Serializer<T>(
@@ -44,7 +45,11 @@ final class SplitSerializers {
     @Override
     public T deserialize(int version, byte[] bytes) throws IOException {
       if (version != VERSION) {
-        throw new IOException("the state of the Rangelog source has version " + version + ", but this connector reads only version " + VERSION);
+        throw new IOException(
+            "the state of the Rangelog source has version "
+                + version
+                + ", but this connector reads only version "
+                + VERSION);
       }
       return reader.apply(new DataInputDeserializer(bytes));
     }

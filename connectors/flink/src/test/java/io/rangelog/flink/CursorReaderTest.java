@@ -25,7 +25,8 @@ class CursorReaderTest {
 
   @Test
   void dataLossFailsJobByDefault() {
-    assertThatThrownBy(() -> createReaderBeforeLoss(false).pollNext(null)).isInstanceOf(DataLostException.class);
+    assertThatThrownBy(() -> createReaderBeforeLoss(false).pollNext(null))
+        .isInstanceOf(DataLostException.class);
   }
 
   @Test
@@ -38,26 +39,40 @@ class CursorReaderTest {
 
   @Test
   void restoresSplitsAndRefusesUnknownVersion() throws IOException {
-    List<CursorSplit> splits = List.of(new CursorSplit("0", START, null), new CursorSplit("1", START, AFTER_LOSS));
+    List<CursorSplit> splits =
+        List.of(new CursorSplit("0", START, null), new CursorSplit("1", START, AFTER_LOSS));
     byte[] bytes = SplitSerializers.SPLIT_LIST.serialize(splits);
 
     assertThat(SplitSerializers.SPLIT_LIST.deserialize(1, bytes)).isEqualTo(splits);
-    assertThatThrownBy(() -> SplitSerializers.SPLIT_LIST.deserialize(2, bytes)).hasMessageContaining("version 2");
+    assertThatThrownBy(() -> SplitSerializers.SPLIT_LIST.deserialize(2, bytes))
+        .hasMessageContaining("version 2");
   }
 
   private static CursorReader<String> createReaderBeforeLoss(boolean continuesAfterDataLoss) {
     Consumer consumer =
-        createFake(Consumer.class, methodName -> {
+        createFake(
+            Consumer.class,
+            methodName -> {
               if (methodName.equals("pollNow")) {
                 throw new DataLostException("records were lost", AFTER_LOSS);
               }
               return null;
             });
-    var consumers = List.of(CompletableFuture.completedFuture(consumer), new CompletableFuture<Consumer>()).iterator();
+    var consumers =
+        List.of(CompletableFuture.completedFuture(consumer), new CompletableFuture<Consumer>())
+            .iterator();
     CursorReader<String> reader =
         new CursorReader<>(
             createFake(RangelogClient.class, _ -> consumers.next()),
-            new SourceSettings(null, "parcels", null, ConsumerOptions::createDefault, false, 1, null, continuesAfterDataLoss),
+            new SourceSettings(
+                null,
+                "parcels",
+                null,
+                ConsumerOptions::createDefault,
+                false,
+                1,
+                null,
+                continuesAfterDataLoss),
             (_, _) -> {},
             new SimpleCounter());
     reader.addSplits(List.of(new CursorSplit("0", START, null)));
@@ -66,12 +81,17 @@ class CursorReaderTest {
   }
 
   private static <T> T createFake(Class<T> type, Function<String, Object> resultByMethodName) {
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> resultByMethodName.apply(method.getName())));
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (_, method, _) -> resultByMethodName.apply(method.getName())));
   }
 
   private static Cursor moveCursor(long position) {
     IntervalMap<Long> positions = new IntervalMap<>();
     positions.put(HashInterval.ALL, position);
-    return Cursor.parse(CursorCodec.encode(CursorCodec.decode(START.toBytes()).withPositions(positions)));
+    return Cursor.parse(
+        CursorCodec.encode(CursorCodec.decode(START.toBytes()).withPositions(positions)));
   }
 }

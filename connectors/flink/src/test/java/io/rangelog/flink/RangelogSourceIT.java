@@ -44,7 +44,9 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs jobs in Flink's MiniCluster against three broker processes. Record n has the key n mod 100. */
+/**
+ * Runs jobs in Flink's MiniCluster against three broker processes. Record n has the key n mod 100.
+ */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RangelogSourceIT {
   private static final int KEY_COUNT = 100;
@@ -108,7 +110,10 @@ class RangelogSourceIT {
         fixture.getCluster().getBroker(parallelism % 2).start();
         fixture.getCluster().waitUntilReady();
         waitForCheckpoints();
-        savepoint = job.stopWithSavepoint(false, directory.toUri().toString(), SavepointFormatType.CANONICAL).get();
+        savepoint =
+            job.stopWithSavepoint(
+                    false, directory.toUri().toString(), SavepointFormatType.CANONICAL)
+                .get();
       }
     } finally {
       isFinished.set(true);
@@ -139,7 +144,8 @@ class RangelogSourceIT {
     }
     // One record leaves most streams idle, and the third reader has no split.
     produceRecords(1);
-    RangelogSource<String> source = createBuilder().setSplitCount(2).setWatermarkDelay(Duration.ZERO).build();
+    RangelogSource<String> source =
+        createBuilder().setSplitCount(2).setWatermarkDelay(Duration.ZERO).build();
     JobClient job = startCountingJob(source, 3, null);
 
     waitForAllRecords();
@@ -152,7 +158,10 @@ class RangelogSourceIT {
     produceWhileRangesChange(3000);
     RangelogSource<String> source = createBuilder().setBounded(true).build();
 
-    assertThat(createStream(source, 4, null).executeAndCollect(10_000).stream().map(Integer::valueOf).sorted())
+    assertThat(
+            createStream(source, 4, null).executeAndCollect(10_000).stream()
+                .map(Integer::valueOf)
+                .sorted())
         .isEqualTo(IntStream.range(0, 3000).boxed().toList());
   }
 
@@ -165,12 +174,14 @@ class RangelogSourceIT {
   }
 
   private RangelogSource.Builder<String> createBuilder() {
-    return RangelogSource.createBuilder(topic, new SimpleStringSchema()).setBootstrap(fixture.getCluster().getBootstrap());
+    return RangelogSource.createBuilder(topic, new SimpleStringSchema())
+        .setBootstrap(fixture.getCluster().getBootstrap());
   }
 
   private void produceWhileRangesChange(int recordCount) {
     produceRecords(recordCount);
-    for (ForceOperations.Kind kind : List.of(ForceOperations.Kind.SPLIT, ForceOperations.Kind.HANDOFF)) {
+    for (ForceOperations.Kind kind :
+        List.of(ForceOperations.Kind.SPLIT, ForceOperations.Kind.HANDOFF)) {
       client.getAdmin().forceOperations(topic, kind, 2);
     }
   }
@@ -178,36 +189,50 @@ class RangelogSourceIT {
   private void produceRecords(int recordCount) {
     try (Producer producer = client.createProducer(topic)) {
       for (int i = 0; i < recordCount; i++, sentCount++) {
-        var _ = producer.send(encodeNumber(sentCount % KEY_COUNT), encodeNumber(sentCount), List.of(new Header("kind", encodeNumber(sentCount % 7))));
+        var _ =
+            producer.send(
+                encodeNumber(sentCount % KEY_COUNT),
+                encodeNumber(sentCount),
+                List.of(new Header("kind", encodeNumber(sentCount % 7))));
       }
       producer.flush();
     }
   }
 
   private void waitForAllRecords() throws Exception {
-    waitUntil("the job has counted every record", () -> !violations.isEmpty() || countsByKey.values().stream().reduce(0, Integer::sum) == sentCount);
+    waitUntil(
+        "the job has counted every record",
+        () ->
+            !violations.isEmpty()
+                || countsByKey.values().stream().reduce(0, Integer::sum) == sentCount);
     assertThat(violations).isEmpty();
   }
 
   private static void waitForCheckpoints() throws Exception {
     long expectedId = lastCheckpointId.get() + 5;
-    waitUntil("checkpoint " + expectedId + " is complete", () -> lastCheckpointId.get() >= expectedId);
+    waitUntil(
+        "checkpoint " + expectedId + " is complete", () -> lastCheckpointId.get() >= expectedId);
   }
 
   private static byte[] encodeNumber(int number) {
     return Integer.toString(number).getBytes(UTF_8);
   }
 
-  private static JobClient startCountingJob(RangelogSource<String> source, int parallelism, String savepoint) throws Exception {
+  private static JobClient startCountingJob(
+      RangelogSource<String> source, int parallelism, String savepoint) throws Exception {
     return countByKey(createStream(source, parallelism, savepoint)).executeAsync();
   }
 
   private static StreamExecutionEnvironment countByKey(DataStream<String> values) {
-    values.keyBy(value -> Integer.parseInt(value) % KEY_COUNT).process(new SequenceChecker()).uid("checker");
+    values
+        .keyBy(value -> Integer.parseInt(value) % KEY_COUNT)
+        .process(new SequenceChecker())
+        .uid("checker");
     return values.getExecutionEnvironment();
   }
 
-  private static DataStream<String> createStream(RangelogSource<String> source, int parallelism, String savepoint) {
+  private static DataStream<String> createStream(
+      RangelogSource<String> source, int parallelism, String savepoint) {
     Configuration config =
         Configuration.fromMap(
             Map.of(
@@ -225,15 +250,18 @@ class RangelogSourceIT {
   }
 
   /** Counts each key's records in Flink's state, which a gap or a repeat would contradict. */
-  private static final class SequenceChecker extends KeyedProcessFunction<Integer, String, String> implements CheckpointListener {
+  private static final class SequenceChecker extends KeyedProcessFunction<Integer, String, String>
+      implements CheckpointListener {
     private static final long serialVersionUID = 1;
 
     @Override
-    public void processElement(String value, Context context, Collector<String> output) throws Exception {
+    public void processElement(String value, Context context, Collector<String> output)
+        throws Exception {
       if (isFailureRequested.getAndSet(false)) {
         throw new IllegalStateException("injected failure");
       }
-      ValueState<Integer> state = getRuntimeContext().getState(new ValueStateDescriptor<>("count", Types.INT));
+      ValueState<Integer> state =
+          getRuntimeContext().getState(new ValueStateDescriptor<>("count", Types.INT));
       int count = state.value() == null ? 0 : state.value();
       int expected = count * KEY_COUNT + context.getCurrentKey();
       if (Integer.parseInt(value) != expected) {

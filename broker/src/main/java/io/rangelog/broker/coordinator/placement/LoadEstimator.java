@@ -28,29 +28,17 @@ final class LoadEstimator {
   /** The next report is due after one duration. Decaying before that would give a sawtooth. */
   private static final double HOLD_DURATIONS = 1.5;
 
-  /**
-   * Rates in records per second, as of {@code timeNanos}.
-   *
-   * @param unobservedWeight the share of the moving average that lies before this coordinator's
-   *     first report, and counts as no load
-   */
+  /** Rates in records per second, as of {@code timeNanos}. */
   private record Estimate(
       HashInterval interval,
       double rate,
       double hottestKeyRate,
       double peakRate,
-      double unobservedWeight,
       long timeNanos,
       long holdUntilNanos) {
     Estimate halve(HashInterval half) {
       return new Estimate(
-          half,
-          rate / 2,
-          hottestKeyRate / 2,
-          peakRate / 2,
-          unobservedWeight,
-          timeNanos,
-          holdUntilNanos);
+          half, rate / 2, hottestKeyRate / 2, peakRate / 2, timeNanos, holdUntilNanos);
     }
 
     Estimate add(Estimate other) {
@@ -59,7 +47,6 @@ final class LoadEstimator {
           rate + other.rate,
           hottestKeyRate + other.hottestKeyRate,
           peakRate + other.peakRate,
-          Math.max(unobservedWeight, other.unobservedWeight),
           timeNanos,
           Math.max(holdUntilNanos, other.holdUntilNanos));
     }
@@ -84,8 +71,7 @@ final class LoadEstimator {
     return estimatesByFirst.isEmpty();
   }
 
-  /** {@code isFirstReport} means that the stream's earlier reports went to another coordinator. */
-  void addReport(Topic topic, LeaderStatus.Load load, boolean isFirstReport, long nowNanos) {
+  void addReport(Topic topic, LeaderStatus.Load load, long nowNanos) {
     long durationNanos = load.getDurationNanos();
     int rangeCount = load.getRangeFirstsCount();
     if (durationNanos <= 0
@@ -119,16 +105,9 @@ final class LoadEstimator {
                   rate,
                   hottestKeyRate,
                   Math.max(old.peakRate, rate),
-                  (isFirstReport && old.rate == 0 ? 1 : old.unobservedWeight) * oldWeight,
                   nowNanos,
                   holdUntilNanos));
         });
-  }
-
-  /** Returns the average over the observed time only, which is the rate to show to an operator. */
-  double getObservedRate(HashInterval range, long nowNanos) {
-    Estimate estimate = computeEstimate(range, nowNanos);
-    return estimate.rate == 0 ? 0 : estimate.rate / (1 - estimate.unobservedWeight);
   }
 
   private RangeLoad getLoad(HashInterval range, OpenStream owner, long nowNanos) {
@@ -194,7 +173,7 @@ final class LoadEstimator {
     if (enclosing != null) {
       return decayEstimate(enclosing, nowNanos);
     }
-    Estimate sum = new Estimate(range, 0, 0, 0, 0, nowNanos, nowNanos);
+    Estimate sum = new Estimate(range, 0, 0, 0, nowNanos, nowNanos);
     NavigableMap<Long, Estimate> parts =
         estimatesByFirst.subMap(range.first(), true, range.last(), true);
     if (!parts.isEmpty()) {
@@ -221,7 +200,6 @@ final class LoadEstimator {
         estimate.rate * rateFactor,
         estimate.hottestKeyRate * rateFactor,
         Math.max(estimate.peakRate * peakFactor, estimate.rate * rateFactor),
-        estimate.unobservedWeight * rateFactor,
         nowNanos,
         estimate.holdUntilNanos);
   }

@@ -33,6 +33,7 @@ public final class Planner {
 
   private final Services services;
   private final AssignmentDriver assignments;
+  private final ReportedRates reportedRates = new ReportedRates();
   private final Map<Long, LoadEstimator> estimatorsByTopicId = new HashMap<>();
   private final Map<Long, Integer> proposalCountsByTopicId = new HashMap<>();
   private final long startNanos;
@@ -62,9 +63,11 @@ public final class Planner {
   public void onLoad(OpenStream stream, LeaderStatus.Load load) {
     Topic topic = stream.getTopic();
     Set<Long> reportedIds = findReportedStreamIds(topic);
-    boolean isFirstReport =
-        reportedIds != null && load.getDurationNanos() > 0 && reportedIds.add(stream.getStreamId());
-    getEstimator(topic).addReport(topic, load, isFirstReport, services.getElapsedNanos());
+    if (reportedIds != null && load.getDurationNanos() > 0) {
+      reportedIds.add(stream.getStreamId());
+    }
+    reportedRates.addReport(stream.getStreamId(), load, services.getElapsedNanos());
+    getEstimator(topic).addReport(topic, load, services.getElapsedNanos());
   }
 
   /** Returns whether a new coordinator has yet to learn the load of some of the topic's streams. */
@@ -77,7 +80,9 @@ public final class Planner {
   }
 
   public double getObservedRate(Topic topic, Range range) {
-    return getEstimator(topic).getObservedRate(range.interval(), services.getElapsedNanos());
+    long streamId = topic.getOwner(range.interval().first()).getStreamId();
+    return reportedRates.getRecordsPerSecond(
+        streamId, range.interval(), services.getElapsedNanos());
   }
 
   private @Nullable Set<Long> findReportedStreamIds(Topic topic) {
