@@ -60,6 +60,7 @@ abstract class DataPlaneFixture {
         defaults.maxBlockBytes(),
         maxBufferedBytes,
         /* maxReadBytes= */ 1,
+        /* chunkCacheBytes= */ 0,
         defaults.maxFlushDelayNanos(),
         defaults.repairBytesPerSecond(),
         /* maxProducerCount= */ 100,

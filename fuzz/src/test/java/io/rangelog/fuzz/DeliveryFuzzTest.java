@@ -35,8 +35,7 @@ class DeliveryFuzzTest {
     BlockBuilder builder = new BlockBuilder(1);
     builder.addRecord(1, record.getArray(), 0, record.getSize());
     byte[] payload = encodeDelivery(builder.buildRecordBlock(1, List.of()), IntervalSet.ALL);
-    WireWriter compressed =
-        CompressedDelivery.compressPayload(new WireWriter().writeBytes(payload));
+    WireWriter compressed = CompressedDelivery.compressPayload(payload, payload.length);
     return Stream.of(Objects.requireNonNull(compressed).toByteArray());
   }
 

@@ -170,6 +170,12 @@ public final class Block {
     return low;
   }
 
+  /** Returns the count of records at or below {@code position}. */
+  public int countRecordsThrough(long position) {
+    long countAbove = Math.max(0, getLastPosition() - position);
+    return (int) Math.max(0, getRecordCount() - countAbove);
+  }
+
   public List<ProducerSummary> readProducerSummaries() {
     List<ProducerSummary> summaries = new ArrayList<>();
     if (getRecordCount() > 0) {

@@ -24,12 +24,11 @@ public final class CompressedDelivery {
   private CompressedDelivery() {}
 
   /** Returns the compressed form of {@code payload}, or null if it would gain too little. */
-  public static @Nullable WireWriter compressPayload(WireWriter payload) {
-    int sizeBytes = payload.getSize();
+  public static @Nullable WireWriter compressPayload(byte[] payload, int sizeBytes) {
     if (sizeBytes < MIN_PAYLOAD_BYTES) {
       return null;
     }
-    byte[] block = LZ4.fastCompressor().compress(payload.getArray(), 0, sizeBytes);
+    byte[] block = LZ4.fastCompressor().compress(payload, 0, sizeBytes);
     if (block.length > sizeBytes * MAX_COMPRESSED_FRACTION) {
       return null;
     }

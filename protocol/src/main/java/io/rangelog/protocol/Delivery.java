@@ -1,5 +1,7 @@
 package io.rangelog.protocol;
 
+import com.google.protobuf.CodedOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -107,6 +109,30 @@ public final class Delivery {
     return recordCount;
   }
 
+  /** Encodes what precedes the slices. */
+  public static byte[] encodeHeader(IntervalSet intervals, long throughPosition, int recordCount) {
+    WireWriter writer = new WireWriter();
+    intervals.write(writer);
+    return writer.writeLong(throughPosition).writeInt(recordCount).toByteArray();
+  }
+
+  public static int computeSliceHeaderBytes(long distance, int recordCount) {
+    return CodedOutputStream.computeUInt64SizeNoTag(distance)
+        + CodedOutputStream.computeUInt32SizeNoTag(recordCount);
+  }
+
+  public static void writeSliceHeader(ByteBuffer target, long distance, int recordCount) {
+    writeVarint(target, distance);
+    writeVarint(target, recordCount);
+  }
+
+  /** Encodes the only slice of a delivery to a subscriber that asks for positions only. */
+  public static WireWriter encodeEmptyRecordSlice(long distance) {
+    WireWriter writer = new WireWriter().writeVarint(distance).writeVarint(1);
+    RecordView.write(writer, new byte[0], new byte[0], new byte[0]);
+    return writer;
+  }
+
   /** Returns the hashes that {@link #writeFirstPosition} matches for {@code interval}. */
   public static HashInterval widenToPrefix(HashInterval interval) {
     return new HashInterval(
@@ -156,14 +182,21 @@ public final class Delivery {
     return record;
   }
 
+  private static void writeVarint(ByteBuffer target, long value) {
+    for (; (value & ~0x7fL) != 0; value >>>= 7) {
+      target.put((byte) (value | 0x80));
+    }
+    target.put((byte) value);
+  }
+
   private static void addSlices(IntervalSet intervals, Part part, List<Slice> slices) {
     List<Block> blocks = part.blocks();
     for (int index = SortedLists.countAtMost(blocks, Block::getLastPosition, part.afterPosition());
         index < blocks.size() && blocks.get(index).getPreviousPosition() < part.throughPosition();
         index++) {
       Block block = blocks.get(index);
-      int minIndex = countRecordsThrough(block, part.afterPosition());
-      int maxIndex = countRecordsThrough(block, part.throughPosition());
+      int minIndex = block.countRecordsThrough(part.afterPosition());
+      int maxIndex = block.countRecordsThrough(part.throughPosition());
       for (HashInterval interval : intervals) {
         int from = Math.max(minIndex, block.countRecordsBelow(interval.first()));
         int to =
@@ -175,10 +208,5 @@ public final class Delivery {
         }
       }
     }
-  }
-
-  private static int countRecordsThrough(Block block, long position) {
-    long countAbove = Math.max(0, block.getLastPosition() - position);
-    return (int) Math.max(0, block.getRecordCount() - countAbove);
   }
 }

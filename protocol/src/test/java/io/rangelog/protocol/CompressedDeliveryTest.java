@@ -25,9 +25,8 @@ class CompressedDeliveryTest {
     byte[] randomBytes = new byte[4096];
     new SplittableRandom(1).nextBytes(randomBytes);
 
-    assertThat(CompressedDelivery.compressPayload(new WireWriter().writeLong(0))).isNull();
-    assertThat(CompressedDelivery.compressPayload(new WireWriter().writeBytes(randomBytes)))
-        .isNull();
+    assertThat(CompressedDelivery.compressPayload(new byte[8], 8)).isNull();
+    assertThat(CompressedDelivery.compressPayload(randomBytes, randomBytes.length)).isNull();
   }
 
   @ParameterizedTest
@@ -57,7 +56,7 @@ class CompressedDeliveryTest {
   }
 
   private static byte[] compress(byte[] payload) {
-    return requireNonNull(CompressedDelivery.compressPayload(new WireWriter().writeBytes(payload)))
+    return requireNonNull(CompressedDelivery.compressPayload(payload, payload.length))
         .toByteArray();
   }
 }

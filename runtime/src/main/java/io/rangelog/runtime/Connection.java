@@ -3,6 +3,7 @@ package io.rangelog.runtime;
 import com.google.protobuf.MessageLite;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.WireWriter;
+import java.nio.ByteBuffer;
 
 /**
  * An ordered, framed, two-way channel, used only on its own event loop. The peer receives a prefix
@@ -28,11 +29,12 @@ public interface Connection {
   }
 
   /**
-   * Sends a frame that other connections of the loop may send too, so that it is copied once for
-   * all of them. {@code payload} must never change afterwards.
+   * Sends a frame whose payload is {@code header} followed by {@code body}, if possible without a
+   * copy of {@code body}. The caller keeps its reference.
    */
-  default void sendShared(FrameType type, WireWriter payload) {
-    send(type, payload);
+  default void sendShared(FrameType type, byte[] header, SharedBuffer body) {
+    ByteBuffer payload = ByteBuffer.allocate(header.length + body.getSizeBytes());
+    send(type, payload.put(header).put(body.createView()).array());
   }
 
   /**
@@ -43,6 +45,14 @@ public interface Connection {
 
   /** Returns the bytes that were sent but that the operating system has not accepted yet. */
   long getQueuedBytes();
+
+  /**
+   * Runs {@code callback} in a later task, once the socket has at most {@code maxQueuedBytes}
+   * queued. It replaces an earlier callback, and may never run after a close.
+   */
+  default void notifyWhenDrained(long maxQueuedBytes, Runnable callback) {
+    throw new UnsupportedOperationException(getClass().getName() + " has no socket of its own");
+  }
 
   /**
    * Counts memory that the handler holds for the peer toward a client's limit on buffered bytes.

@@ -1,11 +1,12 @@
 package io.rangelog.runtime;
 
+import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 
 /**
- * One thread that owns some state. Only {@link #execute}, {@link #getMonotonicNanos} and {@link
- * #getUsage} may be called from another thread. An exception that escapes a task is an invariant
- * violation, and goes to the runtime's fatal error handler.
+ * One thread that owns some state. Only {@link #execute}, {@link #getMonotonicNanos}, {@link
+ * #allocateBuffer} and {@link #getUsage} may be called from another thread. An exception that
+ * escapes a task is an invariant violation, and goes to the runtime's fatal error handler.
  */
 public interface EventLoop {
   /** Returns a time that never decreases. It keeps advancing while the process is paused. */
@@ -43,6 +44,11 @@ public interface EventLoop {
    */
   default long getTimeoutExtensionNanos() {
     return getUsage().timeoutExtensionNanos();
+  }
+
+  /** Returns a buffer with undefined contents. Any thread may call this. */
+  default SharedBuffer allocateBuffer(int sizeBytes) {
+    return new SharedBuffer(ByteBuffer.allocate(sizeBytes));
   }
 
   /** Adds {@code sampleCount} samples to the stage's histogram, if the runtime keeps one. */

@@ -2,7 +2,6 @@ package io.rangelog.runtime;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
@@ -210,10 +209,15 @@ public final class SharedConnection implements ConnectionHandler {
     }
 
     @Override
-    public void sendShared(FrameType type, WireWriter payload) {
-      if (startFrame(payload.getSize())) {
-        connection.sendShared(type, payload);
+    public void sendShared(FrameType type, byte[] header, SharedBuffer body) {
+      if (startFrame(header.length + body.getSizeBytes())) {
+        connection.sendShared(type, header, body);
       }
+    }
+
+    @Override
+    public void notifyWhenDrained(long maxQueuedBytes, Runnable callback) {
+      connection.notifyWhenDrained(maxQueuedBytes, callback);
     }
 
     /** Leaves out what follows this session's last frame, so a replay cannot starve the others. */

@@ -36,6 +36,8 @@ final class SimulatedSocket implements Connection {
   private @Nullable SimulatedProcess process;
   private @Nullable SimulatedLoop loop;
   private @Nullable ConnectionHandler handler;
+  private @Nullable Runnable drainCallback;
+  private long drainThresholdBytes;
   private long unreadOutputBytes;
   private long lastWritePass = -1;
   private int wireVersion = WireVersion.MIN_CLIENT;
@@ -124,6 +126,21 @@ final class SimulatedSocket implements Connection {
   public long getQueuedBytes() {
     long acceptedBytes = established ? network.getConfig().socketBufferBytes() : 0;
     return closed ? 0 : Math.max(0, unreadOutputBytes - acceptedBytes);
+  }
+
+  @Override
+  public void notifyWhenDrained(long maxQueuedBytes, Runnable callback) {
+    checkAccess();
+    drainThresholdBytes = maxQueuedBytes;
+    drainCallback = callback;
+    notifyIfDrained();
+  }
+
+  private void notifyIfDrained() {
+    if (drainCallback != null && getQueuedBytes() <= drainThresholdBytes) {
+      Objects.requireNonNull(loop).execute(drainCallback);
+      drainCallback = null;
+    }
   }
 
   @Override
@@ -290,6 +307,7 @@ final class SimulatedSocket implements Connection {
   private void dispatchPacket(ConnectionHandler target, Packet packet) {
     if (packet instanceof Packet.Data data) {
       peer.unreadOutputBytes -= packet.getSizeBytes();
+      peer.notifyIfDrained();
       dispatchFrame(target, data.frame());
     } else if (packet instanceof Packet.Fragment) {
       target.onPartialFrame();

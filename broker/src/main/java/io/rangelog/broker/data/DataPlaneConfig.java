@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
  * @param maxBlockBytes size at which a block is cut within one loop pass
  * @param maxBufferedBytes uncommitted or unsynced bytes above which connections are not read
  * @param maxReadBytes size of one read for a subscriber, a lagging follower or a repair
+ * @param chunkCacheBytes off-heap memory for the records that lagging subscribers share
  * @param maxFlushDelayNanos longest pause between two flushes of a busy delivery loop
  * @param maxProducerCount producer IDs over all topics, above which new IDs are refused
  * @param producerIdleTimeoutNanos how long an idle named producer is kept, unless its topic's
@@ -31,6 +32,7 @@ public record DataPlaneConfig(
     int maxBlockBytes,
     long maxBufferedBytes,
     int maxReadBytes,
+    long chunkCacheBytes,
     long maxFlushDelayNanos,
     long repairBytesPerSecond,
     int maxProducerCount,
@@ -59,6 +61,7 @@ public record DataPlaneConfig(
         /* maxBlockBytes= */ 256 << 10,
         /* maxBufferedBytes= */ 48 << 20,
         /* maxReadBytes= */ 256 << 10,
+        /* chunkCacheBytes= */ 64 << 20,
         /* maxFlushDelayNanos= */ 6_000_000,
         /* repairBytesPerSecond= */ 50 << 20,
         /* maxProducerCount= */ (int)

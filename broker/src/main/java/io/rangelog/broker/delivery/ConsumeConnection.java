@@ -4,6 +4,7 @@ import io.rangelog.broker.data.ClientHeartbeat;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Limits;
@@ -18,7 +19,6 @@ import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
-import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,8 +31,6 @@ final class ConsumeConnection implements ConnectionHandler {
   /** Bounds the broker memory of a consumer that grants credit but does not read. */
   private static final long MAX_QUEUED_BYTES = 512 << 10;
 
-  private static final long MIN_DRAIN_CHECK_DELAY_NANOS = 50_000;
-
   private static final int MAX_RECENT_STREAM_COUNT = 8;
 
   /** Covers a {@link Subscription} of one interval, and its entries in the maps. */
@@ -42,12 +40,11 @@ final class ConsumeConnection implements ConnectionHandler {
   private static final long MAX_RECEIPT_INTERVAL_NANOS = 1_500_000_000;
 
   private final DeliveryWorker worker;
-  private final DeliveryWorker.SocketMeter meter;
-  private final EventLoop loop;
+  private final ConsumeSocket socket;
   private final Connection connection;
   private final boolean acceptsCompression;
   private final ClientHeartbeat heartbeat;
-  private final Set<StreamSubscribers> blockedStreams = new LinkedHashSet<>();
+  private final Set<Subscription> subscriptionsAwaitingCredit = new LinkedHashSet<>();
   private final IntervalMap<Long> subscriptionNumbers = new IntervalMap<>();
 
   /** The consumer may read these, and they belong to its topic. The last subscribed one is last. */
@@ -57,23 +54,20 @@ final class ConsumeConnection implements ConnectionHandler {
   private long requestCount;
   private long nanosSinceReceipt;
   private long creditBytes;
-  private long lastFlushNumber;
-  private long drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
-  private boolean drainCheckScheduled;
+  private long lastTaskNumber;
+  private HeaderFilter filter = HeaderFilter.MATCH_ALL;
 
   /** Never reset: the token may lack the consume right for any stream that it has subscribed. */
   private boolean positionsOnly;
 
   ConsumeConnection(
       DeliveryWorker worker,
-      DeliveryWorker.SocketMeter meter,
-      EventLoop loop,
+      ConsumeSocket socket,
       Connection connection,
       boolean acceptsCompression) {
     this.acceptsCompression = acceptsCompression;
-    this.loop = loop;
     this.worker = worker;
-    this.meter = meter;
+    this.socket = socket;
     this.connection = connection;
     this.heartbeat = new ClientHeartbeat(connection, this::encodeReceipt);
   }
@@ -96,23 +90,35 @@ final class ConsumeConnection implements ConnectionHandler {
     worker.removeConnection(this);
   }
 
-  /** Returns whether a frame may be sent. If not, {@code stream} is served again once it may. */
-  boolean requestWindow(StreamSubscribers stream) {
-    if (hasWindow()) {
-      return true;
+  ConsumeSocket getSocket() {
+    return socket;
+  }
+
+  /** Returns whether there is credit. If not, {@code subscription} gets a turn once there is. */
+  boolean requestCredit(Subscription subscription) {
+    if (creditBytes <= 0) {
+      subscriptionsAwaitingCredit.add(subscription);
     }
-    blockedStreams.add(stream);
-    scheduleDrainCheck();
-    return false;
+    return creditBytes > 0;
   }
 
-  /** Returns whether the socket keeps up, and credit remains after {@code sizeBytes}. */
-  boolean hasWindowAfter(long sizeBytes) {
-    return hasWindow() && creditBytes > sizeBytes;
+  void cancelTurn(Subscription subscription) {
+    subscriptionsAwaitingCredit.remove(subscription);
+    socket.removeSubscription(subscription);
   }
 
-  boolean acceptsCompression() {
-    return acceptsCompression;
+  /** Returns whether a tailing subscription may be sent a frame. */
+  boolean hasWindow() {
+    return creditBytes > 0 && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  /** Returns whether a lagging subscription may be sent a frame. */
+  boolean hasCatchUpWindow() {
+    return creditBytes > 0 && !socket.isFull();
+  }
+
+  Selection createSelection(IntervalSet intervals) {
+    return new Selection(intervals, filter, positionsOnly, acceptsCompression);
   }
 
   boolean isPositionsOnly() {
@@ -132,23 +138,14 @@ final class ConsumeConnection implements ConnectionHandler {
     recentStreamIds.clear();
   }
 
+  /** Takes over the reference to {@code frame}. */
   void sendDelivery(DeliveryFrame frame) {
-    // Credit bounds the consumer's memory, which holds deliveries at their full size.
-    creditBytes -= frame.getPayload().getSize();
-    WireWriter compressedPayload = acceptsCompression ? frame.getCompressedPayload() : null;
-    if (compressedPayload == null) {
-      sendPayload(FrameType.DELIVERY, frame.getPayload());
-    } else {
-      sendPayload(FrameType.COMPRESSED_DELIVERY, compressedPayload);
-    }
-  }
-
-  private void sendPayload(FrameType type, WireWriter payload) {
-    lastFlushNumber = meter.countDelivery(payload.getSize(), lastFlushNumber);
+    creditBytes -= frame.uncompressedBytes();
     if (nanosSinceReceipt < MAX_RECEIPT_INTERVAL_NANOS) {
       heartbeat.onFrameSent();
     }
-    connection.sendShared(type, payload);
+    lastTaskNumber = socket.sendFrame(connection, frame, lastTaskNumber);
+    frame.release();
   }
 
   void sendRedirect(IntervalSet intervals, Redirect.Builder redirect) {
@@ -160,7 +157,6 @@ final class ConsumeConnection implements ConnectionHandler {
     nanosSinceReceipt += DataPlaneConfig.TICK_NANOS;
     heartbeat.onTick();
     reportStateBytes();
-    resumeBlockedStreams();
   }
 
   private byte[] encodeReceipt() {
@@ -214,37 +210,11 @@ final class ConsumeConnection implements ConnectionHandler {
       throw new MalformedDataException("invalid credit of " + sizeBytes + " bytes");
     }
     creditBytes += sizeBytes;
-    resumeBlockedStreams();
-  }
-
-  private boolean hasWindow() {
-    return creditBytes > 0 && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
-  }
-
-  private void resumeBlockedStreams() {
-    if (hasWindow()) {
-      blockedStreams.forEach(StreamSubscribers::requestService);
-      blockedStreams.clear();
-      drainCheckDelayNanos = MIN_DRAIN_CHECK_DELAY_NANOS;
+    if (creditBytes > 0) {
+      // None is urgent, so that they take turns at the credit.
+      subscriptionsAwaitingCredit.forEach(
+          subscription -> socket.addSubscription(subscription, /* isUrgent= */ false));
+      subscriptionsAwaitingCredit.clear();
     }
-  }
-
-  /** No event tells that the socket has taken the queue. A slow reader is left to the tick. */
-  private void scheduleDrainCheck() {
-    if (drainCheckScheduled
-        || creditBytes <= 0
-        || blockedStreams.isEmpty()
-        || drainCheckDelayNanos >= DataPlaneConfig.TICK_NANOS) {
-      return;
-    }
-    drainCheckScheduled = true;
-    loop.schedule(
-        drainCheckDelayNanos,
-        () -> {
-          drainCheckScheduled = false;
-          drainCheckDelayNanos *= 2;
-          resumeBlockedStreams();
-          scheduleDrainCheck();
-        });
   }
 }

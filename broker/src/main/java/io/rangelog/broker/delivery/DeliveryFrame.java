@@ -1,35 +1,24 @@
 package io.rangelog.broker.delivery;
 
-import io.rangelog.protocol.CompressedDelivery;
-import io.rangelog.protocol.WireWriter;
-import org.jspecify.annotations.Nullable;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.runtime.SharedBuffer;
 
-/** An encoded delivery that subscribers share. It is compressed at most once, on first demand. */
-final class DeliveryFrame {
-  private final WireWriter payload;
-  private final int recordCount;
-  private @Nullable WireWriter compressedPayload;
-  private boolean compressionAttempted;
-
-  DeliveryFrame(WireWriter payload, int recordCount) {
-    this.payload = payload;
-    this.recordCount = recordCount;
+/**
+ * An encoded delivery, whose payload is {@code header} followed by {@code body}.
+ *
+ * @param uncompressedBytes what the frame takes of a consumer's memory, and so of its credit
+ */
+record DeliveryFrame(
+    FrameType type, byte[] header, SharedBuffer body, int recordCount, int uncompressedBytes) {
+  DeliveryFrame(byte[] header, SharedBuffer body, int recordCount) {
+    this(FrameType.DELIVERY, header, body, recordCount, header.length + body.getSizeBytes());
   }
 
-  WireWriter getPayload() {
-    return payload;
+  int getSizeBytes() {
+    return header.length + body.getSizeBytes();
   }
 
-  int getRecordCount() {
-    return recordCount;
-  }
-
-  /** Returns null if compression gains too little. */
-  @Nullable WireWriter getCompressedPayload() {
-    if (!compressionAttempted) {
-      compressionAttempted = true;
-      compressedPayload = CompressedDelivery.compressPayload(payload);
-    }
-    return compressedPayload;
+  void release() {
+    body.release();
   }
 }

@@ -6,7 +6,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
-import io.rangelog.storage.Storage;
+import io.rangelog.storage.StreamReader;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
@@ -14,6 +14,8 @@ import java.util.function.LongConsumer;
 /** Spreads consume connections over the delivery loops, and passes stream views to them. */
 public final class DeliveryService {
   private final PublishedViews views = new PublishedViews();
+  private final DeliveryCounters counters = new DeliveryCounters();
+  private final ChunkCache cache;
   private final List<DeliveryWorker> workers;
   private final AtomicInteger connectionCount = new AtomicInteger();
 
@@ -22,10 +24,14 @@ public final class DeliveryService {
       FlushPolicy flushPolicy,
       EventLoop dataLoop,
       List<EventLoop> loops,
-      Storage storage) {
+      StreamReader storage) {
+    cache = new ChunkCache(config.chunkCacheBytes(), dataLoop::getMonotonicNanos);
     workers =
         loops.stream()
-            .map(loop -> new DeliveryWorker(config, flushPolicy, loop, storage, dataLoop, views))
+            .map(
+                loop ->
+                    new DeliveryWorker(
+                        config, flushPolicy, loop, storage, cache, counters, dataLoop, views))
             .toList();
   }
 
@@ -53,6 +59,7 @@ public final class DeliveryService {
 
   public void removeView(long streamId) {
     views.removeView(streamId);
+    cache.removeStream(streamId);
   }
 
   /** Returns how long the oldest unfinished disk read has run. Any thread may call this. */
@@ -62,6 +69,6 @@ public final class DeliveryService {
 
   /** Any thread may call this. */
   public long getDeliveredBytes() {
-    return workers.stream().mapToLong(DeliveryWorker::getDeliveredBytes).sum();
+    return counters.deliveredBytes.sum();
   }
 }

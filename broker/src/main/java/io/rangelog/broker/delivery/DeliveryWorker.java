@@ -5,7 +5,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
-import io.rangelog.storage.Storage;
+import io.rangelog.storage.StreamReader;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
@@ -38,16 +37,15 @@ final class DeliveryWorker {
   private final FlushPolicy flushPolicy;
   private final EventLoop loop;
   private final ViewFeed viewFeed;
-  private final BlockReader blockReader;
+  private final ChunkReader reader;
+  private final DeliveryEncoder encoder;
+  private final TaskMeter meter;
+  private final CatchUpScheduler catchUpScheduler;
+  private final DeliveryCounters counters;
   private final Set<ConsumeConnection> connections = new LinkedHashSet<>();
   private final Map<Long, StreamSubscribers> subscribersByStreamId = new LinkedHashMap<>();
   private final Queue<StreamSubscribers> waitingStreams = new ArrayDeque<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
-  private final LongAdder deliveredBytes = new LongAdder();
-  private long flushNumber;
-  private int writtenConnectionCount;
-  private int writtenSessionCount;
-  private long writtenBytes;
   private boolean ticking;
   private boolean applyingUpdates;
 
@@ -55,23 +53,29 @@ final class DeliveryWorker {
       DataPlaneConfig config,
       FlushPolicy flushPolicy,
       EventLoop loop,
-      Storage storage,
+      StreamReader storage,
+      ChunkCache cache,
+      DeliveryCounters counters,
       EventLoop dataLoop,
       PublishedViews views) {
     this.config = config;
     this.flushPolicy = flushPolicy;
     this.loop = loop;
     this.viewFeed = new ViewFeed(dataLoop, views, this::requestFlush);
-    this.blockReader = new BlockReader(storage, loop, config.maxReadBytes());
+    this.counters = counters;
+    this.reader = new ChunkReader(storage, cache, counters, loop, config.maxReadBytes());
+    this.encoder = new DeliveryEncoder(loop);
+    this.meter = new TaskMeter(loop);
+    this.catchUpScheduler = new CatchUpScheduler(loop, meter);
   }
 
   Network.Admission admit(boolean acceptsCompression) {
-    SocketMeter meter = new SocketMeter();
+    ConsumeSocket socket = new ConsumeSocket(catchUpScheduler, meter, counters);
     return new Network.Accept(
         loop,
         connection -> {
           ConsumeConnection consumer =
-              new ConsumeConnection(this, meter, loop, connection, acceptsCompression);
+              new ConsumeConnection(this, socket, connection, acceptsCompression);
           connections.add(consumer);
           if (!ticking) {
             ticking = true;
@@ -82,18 +86,13 @@ final class DeliveryWorker {
   }
 
   long getReadDelayNanos() {
-    return blockReader.getReadDelayNanos();
-  }
-
-  long getDeliveredBytes() {
-    return deliveredBytes.sum();
+    return reader.getReadDelayNanos();
   }
 
   void subscribe(ConsumeConnection consumer, long streamId, IntervalSet intervals, long position) {
-
-    subscribersByStreamId
-        .computeIfAbsent(streamId, this::createSubscribers)
-        .add(new Subscription(consumer, intervals, position));
+    StreamSubscribers subscribers =
+        subscribersByStreamId.computeIfAbsent(streamId, this::createSubscribers);
+    subscribers.add(new Subscription(subscribers, consumer, intervals, position));
   }
 
   /** Leaves out the streams whose views this loop no longer receives. */
@@ -113,27 +112,9 @@ final class DeliveryWorker {
     subscribersByStreamId.values().forEach(subscribers -> subscribers.remove(consumer));
   }
 
-  /** Counts the deliveries of one socket, whose sessions share one write per flush. */
-  final class SocketMeter {
-    private long lastFlushNumber;
-
-    /** Counts a frame of a session, and returns the number of the flush that it belongs to. */
-    long countDelivery(int sizeBytes, long sessionFlushNumber) {
-      writtenSessionCount += sessionFlushNumber == flushNumber ? 0 : 1;
-      deliveredBytes.add(sizeBytes);
-      if (lastFlushNumber != flushNumber) {
-        lastFlushNumber = flushNumber;
-        writtenConnectionCount++;
-      }
-      // A pause for its bytes would only slow a lone consumer that is catching up.
-      writtenBytes += writtenConnectionCount > 1 ? sizeBytes : 0;
-      return flushNumber;
-    }
-  }
-
   private StreamSubscribers createSubscribers(long streamId) {
     StreamSubscribers subscribers =
-        new StreamSubscribers(streamId, blockReader, this::enqueueStream);
+        new StreamSubscribers(streamId, reader, encoder, meter, this::enqueueStream);
     viewFeed.addSubscribers(subscribers);
     return subscribers;
   }
@@ -153,36 +134,44 @@ final class DeliveryWorker {
 
   private void flush() {
     flushScheduled.set(false);
-    flushNumber++;
-    writtenConnectionCount = 0;
-    writtenSessionCount = 0;
-    writtenBytes = 0;
+    meter.startTask();
     applyingUpdates = true;
     viewFeed.applyUpdates(loop);
     applyingUpdates = false;
     // A stream that asks again waits for the next flush.
     int streamCount = waitingStreams.size();
     for (int count = streamCount; count > 0; count--) {
+      if (meter.estimateDurationNanos() >= StreamSubscribers.MAX_FLUSH_NANOS) {
+        // Unlike a queued task, a timer runs only after the sockets of this pass are written.
+        scheduleFlush(0);
+        return;
+      }
       waitingStreams.remove().serve();
     }
     // Blocks pace one frame per stream. Each further one costs its client as much as a write.
-    int writeCount = Math.max(writtenConnectionCount, writtenSessionCount - streamCount);
+    int writeCount = Math.max(meter.getSocketCount(), meter.getSessionCount() - streamCount);
+    // A pause for its bytes would only slow a lone consumer.
+    long writtenBytes = meter.getSocketCount() > 1 ? meter.getSentBytes() : 0;
     long minDelayNanos =
         Math.min(
             writeCount * FLUSH_DELAY_NANOS_PER_CONNECTION
                 + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
             config.maxFlushDelayNanos());
-    // A stream that asks again has a backlog, whose frames are full already.
-    int pacedWriteCount =
-        waitingStreams.isEmpty() ? Math.max(0, writtenConnectionCount - UNPACED_WRITE_COUNT) : 0;
+    int pacedWriteCount = Math.max(0, meter.getSocketCount() - UNPACED_WRITE_COUNT);
     long delayNanos = Math.max(minDelayNanos, flushPolicy.getIntervalNanos(pacedWriteCount));
-    if (delayNanos >= MIN_FLUSH_DELAY_NANOS && flushScheduled.compareAndSet(false, true)) {
+    if (delayNanos >= MIN_FLUSH_DELAY_NANOS) {
+      scheduleFlush(delayNanos);
+    }
+  }
+
+  private void scheduleFlush(long delayNanos) {
+    if (flushScheduled.compareAndSet(false, true)) {
       loop.schedule(delayNanos, this::flush);
     }
   }
 
   private void onTick() {
-    blockReader.onTick(config.holdTimeoutNanos());
+    reader.onTick(config.holdTimeoutNanos());
     for (StreamSubscribers subscribers : List.copyOf(subscribersByStreamId.values())) {
       subscribers.onTick(config.holdTimeoutNanos());
       if (subscribers.isUnused()) {

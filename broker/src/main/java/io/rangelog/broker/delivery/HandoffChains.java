@@ -1,11 +1,8 @@
 package io.rangelog.broker.delivery;
 
-import io.rangelog.protocol.Block;
-import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -69,49 +66,57 @@ final class HandoffChains {
     return endPosition;
   }
 
-  /** Returns, per stream, the positions whose blocks the chains need, by ascending start. */
-  List<Link> listReads() {
-    Map<Long, Link> readsByStreamId = new LinkedHashMap<>();
+  /** Returns, per stream, the first chunk that the chains need, by ascending position. */
+  List<ChunkReader.Request> listRequests() {
+    Map<Long, Long> positionsByStreamId = new LinkedHashMap<>();
     for (List<Link> chain : chainsByInterval.values()) {
       for (Link link : truncateChain(chain, endPosition)) {
-        readsByStreamId.merge(link.streamId(), link, HandoffChains::joinLinks);
+        positionsByStreamId.merge(link.streamId(), link.afterPosition(), Math::min);
       }
     }
-    List<Link> reads = new ArrayList<>();
+    IntervalSet intervals = getIntervals();
+    List<ChunkReader.Request> requests = new ArrayList<>();
     viewsByStreamId.forEach(
         (streamId, view) -> {
-          Link read = readsByStreamId.get(streamId);
-          if (read != null) {
-            reads.addAll(truncateChain(List.of(read), view.readablePosition()));
+          Long position = positionsByStreamId.get(streamId);
+          if (position != null && position < view.readablePosition()) {
+            requests.add(new ChunkReader.Request(streamId, view, intervals, position));
           }
         });
-    reads.sort(Comparator.comparingLong(Link::afterPosition));
-    return reads;
+    requests.sort(Comparator.comparingLong(ChunkReader.Request::afterPosition));
+    return requests;
   }
 
   /**
-   * Encodes the records through a position. Different streams may use the same positions, so only
+   * Encodes the records of {@code chunks}. Different streams may use the same positions, so only
    * intervals with the same chain share a frame.
    */
-  List<DeliveryFrame> encodeFrames(long throughPosition, Map<Long, List<Block>> blocksByStreamId) {
+  List<DeliveryFrame> encodeFrames(
+      DeliveryEncoder encoder, Selection selection, ChunkReader.Chunks chunks) {
     Map<List<Link>, List<HashInterval>> intervalsByChain = new LinkedHashMap<>();
     chainsByInterval.forEach(
         (interval, chain) ->
             intervalsByChain
-                .computeIfAbsent(truncateChain(chain, throughPosition), _ -> new ArrayList<>())
+                .computeIfAbsent(
+                    truncateChain(chain, chunks.throughPosition()), _ -> new ArrayList<>())
                 .add(interval));
     List<DeliveryFrame> frames = new ArrayList<>();
     intervalsByChain.forEach(
         (chain, intervals) -> {
-          List<Delivery.Part> parts = new ArrayList<>();
+          List<DeliveryEncoder.Part> parts = new ArrayList<>();
           for (Link link : chain) {
-            List<Block> blocks = blocksByStreamId.getOrDefault(link.streamId(), List.of());
-            parts.add(new Delivery.Part(link.afterPosition(), link.throughPosition(), blocks));
+            Chunk chunk = chunks.chunksByStreamId().get(link.streamId());
+            StreamView view = viewsByStreamId.get(link.streamId());
+            if (chunk != null && view != null) {
+              long throughPosition = Math.min(link.throughPosition(), view.readablePosition());
+              parts.add(new DeliveryEncoder.Part(chunk, link.afterPosition(), throughPosition));
+            }
           }
-          WireWriter payload = new WireWriter();
           frames.add(
-              new DeliveryFrame(
-                  payload, Delivery.write(payload, IntervalSet.copyOf(intervals), parts)));
+              encoder.encodeFrame(
+                  selection.withIntervals(IntervalSet.copyOf(intervals)),
+                  parts,
+                  chain.getLast().throughPosition()));
         });
     return frames;
   }
@@ -167,12 +172,5 @@ final class HandoffChains {
       }
     }
     return truncated;
-  }
-
-  private static Link joinLinks(Link first, Link second) {
-    return new Link(
-        first.streamId(),
-        Math.min(first.afterPosition(), second.afterPosition()),
-        Math.max(first.throughPosition(), second.throughPosition()));
   }
 }

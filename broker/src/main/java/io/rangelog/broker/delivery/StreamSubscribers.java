@@ -1,49 +1,37 @@
 package io.rangelog.broker.delivery;
 
 import io.rangelog.broker.data.DataPlaneConfig;
-import io.rangelog.protocol.Block;
-import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Redirect;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the subscriptions of one delivery loop to one stream. Within a flush, subscribers at the
- * same position share one read, and those with the same intervals too share one encoded frame.
+ * Serves the subscriptions of one delivery loop to one stream. A flush sends the new records to the
+ * <i>tailing</i> subscriptions, which have all earlier ones. Every other subscription queues at its
+ * socket, and gets one chunk per turn until it is tailing.
  */
 final class StreamSubscribers {
-  /** Bounds the heap that one flush holds for subscribers at many different positions. */
-  private static final int MAX_SHARED_READ_COUNT = 16;
+  /** Tailing subscriptions that a flush has not reached after this time take a turn instead. */
+  static final long MAX_FLUSH_NANOS = 25_000_000;
 
   /** Keeps the view of a stream without subscriptions for {@link HandoffChains}. */
   private static final long UNUSED_TIMEOUT_NANOS = 1_000_000_000;
 
-  private record ReadKey(long afterPosition, long maxPosition) {}
-
-  /** Consecutive blocks that advance a subscriber through a position, and their frames. */
-  private record Read(
-      List<Block> blocks, long throughPosition, Map<IntervalSet, DeliveryFrame> frames) {}
-
-  private record DiskRead(DeliveryFrame frame, long throughPosition) {}
-
   private record MergeKey(ConsumeConnection consumer, long position) {}
 
   private final long streamId;
-  private final BlockReader blockReader;
+  private final ChunkReader reader;
+  private final DeliveryEncoder encoder;
+  private final TaskMeter meter;
   private final Consumer<StreamSubscribers> serviceQueue;
   private final List<Subscription> subscriptions = new ArrayList<>();
-  private final Map<ReadKey, Read> sharedReads = new HashMap<>();
   private StreamView view = StreamView.UNKNOWN;
   private StreamView latestView = StreamView.UNKNOWN;
   private NewBlocks newBlocks = NewBlocks.NONE;
@@ -52,9 +40,15 @@ final class StreamSubscribers {
   private long unusedNanos;
 
   StreamSubscribers(
-      long streamId, BlockReader blockReader, Consumer<StreamSubscribers> serviceQueue) {
+      long streamId,
+      ChunkReader reader,
+      DeliveryEncoder encoder,
+      TaskMeter meter,
+      Consumer<StreamSubscribers> serviceQueue) {
     this.streamId = streamId;
-    this.blockReader = blockReader;
+    this.reader = reader;
+    this.encoder = encoder;
+    this.meter = meter;
     this.serviceQueue = serviceQueue;
   }
 
@@ -79,7 +73,9 @@ final class StreamSubscribers {
 
   void remove(ConsumeConnection consumer) {
     for (Subscription subscription : subscriptions) {
-      subscription.removed |= subscription.consumer.equals(consumer);
+      if (subscription.consumer.equals(consumer)) {
+        subscription.markRemoved();
+      }
     }
   }
 
@@ -92,37 +88,57 @@ final class StreamSubscribers {
 
   /** The view takes effect in the next {@link #serve}. */
   void setView(StreamView newView, NewBlocks addedBlocks) {
-    newBlocks = newBlocks.appendBlocks(addedBlocks, blockReader.getMaxReadBytes());
+    newBlocks = newBlocks.appendBlocks(addedBlocks, reader.getChunkBytes());
     latestView = newView;
     requestService();
   }
 
-  /** Sends each subscription at most one frame of records. */
+  /** Applies the latest view, and sends each tailing subscription at most one frame of records. */
   void serve() {
     boolean becameComplete = latestView.complete() != view.complete();
+    long tailPosition = view.readablePosition();
     view = latestView;
     serviceRequested = false;
-    boolean isAnyBlocked = false;
+    List<Subscription> tailingSubscriptions = new ArrayList<>();
     // An ownership check may append subscriptions.
     for (int i = 0; i < subscriptions.size(); i++) {
       Subscription subscription = subscriptions.get(i);
-      subscription.isBlocked = false;
       if (becameComplete) {
         subscription.checkedOwnership = null;
       }
-      if (!subscription.removed && !subscription.reading) {
-        serveSubscription(subscription);
+      if (!subscription.isIdle() || !prepareRead(subscription, /* hasTurn= */ false)) {
+        continue;
       }
-      isAnyBlocked |= subscription.isBlocked;
+      if (subscription.position >= tailPosition) {
+        tailingSubscriptions.add(subscription);
+      } else {
+        subscription.requestTurn();
+      }
     }
-    if (isAnyBlocked) {
-      // The sort is stable, so the subscriptions of one consumer take turns at its credit.
-      subscriptions.sort(Comparator.comparing(subscription -> !subscription.isBlocked));
+    if (!tailingSubscriptions.isEmpty()) {
+      serveTail(tailingSubscriptions, tailPosition);
     }
-    sharedReads.clear();
     newBlocks = NewBlocks.NONE;
     if (mergeRequested) {
       mergeSubscriptions();
+    }
+  }
+
+  /** Sends a queued subscription its next chunk, or starts to read that. */
+  void serveTurn(Subscription subscription) {
+    if (!subscription.consumer.requestCredit(subscription)) {
+      return;
+    }
+    subscription.isQueued = false;
+    if (!prepareRead(subscription, /* hasTurn= */ true)) {
+      return;
+    }
+    Chunk chunk = reader.acquireChunk(createRequest(subscription));
+    if (chunk == null) {
+      readChunk(subscription);
+    } else {
+      sendChunk(subscription, chunk, /* isTail= */ false);
+      reader.releaseChunk(chunk);
     }
   }
 
@@ -130,11 +146,14 @@ final class StreamSubscribers {
   void onTick(long holdTimeoutNanos) {
     unusedNanos = subscriptions.isEmpty() ? unusedNanos + DataPlaneConfig.TICK_NANOS : 0;
     for (Subscription subscription : subscriptions) {
-      if (subscription.removed || subscription.reading) {
+      if (subscription.removed) {
         continue;
       }
-      if (subscription.hasUnsentAdvance && subscription.consumer.requestWindow(this)) {
+      if (subscription.hasUnsentAdvance && subscription.consumer.hasWindow()) {
         sendAdvance(subscription);
+      }
+      if (subscription.reading) {
+        continue;
       }
       boolean held =
           subscription.checkedOwnership != null
@@ -148,179 +167,125 @@ final class StreamSubscribers {
     mergeSubscriptions();
   }
 
-  private void serveSubscription(Subscription subscription) {
+  /** Advances the subscription as far as needs no records. Returns whether it then needs some. */
+  private boolean prepareRead(Subscription subscription, boolean hasTurn) {
     if (!view.ownership().equals(subscription.checkedOwnership)) {
-      checkOwnership(subscription);
+      checkOwnership(subscription, hasTurn);
     }
-    long afterPosition = subscription.position;
+    if (!subscription.isIdle()) {
+      return false;
+    }
     long maxPosition = getMaxPosition(subscription);
-    if (subscription.removed || subscription.reading || maxPosition <= afterPosition) {
-      return;
+    if (maxPosition <= subscription.position) {
+      subscription.isLagging = false;
+      return false;
     }
-    if (!subscription.consumer.requestWindow(this)) {
-      subscription.isBlocked = true;
-      return;
+    if (subscription.position < view.readablePosition()) {
+      return true;
     }
-    Read read = findCachedRead(afterPosition, maxPosition);
-    if (read != null) {
-      deliverRead(subscription, read);
-      return;
-    }
-    readFromDisk(
-        subscription, afterPosition, Math.min(maxPosition, view.readablePosition()), maxPosition);
+    subscription.hasUnsentAdvance = true;
+    advanceSubscription(subscription, maxPosition);
+    return false;
   }
 
-  private void readFromDisk(
-      Subscription subscription, long afterPosition, long readablePosition, long maxPosition) {
+  private void serveTail(List<Subscription> tailingSubscriptions, long tailPosition) {
+    long deadlineNanos = meter.estimateDurationNanos() + MAX_FLUSH_NANOS;
+    Chunk chunk =
+        reader.createTailChunk(streamId, newBlocks, tailPosition, view.readablePosition());
+    if (chunk == null) {
+      tailingSubscriptions.forEach(Subscription::requestTurn);
+      return;
+    }
+    for (Subscription subscription : tailingSubscriptions) {
+      if (subscription.consumer.hasWindow() && meter.estimateDurationNanos() < deadlineNanos) {
+        sendChunk(subscription, chunk, /* isTail= */ true);
+      } else {
+        subscription.requestTurn();
+      }
+    }
+    chunk.release();
+  }
+
+  private void readChunk(Subscription subscription) {
+    // Waiting for a turn again would never end if the cache keeps evicting the chunk meanwhile.
+    boolean sendsAtOnce = subscription.lastReadPosition == subscription.position;
+    subscription.lastReadPosition = subscription.position;
     subscription.reading = true;
-    blockReader.readFromDisk(
-        streamId,
-        afterPosition,
-        readablePosition,
-        subscription.consumer.getCreditBytes(),
-        createEncoder(subscription, afterPosition, readablePosition, maxPosition),
-        result -> {
+    Consumer<@Nullable Chunk> callback =
+        chunk -> {
           subscription.reading = false;
           if (subscription.removed) {
             return;
           }
-          if (result.isEmpty()) {
+          if (chunk == null) {
             redirectUnavailable(subscription);
-            return;
+          } else if (!sendsAtOnce && !subscription.consumer.hasCatchUpWindow()) {
+            subscription.requestTurn();
+          } else if (prepareRead(subscription, /* hasTurn= */ false)) {
+            sendChunk(subscription, chunk, /* isTail= */ false);
           }
-          DiskRead read = result.get();
-          // The next read overlaps the socket write of this one. It keeps the bounds that were
-          // checked for the first.
-          if (read.throughPosition() < readablePosition
-              && subscription.consumer.hasWindowAfter(read.frame().getPayload().getSize())) {
-            readFromDisk(subscription, read.throughPosition(), readablePosition, maxPosition);
-          }
-          sendFrame(subscription, read.frame(), read.throughPosition());
-          requestService();
-        },
-        () -> {
-          subscription.reading = false;
-          if (!subscription.removed) {
-            redirectUnavailable(subscription);
-          }
-        });
+        };
+    reader.readChunks(
+        List.of(createRequest(subscription)),
+        getMaxPosition(subscription),
+        subscription.consumer.getCreditBytes(),
+        chunks -> callback.accept(chunks.chunksByStreamId().get(streamId)),
+        () -> callback.accept(null));
   }
 
-  /** The encoder runs on a disk thread, so that a replay delays no live subscriber of this loop. */
-  private static Function<List<Block>, Optional<DiskRead>> createEncoder(
-      Subscription subscription, long afterPosition, long readablePosition, long maxPosition) {
-    IntervalSet intervals = subscription.intervals;
-    boolean compresses = subscription.consumer.acceptsCompression();
-    boolean positionsOnly = subscription.consumer.isPositionsOnly();
-    return blocks -> {
-      if (blocks.isEmpty()) {
-        return Optional.empty();
-      }
-      long throughPosition = findThroughPosition(blocks, readablePosition, maxPosition);
-      DeliveryFrame frame =
-          positionsOnly
-              ? encodeFirstPosition(intervals, afterPosition, throughPosition, blocks)
-              : encodeFrame(intervals, afterPosition, throughPosition, blocks);
-      if (compresses) {
-        var _ = frame.getCompressedPayload();
-      }
-      return Optional.of(new DiskRead(frame, throughPosition));
-    };
+  private ChunkReader.Request createRequest(Subscription subscription) {
+    return new ChunkReader.Request(streamId, view, subscription.intervals, subscription.position);
   }
 
   private long getMaxPosition(Subscription subscription) {
     return view.limitPosition(subscription.ownedThroughPosition);
   }
 
-  private @Nullable List<Block> readCachedBlocks(long afterPosition, long throughPosition) {
-    return newBlocks.matchesPositions(afterPosition, throughPosition)
-        ? newBlocks.blocks()
-        : blockReader.readCached(streamId, afterPosition, throughPosition);
-  }
-
-  private @Nullable Read findCachedRead(long afterPosition, long maxPosition) {
-    ReadKey key = new ReadKey(afterPosition, maxPosition);
-    Read read = sharedReads.get(key);
-    if (read == null) {
-      long readablePosition = Math.min(maxPosition, view.readablePosition());
-      List<Block> blocks =
-          afterPosition >= readablePosition
-              ? List.of()
-              : readCachedBlocks(afterPosition, readablePosition);
-      if (blocks == null) {
-        return null;
-      }
-      read =
-          new Read(
-              blocks, findThroughPosition(blocks, readablePosition, maxPosition), new HashMap<>());
-      if (sharedReads.size() == MAX_SHARED_READ_COUNT) {
-        sharedReads.clear();
-      }
-      sharedReads.put(key, read);
-    }
-    return read;
-  }
-
-  private static long findThroughPosition(
-      List<Block> blocks, long readablePosition, long maxPosition) {
-    boolean stoppedEarly =
-        !blocks.isEmpty() && blocks.getLast().getLastPosition() < readablePosition;
-    return stoppedEarly ? blocks.getLast().getLastPosition() : maxPosition;
-  }
-
-  private void deliverRead(Subscription subscription, Read read) {
+  private void sendChunk(Subscription subscription, Chunk chunk, boolean isTail) {
+    long maxPosition = getMaxPosition(subscription);
+    long readablePosition = Math.min(maxPosition, view.readablePosition());
+    DeliveryEncoder.Part part =
+        new DeliveryEncoder.Part(
+            chunk, subscription.position, Math.min(readablePosition, chunk.getThroughPosition()));
+    subscription.isLagging = part.throughPosition() < readablePosition;
+    long throughPosition = subscription.isLagging ? part.throughPosition() : maxPosition;
+    Selection selection = subscription.createSelection();
+    // Only compression costs enough to spend the cache's memory on a frame.
     DeliveryFrame frame =
-        subscription.consumer.isPositionsOnly()
-            ? encodeFirstPosition(
-                subscription.intervals,
-                subscription.position,
-                read.throughPosition(),
-                read.blocks())
-            : read.frames().get(subscription.intervals);
-    if (frame == null) {
-      frame =
-          encodeFrame(
-              subscription.intervals, subscription.position, read.throughPosition(), read.blocks());
-      read.frames().put(subscription.intervals, frame);
-    }
-    sendFrame(subscription, frame, read.throughPosition());
-  }
-
-  private void sendFrame(Subscription subscription, DeliveryFrame frame, long throughPosition) {
-    subscription.position = throughPosition;
-    subscription.hasUnsentAdvance = frame.getRecordCount() == 0;
-    if (frame.getRecordCount() > 0) {
+        (isTail || selection.compressed()) && throughPosition == part.throughPosition()
+            ? encoder.encodeSharedFrame(selection, part)
+            : encoder.encodeFrame(selection, List.of(part), throughPosition);
+    subscription.hasUnsentAdvance = frame.recordCount() == 0;
+    if (frame.recordCount() > 0) {
       subscription.consumer.sendDelivery(frame);
+    } else {
+      frame.release();
     }
+    advanceSubscription(subscription, throughPosition);
+    if (subscription.isLagging
+        && !selection.positionsOnly()
+        && subscription.consumer.getCreditBytes() > 0) {
+      reader.readAhead(createRequest(subscription), maxPosition);
+    }
+  }
+
+  private void advanceSubscription(Subscription subscription, long position) {
+    subscription.position = position;
     if (!subscription.isOwned()) {
-      checkOwnership(subscription);
+      checkOwnership(subscription, /* hasTurn= */ false);
     }
-    if (getMaxPosition(subscription) > subscription.position) {
-      requestService();
+    if (subscription.isIdle() && getMaxPosition(subscription) > position) {
+      subscription.requestTurn();
     }
-  }
-
-  private static DeliveryFrame encodeFrame(
-      IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
-    WireWriter payload = new WireWriter();
-    int recordCount = Delivery.write(payload, intervals, afterPosition, throughPosition, blocks);
-    return new DeliveryFrame(payload, recordCount);
-  }
-
-  private static DeliveryFrame encodeFirstPosition(
-      IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
-    WireWriter payload = new WireWriter();
-    Delivery.Part part = new Delivery.Part(afterPosition, throughPosition, blocks);
-    return new DeliveryFrame(payload, Delivery.writeFirstPosition(payload, intervals, part));
   }
 
   /** Narrows the subscription to its owned intervals, or to its awaited ones if none is owned. */
-  private void checkOwnership(Subscription subscription) {
+  private void checkOwnership(Subscription subscription, boolean hasTurn) {
     OwnershipCheck check = new OwnershipCheck(subscription, view);
-    // The frames of a chain of handoffs have whole records.
+    // A reader of positions needs only the first frame.
     if (!check.redirected.isEmpty()
         && !subscription.consumer.isPositionsOnly()
-        && tryFollowHandoffs(subscription, check)) {
+        && tryFollowHandoffs(subscription, check, hasTurn)) {
       return;
     }
     subscription.followedHandoffs = false;
@@ -343,12 +308,13 @@ final class StreamSubscribers {
     mergeRequested = true;
     if (!check.awaited.isEmpty()) {
       IntervalSet awaited = IntervalSet.copyOf(check.awaited);
-      add(new Subscription(subscription.consumer, awaited, subscription.position));
+      add(new Subscription(this, subscription.consumer, awaited, subscription.position));
     }
   }
 
   /** Returns false unless an interval that would be redirected has been handed off again since. */
-  private boolean tryFollowHandoffs(Subscription subscription, OwnershipCheck check) {
+  private boolean tryFollowHandoffs(
+      Subscription subscription, OwnershipCheck check, boolean hasTurn) {
     Map<Long, StreamView> views = subscription.consumer.getRecentViews();
     if (check.redirected.values().stream()
         .noneMatch(
@@ -357,7 +323,8 @@ final class StreamSubscribers {
     }
     subscription.checkedOwnership = null;
     subscription.ownedThroughPosition = 0;
-    if (!subscription.consumer.requestWindow(this)) {
+    if (!hasTurn) {
+      subscription.requestTurn();
       return true;
     }
     HandoffChains chains =
@@ -365,51 +332,53 @@ final class StreamSubscribers {
     IntervalSet otherIntervals = subscription.intervals.subtract(chains.getIntervals());
     if (!otherIntervals.isEmpty()) {
       Subscription other =
-          new Subscription(subscription.consumer, otherIntervals, subscription.position);
+          new Subscription(this, subscription.consumer, otherIntervals, subscription.position);
       other.hasUnsentAdvance = subscription.hasUnsentAdvance;
       other.followedHandoffs = subscription.followedHandoffs;
       add(other);
       subscription.intervals = chains.getIntervals();
     }
     subscription.reading = true;
-    blockReader.readStreams(
-        chains.listReads(),
+    reader.readChunks(
+        chains.listRequests(),
         chains.getEndPosition(),
-        blocks -> deliverChains(subscription, chains, blocks),
+        subscription.consumer.getCreditBytes(),
+        chunks -> deliverChains(subscription, chains, chunks),
         () ->
             deliverChains(
-                subscription,
-                chains,
-                new BlockReader.CombinedBlocks(Map.of(), subscription.position)));
+                subscription, chains, new ChunkReader.Chunks(Map.of(), subscription.position)));
     return true;
   }
 
   private void deliverChains(
-      Subscription subscription, HandoffChains chains, BlockReader.CombinedBlocks blocks) {
+      Subscription subscription, HandoffChains chains, ChunkReader.Chunks chunks) {
     subscription.reading = false;
-    requestService();
-    if (subscription.removed || blocks.throughPosition() == subscription.position) {
-      // A block is unreadable. After a redirect, the consumer can try that stream's other replicas.
-      subscription.consumer.clearRecentStreams();
+    if (subscription.removed) {
       return;
     }
-    subscription.position = blocks.throughPosition();
-    subscription.followedHandoffs = true;
-    subscription.hasUnsentAdvance = false;
-    chains
-        .encodeFrames(subscription.position, blocks.blocksByStreamId())
-        .forEach(subscription.consumer::sendDelivery);
+    if (chunks.throughPosition() == subscription.position) {
+      // A block is unreadable. After a redirect, the consumer can try that stream's other replicas.
+      subscription.consumer.clearRecentStreams();
+    } else {
+      subscription.position = chunks.throughPosition();
+      subscription.followedHandoffs = true;
+      subscription.hasUnsentAdvance = false;
+      subscription.isLagging = true;
+      chains
+          .encodeFrames(encoder, subscription.createSelection(), chunks)
+          .forEach(subscription.consumer::sendDelivery);
+    }
+    subscription.requestTurn();
   }
 
-  private static void sendAdvance(Subscription subscription) {
+  private void sendAdvance(Subscription subscription) {
     subscription.hasUnsentAdvance = false;
     subscription.consumer.sendDelivery(
-        encodeFrame(
-            subscription.intervals, subscription.position, subscription.position, List.of()));
+        encoder.encodeFrame(subscription.createSelection(), List.of(), subscription.position));
   }
 
   private void redirectUnavailable(Subscription subscription) {
-    subscription.removed = true;
+    subscription.markRemoved();
     subscription.consumer.sendRedirect(
         subscription.intervals, Redirect.newBuilder().setStreamId(streamId));
   }
@@ -432,7 +401,7 @@ final class StreamSubscribers {
             .addAll(subscription.intervals.getIntervals());
         target.hasUnsentAdvance |= subscription.hasUnsentAdvance;
         target.checkedOwnership = null;
-        subscription.removed = true;
+        subscription.markRemoved();
         requestService();
       }
     }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The intervals that one consumer reads from one stream at one position. */
 final class Subscription {
+  final StreamSubscribers stream;
   final ConsumeConnection consumer;
   IntervalSet intervals;
 
@@ -20,7 +21,7 @@ final class Subscription {
   /** The stream owns all the intervals from position through this position. */
   long ownedThroughPosition;
 
-  /** A disk read is in flight, until which only the read before it may change this subscription. */
+  /** A read is in flight, until whose end the intervals and the position must not change. */
   boolean reading;
 
   /** The position was reached along {@link HandoffChains}, so other streams may own intervals. */
@@ -29,15 +30,44 @@ final class Subscription {
   /** How long the replica has been unable to advance the subscription. */
   long heldNanos;
 
-  /** The latest service had records for it, but its consumer had no window. */
-  boolean isBlocked;
+  /** It waits for credit or for its turn at the socket, and flushes skip it. */
+  boolean isQueued;
+
+  /** Its latest turn did not reach the readable position. */
+  boolean isLagging;
+
+  /** The position after which the latest read for it began. */
+  long lastReadPosition = -1;
 
   boolean removed;
 
-  Subscription(ConsumeConnection consumer, IntervalSet intervals, long position) {
+  Subscription(
+      StreamSubscribers stream, ConsumeConnection consumer, IntervalSet intervals, long position) {
+    this.stream = stream;
     this.consumer = consumer;
     this.intervals = intervals;
     this.position = position;
+  }
+
+  Selection createSelection() {
+    return consumer.createSelection(intervals);
+  }
+
+  boolean isIdle() {
+    return !removed && !reading && !isQueued;
+  }
+
+  /** One turn may be all that a live consumer needs, so it bypasses the lagging subscriptions. */
+  void requestTurn() {
+    isQueued = true;
+    consumer.getSocket().addSubscription(this, /* isUrgent= */ !isLagging);
+  }
+
+  void markRemoved() {
+    removed = true;
+    if (isQueued) {
+      consumer.cancelTurn(this);
+    }
   }
 
   boolean isOwned() {

@@ -3,7 +3,6 @@ package io.rangelog.broker.security;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Redirect;
@@ -12,6 +11,7 @@ import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.SharedBuffer;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -94,8 +94,13 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
-  public void sendShared(FrameType type, WireWriter payload) {
-    connection.sendShared(type, payload);
+  public void sendShared(FrameType type, byte[] header, SharedBuffer body) {
+    connection.sendShared(type, header, body);
+  }
+
+  @Override
+  public void notifyWhenDrained(long maxQueuedBytes, Runnable callback) {
+    connection.notifyWhenDrained(maxQueuedBytes, callback);
   }
 
   @Override

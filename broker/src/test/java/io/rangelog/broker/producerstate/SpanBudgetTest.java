@@ -177,6 +177,7 @@ class SpanBudgetTest {
             defaults.maxBlockBytes(),
             defaults.maxBufferedBytes(),
             defaults.maxReadBytes(),
+            defaults.chunkCacheBytes(),
             defaults.maxFlushDelayNanos(),
             defaults.repairBytesPerSecond(),
             maxProducerCount,

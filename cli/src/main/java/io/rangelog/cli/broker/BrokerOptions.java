@@ -177,10 +177,18 @@ final class BrokerOptions {
     if (defaults.dataPlane().maxBufferedBytes() > limits.heapBytes() / 4) {
       tuningValues.putIfAbsent("dataPlane.maxBufferedBytes", Long.toString(limits.heapBytes() / 4));
     }
+    TuningBounds bounds = new TuningBounds(limits);
+    long tailCacheBytes =
+        TuningValues.applyValues(defaults, BrokerConfig.class, tuningValues, bounds)
+            .storage()
+            .tailCacheBytes();
+    limits.requireMemoryFor(tailCacheBytes);
+    tuningValues.putIfAbsent(
+        "dataPlane.chunkCacheBytes",
+        Long.toString(limits.computeDefaultChunkCacheBytes(tailCacheBytes)));
     BrokerConfig config =
-        TuningValues.applyValues(
-            defaults, BrokerConfig.class, tuningValues, new TuningBounds(limits));
-    limits.requireMemoryFor(config.storage().tailCacheBytes());
+        TuningValues.applyValues(defaults, BrokerConfig.class, tuningValues, bounds);
+    limits.requireMemoryForChunkCache(config.dataPlane().chunkCacheBytes(), tailCacheBytes);
     return config;
   }
 

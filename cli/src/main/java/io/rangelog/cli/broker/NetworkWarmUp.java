@@ -1,7 +1,6 @@
 package io.rangelog.cli.broker;
 
 import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
@@ -9,6 +8,7 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.SharedBuffer;
 import io.rangelog.runtime.netty.NettyRuntime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,16 +71,20 @@ final class NetworkWarmUp {
   }
 
   private void start() {
-    network.listen(address, _ -> new Network.Accept(loop, Server::new));
+    network.listen(
+        address, _ -> new Network.Accept(loop, connection -> new Server(loop, connection)));
     for (int i = 0; i < CONCURRENT_CONNECTION_COUNT; i++) {
       loop.execute(Client::new);
     }
   }
 
-  private record Server(Connection connection) implements ConnectionHandler {
+  private record Server(EventLoop loop, Connection connection) implements ConnectionHandler {
     @Override
     public void onFrame(FrameType type, byte[] payload) {
-      connection.sendShared(type, new WireWriter().writeBytes(payload));
+      SharedBuffer body = loop.allocateBuffer(payload.length);
+      body.createView().put(payload);
+      connection.sendShared(type, new byte[0], body);
+      body.release();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.rangelog.cli.broker;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.rangelog.runtime.HeapBudget;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -15,6 +16,8 @@ record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long de
   // The lowest limits with which a broker has withstood a producer at full speed.
   private static final long MIN_HEAP_BYTES = 128 << 20;
   private static final long MIN_DIRECT_BYTES = 64 << 20;
+
+  private static final long MIN_CHUNK_CACHE_BYTES = 2 << 20;
 
   private static final int MIN_DESCRIPTOR_COUNT = 512;
 
@@ -82,6 +85,32 @@ record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long de
    */
   long computeSharedDirectBytes() {
     return directBytes / 4 * 3;
+  }
+
+  /**
+   * Returns the default size of the chunk cache: a quarter of the memory that the heap and the tail
+   * cache leave, within {@link #computeMaxChunkCacheBytes} and a quarter of the off-heap limit.
+   */
+  long computeDefaultChunkCacheBytes(long tailCacheBytes) {
+    long freeBytes = Math.min(directBytes, memoryBytes - heapBytes - tailCacheBytes);
+    return Math.clamp(
+        freeBytes / 4, MIN_CHUNK_CACHE_BYTES, computeMaxChunkCacheBytes(tailCacheBytes));
+  }
+
+  void requireMemoryForChunkCache(long chunkCacheBytes, long tailCacheBytes) {
+    long maxBytes = computeMaxChunkCacheBytes(tailCacheBytes);
+    if (chunkCacheBytes > maxBytes) {
+      throw new IllegalArgumentException(
+          "dataPlane.chunkCacheBytes must be at most %d, but is %d: the machine or container has %d MiB, %s"
+              .formatted(maxBytes, chunkCacheBytes, memoryBytes >> 20, describeMemory()));
+    }
+  }
+
+  /** Leaves the clients' default buffers, and a third of the rest for fragmentation. */
+  private long computeMaxChunkCacheBytes(long tailCacheBytes) {
+    long clientBytes = HeapBudget.computeBaseBytes(heapBytes) / 2;
+    long offHeapBytes = Math.min(computeSharedDirectBytes() - clientBytes, memoryBytes - heapBytes);
+    return Math.max(MIN_CHUNK_CACHE_BYTES, (offHeapBytes - tailCacheBytes) / 3 * 2);
   }
 
   String describeMemory() {

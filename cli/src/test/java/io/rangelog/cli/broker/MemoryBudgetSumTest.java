@@ -202,6 +202,10 @@ final class MemoryBudgetSumTest {
               * BYTES_PER_SPAN);
       // The admission queue, the records as a leader and as a follower, and the held records.
       bytesByName.put("heap: records", dataPlane.maxBufferedBytes() * (1.5 + 1 + 1 + 0.25));
+      bytesByName.put("direct: chunk cache", dataPlane.chunkCacheBytes());
+      bytesByName.put(
+          "heap: chunk cache",
+          dataPlane.chunkCacheBytes() / readLimit("broker.delivery.Chunk.HEAP_WEIGHT"));
       bytesByName.put("direct: tail cache", config.storage().tailCacheBytes());
     }
 

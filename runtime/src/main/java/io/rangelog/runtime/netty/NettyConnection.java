@@ -11,7 +11,6 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireVersion;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.HelloResponse;
@@ -19,6 +18,7 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.SharedBuffer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
   private static final int MIN_BUFFER_BYTES = 1 << 10;
   private static final int MAX_SPARE_BUFFER_BYTES = 256 << 10;
-
-  /** Copying a smaller payload costs less than sharing it. */
-  private static final int MIN_SHARED_BYTES = 1 << 10;
 
   private final NettyLoop loop;
   private final String peerAddress;
@@ -60,6 +57,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean lastFrameWasFast;
 
   private int wireVersion = WireVersion.MIN_CLIENT;
+  private @Nullable Runnable drainCallback;
+  private long drainThresholdBytes;
   private boolean handshakeComplete;
   private boolean closed;
   private boolean readEnabled = true;
@@ -146,14 +145,41 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public void send(FrameType type, byte[] array, int offset, int length) {
+    checkPayloadLength(type, length);
+    if (!closed) {
+      startFrame(type, length, length).writeBytes(array, offset, length);
+    }
+  }
+
+  @Override
+  public void sendShared(FrameType type, byte[] header, SharedBuffer body) {
+    int length = header.length + body.getSizeBytes();
+    checkPayloadLength(type, length);
+    if (closed) {
+      return;
+    }
+    if (!(body instanceof DirectSharedBuffer directBody)) {
+      startFrame(type, length, length).writeBytes(header).writeBytes(body.createView());
+      return;
+    }
+    ByteBuf buffer = startFrame(type, length, header.length).writeBytes(header);
+    // Its free space moves behind the body, which saves an allocation per session.
+    unflushedBuffers.removeLast();
+    unflushedBuffers.add(buffer.readRetainedSlice(buffer.readableBytes()));
+    unflushedBuffers.add(directBody.createRetainedSlice());
+    unflushedBuffers.add(buffer);
+  }
+
+  private static void checkPayloadLength(FrameType type, int length) {
     if (length > Limits.MAX_FRAME_BYTES) {
       throw new IllegalArgumentException(
           type + " frame length " + length + " exceeds " + Limits.MAX_FRAME_BYTES + " bytes");
     }
-    if (closed) {
-      return;
-    }
-    int frameBytes = FrameDecoder.HEADER_BYTES + length;
+  }
+
+  /** Returns the last unflushed buffer, which has room for {@code copiedBytes} of the payload. */
+  private ByteBuf startFrame(FrameType type, int length, int copiedBytes) {
+    int frameBytes = FrameDecoder.HEADER_BYTES + copiedBytes;
     ByteBuf buffer = unflushedBuffers.peekLast();
     if (buffer == null || buffer.writableBytes() < frameBytes) {
       // A further buffer in the same gathering write is cheaper than copying to grow this one.
@@ -162,36 +188,24 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       buffer = PooledByteBufAllocator.DEFAULT.directBuffer(capacity);
       unflushedBuffers.add(buffer);
     }
-    FrameDecoder.writeHeader(buffer, type, length).writeBytes(array, offset, length);
     unflushedBytes += frameBytes;
-    queuedBytes += frameBytes;
+    queuedBytes += FrameDecoder.HEADER_BYTES + length;
     requestFlush();
+    return FrameDecoder.writeHeader(buffer, type, length);
   }
 
   @Override
-  public void sendShared(FrameType type, WireWriter payload) {
-    if (closed
-        || payload.getSize() < MIN_SHARED_BYTES
-        || payload.getSize() > Limits.MAX_FRAME_BYTES) {
-      send(type, payload);
-      return;
+  public void notifyWhenDrained(long maxQueuedBytes, Runnable callback) {
+    drainThresholdBytes = maxQueuedBytes;
+    drainCallback = callback;
+    notifyIfDrained();
+  }
+
+  private void notifyIfDrained() {
+    if (drainCallback != null && queuedBytes <= drainThresholdBytes) {
+      loop.execute(drainCallback);
+      drainCallback = null;
     }
-    // A slice has no writable bytes, so a later frame never goes into the shared buffer.
-    ByteBuf frame = loop.getSharedFrame(type, payload).retainedSlice();
-    ByteBuf previous = unflushedBuffers.peekLast();
-    if (previous != null && previous.isWritable()) {
-      // Its free space moves behind the shared frame, which saves an allocation per session.
-      unflushedBuffers.removeLast();
-      if (previous.isReadable()) {
-        unflushedBuffers.add(previous.readRetainedSlice(previous.readableBytes()));
-      }
-      unflushedBuffers.add(frame);
-      unflushedBuffers.add(previous);
-    } else {
-      unflushedBuffers.add(frame);
-    }
-    queuedBytes += frame.readableBytes();
-    requestFlush();
   }
 
   @Override
@@ -260,6 +274,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     ByteBuf buffer;
     while ((buffer = unflushedBuffers.poll()) != null) {
       int sizeBytes = buffer.readableBytes();
+      if (sizeBytes == 0) {
+        buffer.release();
+        continue;
+      }
       openChannel
           .write(buffer)
           .addListener(
@@ -271,6 +289,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 } else if (reportedBytes > 0) {
                   reportBufferedBytes();
                 }
+                notifyIfDrained();
               });
     }
     openChannel.flush();

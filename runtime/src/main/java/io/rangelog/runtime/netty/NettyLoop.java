@@ -1,21 +1,17 @@
 package io.rangelog.runtime.netty;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.ScheduledFuture;
-import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.LoopUsage;
+import io.rangelog.runtime.SharedBuffer;
 import io.rangelog.runtime.StarvationEstimator;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -29,13 +25,15 @@ final class NettyLoop implements EventLoop {
   /** Bounds how long tasks that queue further tasks can delay the next I/O pass. */
   private static final long FOLLOW_UP_TASK_BUDGET_NANOS = 200_000;
 
+  /** Copying a smaller buffer to each connection costs less than sharing it. */
+  private static final int MIN_DIRECT_BUFFER_BYTES = 1 << 10;
+
   static final long STOP_TIMEOUT_SECONDS = 10;
 
   private final PassExecutor executor;
   private final Consumer<Throwable> fatalErrorHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
-  private final IdentityHashMap<WireWriter, ByteBuf> sharedFrames = new IdentityHashMap<>();
   private final long createdNanos = System.nanoTime();
   private final AtomicLong busyNanos = new AtomicLong();
   private final AtomicLong timerCount = new AtomicLong();
@@ -146,16 +144,11 @@ final class NettyLoop implements EventLoop {
     unflushedConnections.add(connection);
   }
 
-  /** Returns the encoded frame, which the loop releases at the end of the current pass. */
-  ByteBuf getSharedFrame(FrameType type, WireWriter payload) {
-    ByteBuf frame = sharedFrames.get(payload);
-    if (frame == null) {
-      int length = payload.getSize();
-      frame = PooledByteBufAllocator.DEFAULT.directBuffer(FrameDecoder.HEADER_BYTES + length);
-      FrameDecoder.writeHeader(frame, type, length).writeBytes(payload.getArray(), 0, length);
-      sharedFrames.put(payload, frame);
-    }
-    return frame;
+  @Override
+  public SharedBuffer allocateBuffer(int sizeBytes) {
+    return sizeBytes < MIN_DIRECT_BUFFER_BYTES
+        ? EventLoop.super.allocateBuffer(sizeBytes)
+        : DirectSharedBuffer.allocate(sizeBytes);
   }
 
   IoEventLoop getExecutor() {
@@ -205,10 +198,6 @@ final class NettyLoop implements EventLoop {
       while ((connection = unflushedConnections.poll()) != null) {
         runGuarded(connection::flush);
         LoopMetrics.PROCESS.countSocketWrite();
-      }
-      if (!sharedFrames.isEmpty()) {
-        sharedFrames.values().forEach(ByteBuf::release);
-        sharedFrames.clear();
       }
       inPass = false;
       busyNanos.addAndGet(System.nanoTime() - passStartNanos);

@@ -177,6 +177,7 @@ final class RunBuilder {
         defaults.maxBlockBytes(),
         defaults.maxBufferedBytes(),
         maxReadBytes,
+        defaults.chunkCacheBytes(),
         defaults.maxFlushDelayNanos(),
         repairBytesPerSecond,
         maxProducerCount,

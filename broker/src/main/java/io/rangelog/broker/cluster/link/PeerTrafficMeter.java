@@ -1,7 +1,6 @@
 package io.rangelog.broker.cluster.link;
 
 import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
@@ -10,6 +9,7 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.SharedBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -132,9 +132,14 @@ public final class PeerTrafficMeter {
     }
 
     @Override
-    public void sendShared(FrameType type, WireWriter payload) {
-      sentBytes.add(FRAME_HEADER_BYTES + (long) payload.getSize());
-      connection.sendShared(type, payload);
+    public void sendShared(FrameType type, byte[] header, SharedBuffer body) {
+      sentBytes.add(FRAME_HEADER_BYTES + (long) header.length + body.getSizeBytes());
+      connection.sendShared(type, header, body);
+    }
+
+    @Override
+    public void notifyWhenDrained(long maxQueuedBytes, Runnable callback) {
+      connection.notifyWhenDrained(maxQueuedBytes, callback);
     }
 
     @Override
