@@ -33,6 +33,9 @@ final class DeliveryWorker {
 
   private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
 
+  /** Fewer, larger frames for tailing subscribers leave more of the loop to lagging ones. */
+  private static final int BACKLOG_FLUSH_DELAY_FACTOR = 4;
+
   private final DataPlaneConfig config;
   private final FlushPolicy flushPolicy;
   private final EventLoop loop;
@@ -157,6 +160,9 @@ final class DeliveryWorker {
             writeCount * FLUSH_DELAY_NANOS_PER_CONNECTION
                 + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
             config.maxFlushDelayNanos());
+    if (catchUpScheduler.hasBacklog()) {
+      minDelayNanos *= BACKLOG_FLUSH_DELAY_FACTOR;
+    }
     int pacedWriteCount = Math.max(0, meter.getSocketCount() - UNPACED_WRITE_COUNT);
     long delayNanos = Math.max(minDelayNanos, flushPolicy.getIntervalNanos(pacedWriteCount));
     if (delayNanos >= MIN_FLUSH_DELAY_NANOS) {
