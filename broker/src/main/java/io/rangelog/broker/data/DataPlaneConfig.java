@@ -61,7 +61,7 @@ public record DataPlaneConfig(
         /* maxBlockBytes= */ 256 << 10,
         /* maxBufferedBytes= */ 48 << 20,
         /* maxReadBytes= */ 256 << 10,
-        /* chunkCacheBytes= */ 64 << 20,
+        /* chunkCacheBytes= */ 1 << 30,
         /* maxFlushDelayNanos= */ 6_000_000,
         /* repairBytesPerSecond= */ 50 << 20,
         /* maxProducerCount= */ (int)

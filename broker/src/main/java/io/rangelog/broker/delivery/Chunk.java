@@ -1,5 +1,6 @@
 package io.rangelog.broker.delivery;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HeaderFilter;
@@ -23,12 +24,13 @@ import java.util.function.Supplier;
  */
 final class Chunk extends ReferenceCounted {
   /** A heap byte weighs this many direct bytes, so one limit on the weight bounds both. */
-  private static final int HEAP_WEIGHT = 16;
+  private static final int HEAP_WEIGHT = 64;
 
-  /** The objects around a buffer or a filter's result, and their entries in maps. */
+  /** The objects around a buffer or a frame, and their entries in maps. */
   private static final int OBJECT_HEAP_BYTES = 400;
 
   private static final int INTERVAL_HEAP_BYTES = 48;
+  private static final int MATCHES_HEAP_BYTES = 128;
 
   record FrameKey(Selection selection, long afterPosition, long throughPosition) {}
 
@@ -36,7 +38,10 @@ final class Chunk extends ReferenceCounted {
   private final long throughPosition;
   private final SharedBuffer slices;
   private final ChunkIndex index;
-  private final Map<HeaderFilter, BitSet> matchesByFilter = new HashMap<>();
+
+  /** By encoded filter, which is far smaller than a parsed one. */
+  private final Map<ByteString, BitSet> matchesByFilter = new HashMap<>();
+
   private final Map<FrameKey, DeliveryFrame> frames = new HashMap<>();
   private long directBytes;
   private long heapBytes;
@@ -98,12 +103,12 @@ final class Chunk extends ReferenceCounted {
    * @param scratchArrays returns an array of at least the given length
    */
   synchronized BitSet findMatches(HeaderFilter filter, IntFunction<byte[]> scratchArrays) {
-    BitSet matches = matchesByFilter.get(filter);
+    ByteString key = filter.toProto().toByteString();
+    BitSet matches = matchesByFilter.get(key);
     if (matches == null) {
       matches = evaluateFilter(filter, scratchArrays.apply(slices.getSizeBytes()));
-      matchesByFilter.put(filter, matches);
-      addWeight(
-          0, OBJECT_HEAP_BYTES + matches.size() / Byte.SIZE + Selection.estimateHeapBytes(filter));
+      matchesByFilter.put(key, matches);
+      addWeight(0, (long) MATCHES_HEAP_BYTES + matches.size() / Byte.SIZE + key.size());
     }
     return matches;
   }
@@ -115,7 +120,8 @@ final class Chunk extends ReferenceCounted {
       frame = encoder.get();
       frames.put(key, frame);
       long intervalCount = key.selection().intervals().getIntervals().size();
-      addWeight(0, OBJECT_HEAP_BYTES + intervalCount * INTERVAL_HEAP_BYTES);
+      long filterBytes = Selection.estimateHeapBytes(key.selection().filter());
+      addWeight(0, OBJECT_HEAP_BYTES + intervalCount * INTERVAL_HEAP_BYTES + filterBytes);
       if (!frame.body().equals(slices)) {
         addWeight(frame.body());
       }
