@@ -14,6 +14,7 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Subscribe;
@@ -166,6 +167,7 @@ final class ConsumeConnection implements ConnectionHandler {
 
   private void onSubscribe(Subscribe request) {
     positionsOnly |= request.getPositionsOnly();
+    setFilter(request.getFilter());
     Map<Long, List<HashInterval>> intervalsByPosition = new TreeMap<>();
     for (IntervalPosition entry : request.getPositionsList()) {
       if (entry.getPosition() < 0 || entry.getPosition() > SpanSet.MAX_VALUE) {
@@ -188,8 +190,22 @@ final class ConsumeConnection implements ConnectionHandler {
     reportStateBytes();
   }
 
+  /** The access check sees one request at a time, so no request may inherit another's filter. */
+  private void setFilter(Filter requested) {
+    if (requested.equals(filter.toProto())) {
+      return;
+    }
+    HeaderFilter newFilter = HeaderFilter.fromProto(requested);
+    if (subscriptionCount > 0 && !newFilter.equals(filter)) {
+      throw new MalformedDataException("the subscriptions of a session have different filters");
+    }
+    filter = newFilter;
+  }
+
   private void reportStateBytes() {
-    connection.setStateBytes((long) subscriptionNumbers.getStepCount() * HEAP_BYTES_PER_STEP);
+    connection.setStateBytes(
+        (long) subscriptionNumbers.getStepCount() * HEAP_BYTES_PER_STEP
+            + Selection.estimateHeapBytes(filter));
   }
 
   private void registerInterval(HashInterval interval) {

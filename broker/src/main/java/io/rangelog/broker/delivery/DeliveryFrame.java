@@ -8,6 +8,7 @@ import io.rangelog.runtime.SharedBuffer;
  *
  * @param uncompressedBytes what the frame takes of a consumer's memory, and so of its credit
  */
+@SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
 record DeliveryFrame(
     FrameType type, byte[] header, SharedBuffer body, int recordCount, int uncompressedBytes) {
   DeliveryFrame(byte[] header, SharedBuffer body, int recordCount) {

@@ -88,7 +88,10 @@ final class AccessRules {
 
   /** Returns the rights on the stream's topic, any of which allows {@code request}. */
   static List<Right> getTopicRights(Subscribe request) {
-    return request.getPositionsOnly() ? LAG_RIGHTS : getTopicRights(FrameType.SUBSCRIBE);
+    // A series of filters would reveal header values.
+    return request.getPositionsOnly() && !request.hasFilter()
+        ? LAG_RIGHTS
+        : getTopicRights(FrameType.SUBSCRIBE);
   }
 
   /** Returns the rights on a frame's topic, any of which allows it; none if it names no topic. */

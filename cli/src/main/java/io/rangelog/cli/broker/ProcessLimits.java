@@ -88,13 +88,13 @@ record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long de
   }
 
   /**
-   * Returns the default size of the chunk cache: a quarter of the memory that the heap and the tail
-   * cache leave, within {@link #computeMaxChunkCacheBytes} and a quarter of the off-heap limit.
+   * Returns the default size of the chunk cache: a fifth of the memory that the heap and the tail
+   * cache leave, within {@link #computeMaxChunkCacheBytes} and a fifth of the off-heap limit.
    */
   long computeDefaultChunkCacheBytes(long tailCacheBytes) {
     long freeBytes = Math.min(directBytes, memoryBytes - heapBytes - tailCacheBytes);
     return Math.clamp(
-        freeBytes / 4, MIN_CHUNK_CACHE_BYTES, computeMaxChunkCacheBytes(tailCacheBytes));
+        freeBytes / 5, MIN_CHUNK_CACHE_BYTES, computeMaxChunkCacheBytes(tailCacheBytes));
   }
 
   void requireMemoryForChunkCache(long chunkCacheBytes, long tailCacheBytes) {
