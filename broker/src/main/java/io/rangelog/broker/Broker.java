@@ -95,7 +95,7 @@ public final class Broker {
     accessControl =
         tokens == null
             ? null
-            : new AccessControl(tokens, runtime.controlLoop(), clusterNode::routeRequest);
+            : new AccessControl(tokens, features, runtime.controlLoop(), clusterNode::routeRequest);
   }
 
   /** Recovers the data directory, which blocks, and lets every client do everything. */
@@ -131,7 +131,17 @@ public final class Broker {
       BrokerRuntime runtime,
       Storage storage,
       IntFunction<ShardStateMachine<?>> shardFactory) {
-    return new Broker(config, runtime, storage, shardFactory, null).listenAndJoin();
+    return start(config, runtime, storage, shardFactory, null);
+  }
+
+  /** Like the other overload with {@code shardFactory}, and checks {@code tokens} unless null. */
+  public static Broker start(
+      BrokerConfig config,
+      BrokerRuntime runtime,
+      Storage storage,
+      IntFunction<ShardStateMachine<?>> shardFactory,
+      @Nullable TokenTable tokens) {
+    return new Broker(config, runtime, storage, shardFactory, tokens).listenAndJoin();
   }
 
   /**

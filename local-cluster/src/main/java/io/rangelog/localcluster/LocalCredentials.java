@@ -46,7 +46,7 @@ public final class LocalCredentials {
     Files.writeString(
         staging.resolve(TOKENS_FILE_NAME),
         "%s\nadmin %s produce=* consume=* admin=* cluster-admin\n"
-            .formatted(Tokens.FILE_HEADER, Tokens.hashToken(token)));
+            .formatted(Tokens.createFileHeader(new SecureRandom()), Tokens.hashToken(token)));
     Files.move(staging, directory, StandardCopyOption.ATOMIC_MOVE);
   }
 

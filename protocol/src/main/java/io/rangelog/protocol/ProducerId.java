@@ -32,7 +32,12 @@ public record ProducerId(long high, long low) {
   public static ProducerId fromName(String name) {
     HashValue128 hash =
         Hashing.xxh3_128().hashBytesTo128Bits(Utf8Names.encodeName("producerId", name));
-    ProducerId id = new ProducerId(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+    return fromHash(hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+
+  /** Returns the named ID for 128 uniformly distributed bits. */
+  public static ProducerId fromHash(long high, long low) {
+    ProducerId id = new ProducerId(high, low);
     return id.isAutomatic() ? new ProducerId(~id.high, id.low) : id;
   }
 

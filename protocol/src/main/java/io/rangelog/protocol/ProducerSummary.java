@@ -25,8 +25,11 @@ public record ProducerSummary(
 
   /** Returns this summary for the producer ID that XOR with {@code idMask} gives. */
   public ProducerSummary withIdMask(long idMask) {
-    return new ProducerSummary(
-        producerId.withMask(idMask), lowestUnresolvedSequence, sequences, sendTimes);
+    return withProducerId(producerId.withMask(idMask));
+  }
+
+  public ProducerSummary withProducerId(ProducerId newProducerId) {
+    return new ProducerSummary(newProducerId, lowestUnresolvedSequence, sequences, sendTimes);
   }
 
   public void write(WireWriter writer) {

@@ -77,6 +77,10 @@ public final class Simulation {
     network.addObserver(stepDetector);
     cluster = new SimulatedCluster(scheduler, network, model, scenario);
     workload = new Workload(scheduler, network, history, scenario);
+    if (scenario.usesTokens()) {
+      cluster.requireTokens(workload.createTokenTable());
+      addCount("runs with tokens", 1);
+    }
     redundancy = new Redundancy(cluster, model, scenario.shardCount());
     lossBudget =
         new LossBudget(

@@ -67,7 +67,7 @@ final class PendingRequest {
     long usedBytes = 0;
     while (usedBytes < budgetBytes && !isFinished()) {
       if (section == null) {
-        section = request.readSection();
+        section = connection.applyNamespace(request.readSection());
         usedBytes += ITEM_OVERHEAD_BYTES;
       }
       usedBytes += routeSection(section, router, Math.max(1, budgetBytes - usedBytes));

@@ -1,5 +1,6 @@
 package io.rangelog.broker.produce;
 
+import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.broker.data.ClientHeartbeat;
 import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.RecordSender;
@@ -291,6 +292,10 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   @Nullable TopicRouter findRouter(FrameType type, long topicId) {
     TopicRouter router = service.findRouter(topicId);
     return router != null && access.allowsFrame(type, topicId) ? router : null;
+  }
+
+  ProducerSummary applyNamespace(ProducerSummary section) {
+    return access.applyNamespace(section);
   }
 
   private SpanSet getUnsentSerials(ProduceOutcome outcome) {

@@ -1,5 +1,8 @@
 package io.rangelog.broker.security;
 
+import io.rangelog.protocol.version.VersionFailures;
+import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProducerId;
@@ -21,6 +24,7 @@ import java.util.function.Consumer;
 
 /** The entry point of every connection to a broker that has tokens. Thread-safe. */
 public final class AccessControl {
+  private final FeatureGate features;
   private final EventLoop controlLoop;
   private final BiConsumer<ControlRequest, Consumer<ControlResponse>> router;
   private final TopicNames names;
@@ -35,16 +39,27 @@ public final class AccessControl {
    */
   public AccessControl(
       TokenTable tokens,
+      FeatureGate features,
       EventLoop controlLoop,
       BiConsumer<ControlRequest, Consumer<ControlResponse>> router) {
     this.tokens = tokens;
+    this.features = features;
     this.controlLoop = controlLoop;
     this.router = router;
     this.names = new TopicNames(controlLoop, router);
   }
 
-  /** Closes the connections of each token that was removed or whose rights differ. */
+  /**
+   * Closes the connections of each token that was removed or whose rights differ.
+   *
+   * @throws IllegalArgumentException if a token's namespace would change, or if {@code newTokens}
+   *     needs a feature version that the cluster does not have yet
+   */
   public synchronized void replaceTokens(TokenTable newTokens) {
+    if (newTokens.supportsIsolation() && isRollbackPossible()) {
+      throw new IllegalArgumentException(createVersionFailure().getMessage());
+    }
+    newTokens.requireNamespacesOf(tokens);
     tokens = newTokens;
     connections.forEach(connection -> connection.closeIfGrantChanged(newTokens));
   }
@@ -73,11 +88,11 @@ public final class AccessControl {
       // The leader receives the original handshake, and checks the token's rights itself.
       case CLIENT_FORWARDING ->
           admitClient(hello, (_, _) -> acceptor.apply(hello, (_, _) -> false));
-      case CLIENT_PRODUCE, CLIENT_CONSUME ->
+      case CLIENT_PRODUCE ->
+          admitClient(hello, (scopedHello, grant) -> admitProducer(scopedHello, grant, acceptor));
+      case CLIENT_CONSUME ->
           admitClient(
-              hello,
-              (scopedHello, grant) ->
-                  acceptor.apply(scopedHello, (type, id) -> allowsFrame(grant, type, id)));
+              hello, (scopedHello, grant) -> acceptor.apply(scopedHello, createAccess(grant)));
       case CONNECTION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           createRefusal("connection kind " + hello.getKindValue() + " has no rule");
     };
@@ -116,6 +131,34 @@ public final class AccessControl {
         accept.loop(),
         connection -> guardConnection(tokenHash, grant, accept, connection),
         grant.name());
+  }
+
+  private Network.Admission admitProducer(
+      Hello hello, Grant grant, BiFunction<Hello, TopicAccess, Network.Admission> acceptor) {
+    ProducerNamespace namespace = grant.isolation().namespace();
+    if (namespace == null) {
+      return acceptor.apply(hello, createAccess(grant));
+    }
+    if (isRollbackPossible()) {
+      // The client retries, because this broker may only have missed the finalization.
+      return new Network.Refuse(
+          createVersionFailure().toBuilder().setCode(StatusCode.UNAVAILABLE).build());
+    }
+    return acceptor.apply(
+        hello, new NamespacedAccess(createAccess(grant), namespace.createIdMapper()));
+  }
+
+  /** A broker without a cluster has no data plane, and needs its tokens for {@code cluster init}. */
+  private boolean isRollbackPossible() {
+    return features.isKnown() && !features.isEnabled(FeatureVersion.V0_3);
+  }
+
+  private static Failure createVersionFailure() {
+    return VersionFailures.createNotFinalized("version 2 of the tokens file");
+  }
+
+  private TopicAccess createAccess(Grant grant) {
+    return (type, topicId) -> allowsFrame(grant, type, topicId);
   }
 
   private Network.Admission acceptControlConnection(Grant grant) {

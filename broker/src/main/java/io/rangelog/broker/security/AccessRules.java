@@ -44,7 +44,10 @@ final class AccessRules {
           };
       case GROUP_REQUEST ->
           switch (request.getGroupRequest().getBodyCase()) {
-            case JOIN, HEARTBEAT, WATCH -> requireOnTarget(request, Right.CONSUME);
+            case JOIN, HEARTBEAT, WATCH ->
+                new Requirement.InGroup(
+                    request.getGroupRequest().getGroupName(),
+                    requireOnTarget(request, Right.CONSUME));
             case DESCRIBE, LIST_GROUPS -> requireOnTarget(request, Right.CONSUME, Right.ADMIN);
             case RESET, DELETE -> requireOnTarget(request, Right.ADMIN);
             case BODY_NOT_SET -> new Requirement.NoRule();

@@ -11,27 +11,34 @@ import java.util.regex.Pattern;
  * @param patternsByRight topic names, or prefixes that end in {@code *}
  * @param clusterAdmin allows operations on brokers, and nothing on topics
  */
-public record Grant(String name, Map<Right, List<String>> patternsByRight, boolean clusterAdmin) {
+public record Grant(
+    String name,
+    Map<Right, List<String>> patternsByRight,
+    boolean clusterAdmin,
+    Isolation isolation) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,63}");
-  private static final Pattern TOPIC_PATTERN = Pattern.compile("[A-Za-z0-9._-]+\\*?|\\*");
 
   public Grant {
-    // The messages quote no value, which could be a token that was pasted by mistake.
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "a token name must have 1 to 64 ASCII letters, digits, '.', '_' and '-', and must not"
-              + " start with '.' or '-'");
-    }
+    requireName("a token name", name);
     patternsByRight.forEach(
-        (right, patterns) -> {
-          if (!patterns.stream().allMatch(TOPIC_PATTERN.asMatchPredicate())) {
-            throw new IllegalArgumentException(
-                "each " + right.getKeyword() + " pattern must be a topic name, PREFIX* or *");
-          }
-        });
+        (right, patterns) -> NamePatterns.requirePatterns(patterns, right.getKeyword(), "topic"));
   }
 
-  List<String> getPatterns(Right right) {
+  public Grant(String name, Map<Right, List<String>> patternsByRight, boolean clusterAdmin) {
+    this(name, patternsByRight, clusterAdmin, Isolation.NONE);
+  }
+
+  /** The message quotes no value, which could be a token that was pasted by mistake. */
+  static void requireName(String subject, String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          subject
+              + " must have 1 to 64 ASCII letters, digits, '.', '_' and '-', and must not start"
+              + " with '.' or '-'");
+    }
+  }
+
+  public List<String> getPatterns(Right right) {
     return patternsByRight.getOrDefault(right, List.of());
   }
 
@@ -40,13 +47,6 @@ public record Grant(String name, Map<Right, List<String>> patternsByRight, boole
   }
 
   boolean allowsTopic(Right right, String topicName) {
-    for (String pattern : getPatterns(right)) {
-      if (pattern.endsWith("*")
-          ? topicName.regionMatches(0, pattern, 0, pattern.length() - 1)
-          : topicName.equals(pattern)) {
-        return true;
-      }
-    }
-    return false;
+    return NamePatterns.matchesName(getPatterns(right), topicName);
   }
 }

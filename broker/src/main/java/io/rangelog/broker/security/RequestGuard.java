@@ -65,6 +65,16 @@ record RequestGuard(
               responder);
         }
       }
+      case Requirement.InGroup(String groupName, Requirement onTopic) -> {
+        if (grant.isolation().allowsGroup(groupName)) {
+          checkRequirement(onTopic, request, responder);
+        } else {
+          responder.accept(
+              createDenial(
+                  "may consume only in the groups %s, and not in group '%s'"
+                      .formatted(grant.isolation().groupPatterns(), truncateName(groupName))));
+        }
+      }
       case Requirement.NoRule _ ->
           responder.accept(
               createDenial(
@@ -78,7 +88,11 @@ record RequestGuard(
         "lacks the %s right on topic '%s'"
             .formatted(
                 rights.stream().map(Right::getKeyword).collect(Collectors.joining(" or ")),
-                topicName.substring(0, Math.min(topicName.length(), MAX_QUOTED_NAME_LENGTH))));
+                truncateName(topicName)));
+  }
+
+  private static String truncateName(String name) {
+    return name.substring(0, Math.min(name.length(), MAX_QUOTED_NAME_LENGTH));
   }
 
   private ControlResponse createDenial(String reason) {

@@ -15,6 +15,9 @@ sealed interface Requirement {
   /** One of {@code rights} on the topic, whose name has to be looked up. */
   record OnTopicId(long topicId, List<Right> rights) implements Requirement {}
 
+  /** {@code onTopic}, and a group that matches the token's patterns. */
+  record InGroup(String groupName, Requirement onTopic) implements Requirement {}
+
   /** No token may send the request. */
   record NoRule() implements Requirement {}
 }

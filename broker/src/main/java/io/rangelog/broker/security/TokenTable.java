@@ -4,31 +4,47 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.Tokens;
-import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable contents of a tokens file: {@link Tokens#FILE_HEADER}, then one line per token,
- * such as {@code billing sha256:HEX consume=parcels,orders-* cluster-admin}. {@code #} starts a
- * comment.
+ * The immutable contents of a tokens file: a header, then one line per token, such as {@code
+ * billing sha256:HEX consume=parcels,orders-* groups=billing namespace=billing}. {@code #} starts a
+ * comment. The header of version 2 has the key from which the producer namespaces are derived.
  */
 public final class TokenTable {
-  private static final String CLUSTER_ADMIN = "cluster-admin";
   private static final Pattern HASH = Pattern.compile("sha256:[0-9a-f]{64}");
+  private static final Pattern VERSION_2_HEADER =
+      Pattern.compile(Tokens.VERSION_2_HEADER_PREFIX + "([0-9a-f]{64})");
 
-  private final Map<String, Grant> grantsByHash = new HashMap<>();
+  /** Null in version 1. */
+  private final byte @Nullable [] namespaceKey;
 
+  private final Map<String, Grant> grantsByHash = new LinkedHashMap<>();
+  private final Map<String, Grant> lastGrantsByName = new HashMap<>();
   private long hash;
 
-  private TokenTable() {}
+  private TokenTable(String header) {
+    Matcher matcher = VERSION_2_HEADER.matcher(header);
+    if (matcher.matches()) {
+      namespaceKey = HexFormat.of().parseHex(matcher.group(1));
+    } else if (header.equals(Tokens.VERSION_1_HEADER)) {
+      namespaceKey = null;
+    } else {
+      throw new IllegalArgumentException(
+          "the first line must be '%s', or '%s' and 64 lowercase hexadecimal digits"
+              .formatted(Tokens.VERSION_1_HEADER, Tokens.VERSION_2_HEADER_PREFIX));
+    }
+  }
 
   /**
    * Parses a tokens file.
@@ -36,42 +52,52 @@ public final class TokenTable {
    * @throws IllegalArgumentException with the line number, but without the line's text
    */
   public static TokenTable parse(String text) {
-    TokenTable table = new TokenTable();
-    List<String> lines = text.replaceFirst("^\ufeff", "").lines().toList();
-    boolean hasHeader = false;
-    for (int index = 0; index < lines.size(); index++) {
-      String line = lines.get(index).replaceFirst("#.*", "").strip();
-      if (line.isEmpty()) {
-        continue;
-      }
-      if (hasHeader) {
-        try {
-          table.addLine(line);
-        } catch (IllegalArgumentException e) {
-          throw new IllegalArgumentException("line " + (index + 1) + ": " + e.getMessage(), e);
+    List<String> lines = text.lines().map(line -> line.replaceFirst("#.*", "").strip()).toList();
+    String header = lines.stream().filter(line -> !line.isEmpty()).findFirst().orElse("");
+    TokenTable table = new TokenTable(header);
+    for (int index = lines.indexOf(header) + 1; index < lines.size(); index++) {
+      try {
+        if (!lines.get(index).isEmpty()) {
+          table.addLine(lines.get(index));
         }
-      } else if (line.equals(Tokens.FILE_HEADER)) {
-        hasHeader = true;
-      } else {
-        break;
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("line " + (index + 1) + ": " + e.getMessage(), e);
       }
     }
-    if (!hasHeader) {
-      throw new IllegalArgumentException("the first line must be '" + Tokens.FILE_HEADER + "'");
-    }
-    table.hash = Hashes.hashKey(new TreeMap<>(table.grantsByHash).toString().getBytes(UTF_8));
+    SortedMap<String, String> textsByHash = new TreeMap<>();
+    table.grantsByHash.forEach(
+        (tokenHash, grant) -> textsByHash.put(tokenHash, GrantFormat.formatForHash(grant)));
+    table.hash = Hashes.hashKey(textsByHash.toString().getBytes(UTF_8));
     return table;
   }
 
   /** Returns the line that gives {@code grant} to {@code token}. It holds only the token's hash. */
   public static String formatLine(String token, Grant grant) {
-    StringJoiner line = new StringJoiner(" ").add(grant.name()).add(Tokens.hashToken(token));
-    for (Right right : Right.values()) {
-      if (!grant.getPatterns(right).isEmpty()) {
-        line.add(right.getKeyword() + "=" + String.join(",", grant.getPatterns(right)));
-      }
+    return String.join(" ", grant.name(), Tokens.hashToken(token), GrantFormat.formatFields(grant))
+        .strip();
+  }
+
+  /** Returns whether the file has version 2, which brokers before release 0.3.0 refuse. */
+  public boolean supportsIsolation() {
+    return namespaceKey != null;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@link #supportsIsolation}. */
+  public ProducerNamespace deriveNamespace(String name) {
+    if (namespaceKey == null) {
+      throw createVersionError();
     }
-    return (grant.clusterAdmin() ? line.add(CLUSTER_ADMIN) : line).toString();
+    return new ProducerNamespace(namespaceKey, name);
+  }
+
+  /** Returns one grant per token, in the order of the file. */
+  public List<Grant> listGrants() {
+    return List.copyOf(grantsByHash.values());
+  }
+
+  /** Returns the grant of the last token with {@code name}. */
+  public @Nullable Grant findGrantByName(String name) {
+    return lastGrantsByName.get(name);
   }
 
   public int getTokenCount() {
@@ -91,37 +117,49 @@ public final class TokenTable {
     return grantsByHash.get(tokenHash);
   }
 
+  /** Throws if a token or a name of {@code previous} has another namespace in this table. */
+  void requireNamespacesOf(TokenTable previous) {
+    grantsByHash.forEach(
+        (tokenHash, grant) -> {
+          requireSameNamespace(previous.findGrant(tokenHash), grant);
+          requireSameNamespace(previous.findGrantByName(grant.name()), grant);
+        });
+  }
+
+  private static void requireSameNamespace(@Nullable Grant earlier, Grant grant) {
+    ProducerNamespace namespace = grant.isolation().namespace();
+    if (earlier != null && !Objects.equals(earlier.isolation().namespace(), namespace)) {
+      throw new IllegalArgumentException(
+          ("the namespace of token '%s' must stay %s, but is %s: its producers' retries would be"
+                  + " stored twice")
+              .formatted(
+                  grant.name(),
+                  Objects.toString(earlier.isolation().namespace(), "none"),
+                  Objects.toString(namespace, "none")));
+    }
+  }
+
   private void addLine(String line) {
     List<String> fields = List.of(line.split("\\s+", -1));
     if (fields.size() < 2 || !HASH.matcher(fields.get(1)).matches()) {
       throw new IllegalArgumentException(
           "field 2 must be 'sha256:' and 64 lowercase hexadecimal digits");
     }
-    Map<Right, List<String>> patternsByRight = new EnumMap<>(Right.class);
-    boolean clusterAdmin = false;
-    for (String field : fields.subList(2, fields.size())) {
-      if (field.equals(CLUSTER_ADMIN)) {
-        clusterAdmin = true;
-      } else {
-        patternsByRight
-            .computeIfAbsent(parseRight(field), _ -> new ArrayList<>())
-            .addAll(List.of(field.substring(field.indexOf('=') + 1).split(",", -1)));
-      }
+    Grant grant =
+        GrantFormat.parseGrant(
+            fields.getFirst(), fields.subList(2, fields.size()), this::deriveNamespace);
+    if (!supportsIsolation() && !grant.isolation().equals(Isolation.NONE)) {
+      throw createVersionError();
     }
-    Grant grant = new Grant(fields.getFirst(), patternsByRight, clusterAdmin);
     if (grantsByHash.put(fields.get(1), grant) != null) {
       throw new IllegalArgumentException("an earlier line has the same hash");
     }
+    requireSameNamespace(lastGrantsByName.put(grant.name(), grant), grant);
   }
 
-  private static Right parseRight(String field) {
-    return Stream.of(Right.values())
-        .filter(right -> field.startsWith(right.getKeyword() + "="))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "a right must be produce=PATTERNS, consume=PATTERNS, admin=PATTERNS or "
-                        + CLUSTER_ADMIN));
+  private static IllegalArgumentException createVersionError() {
+    return new IllegalArgumentException(
+        "a tokens file of version 1 holds only rights: run `rangelog token upgrade` after"
+            + " `rangelog cluster finalize-upgrade`, or create the token with --no-isolation");
   }
 }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.security;
 
+import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.FrameType;
 
 /** The rights of one data connection. */
@@ -11,4 +12,9 @@ public interface TopicAccess {
    * The answer is false, for a moment, while the topic's name is being looked up.
    */
   boolean allowsFrame(FrameType type, long topicId);
+
+  /** Returns a request's {@code section} with the producer ID under which it is deduplicated. */
+  default ProducerSummary applyNamespace(ProducerSummary section) {
+    return section;
+  }
 }

@@ -1,5 +1,7 @@
 package io.rangelog.broker.forwarding;
 
+import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.protocol.version.FeatureGate;
 import static io.rangelog.protocol.FrameType.CHANNEL_CLOSE;
 import static io.rangelog.protocol.FrameType.CREDIT;
 import static io.rangelog.protocol.FrameType.HEARTBEAT;
@@ -192,10 +194,11 @@ class ChannelTest {
 
   @Test
   void leaderClosesAndRefusesOnlyTheChannelsOfARevokedToken() {
-    String keptLines = Tokens.FILE_HEADER + "\n" + formatTokenLine("kept");
+    String keptLines = Tokens.VERSION_1_HEADER + "\n" + formatTokenLine("kept");
     fixture.accessControl =
         new AccessControl(
             TokenTable.parse(keptLines + formatTokenLine("revoked")),
+            FeatureGate.createAt(FeatureVersion.NEWEST),
             fixture.services.get(1).getLoop(),
             (_, _) -> {});
     RecordingHandler kept =

@@ -84,6 +84,20 @@ class RequestGuardTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"JOIN, false", "HEARTBEAT, false", "DESCRIBE, true"})
+  void consumerChangesOnlyItsOwnGroups(GroupRequest.BodyCase body, boolean allowsOtherGroup) {
+    Isolation isolation = new Isolation(List.of("app.*"), null);
+    Grant grant = new Grant("app", Map.of(Right.CONSUME, List.of("*")), false, isolation);
+    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
+    setEmptyField(request.getGroupRequestBuilder(), body.getNumber());
+
+    request.getGroupRequestBuilder().setGroupName("app.eu");
+    assertThat(isForwarded(grant, request)).isTrue();
+    request.getGroupRequestBuilder().setGroupName("main");
+    assertThat(isForwarded(grant, request)).isEqualTo(allowsOtherGroup);
+  }
+
   @Test
   void modesAndStopChecksNeedTheClusterAdminRight() {
     ControlRequest.Builder stopCheck =

@@ -15,7 +15,7 @@ class TokenTableTest {
   @Test
   void matchesNamesAndPrefixesPerRight() {
     String line = "billing " + HASH + " produce=invoices consume=parcels,orders-* cluster-admin";
-    TokenTable table = TokenTable.parse("\ufeff# Tokens\r\nversion 1\r\n\r\n" + line + " # 2026");
+    TokenTable table = TokenTable.parse("# Tokens\r\nversion 1\r\n\r\n" + line + " # 2026");
     Grant grant = table.findGrant(Tokens.hashToken("abc"));
 
     assertThat(TokenTable.formatLine("abc", grant)).isEqualTo(line);
@@ -38,6 +38,9 @@ class TokenTableTest {
         "a HASH consume=; line 2: each consume pattern",
         "a HASH admin=*rl_secret; line 2: each admin pattern",
         "'rl_secret HASH; line 2: a token name",
+        "a HASH groups=a; line 2: a tokens file of version 1",
+        "a HASH namespace=a; line 2: a tokens file of version 1",
+        "a HASH groups=*rl_secret; line 2: each groups pattern",
         "a HASH|b HASH; line 3: an earlier line",
       },
       quoteCharacter = '"')
@@ -46,6 +49,30 @@ class TokenTableTest {
     assertThatThrownBy(() -> TokenTable.parse(text))
         .hasMessageStartingWith(expectedMessage)
         .hasMessageNotContaining("rl_secret");
+  }
+
+  /** Release 0.2.0 computed this value. A broker with another one would count as impaired. */
+  @Test
+  void hashOfVersion1EqualsThatOfThePreviousRelease() {
+    String text =
+        "version 1\nb sha256:%s consume=x,y* produce=z cluster-admin\na sha256:%s\n"
+            .formatted("b".repeat(64), "a".repeat(64));
+
+    assertThat(TokenTable.parse(text).getHash()).isEqualTo(321810654351818293L);
+  }
+
+  @Test
+  void rejectsANamespaceOfAnotherKeyOrWithoutAFingerprint() {
+    String header = Tokens.VERSION_2_HEADER_PREFIX + "1".repeat(64);
+    String otherHeader = Tokens.VERSION_2_HEADER_PREFIX + "2".repeat(64);
+    String prefix = "\na " + HASH + " namespace=";
+    String line = prefix + TokenTable.parse(header).deriveNamespace("a");
+
+    assertThat(TokenTable.parse(header + line).getTokenCount()).isEqualTo(1);
+    assertThatThrownBy(() -> TokenTable.parse(otherHeader + line))
+        .hasMessageContainingAll("line 2", "another namespace-key");
+    assertThatThrownBy(() -> TokenTable.parse(header + prefix + "a"))
+        .hasMessageContaining("fingerprint is missing");
   }
 
   @Test

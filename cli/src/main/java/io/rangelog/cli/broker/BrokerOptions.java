@@ -1,5 +1,6 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.protocol.ClusterIds;
@@ -124,7 +125,7 @@ final class BrokerOptions {
     CommandSpec spec = Objects.requireNonNull(command);
     Properties properties = new Properties();
     try {
-      properties.load(new StringReader(Files.readString(file).replaceFirst("^\ufeff", "")));
+      properties.load(new StringReader(TextFiles.readText(file, "file " + file)));
     } catch (IOException e) {
       throw new ParameterException(spec.commandLine(), "cannot read --config " + file + ": " + e);
     }

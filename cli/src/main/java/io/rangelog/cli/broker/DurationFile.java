@@ -1,8 +1,8 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.runtime.Durations;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -22,7 +22,7 @@ final class DurationFile {
   private static void pollFile(Path file, Consumer<Duration> listener) {
     while (true) {
       try {
-        listener.accept(Durations.parseDuration(Files.readString(file).strip()));
+        listener.accept(Durations.parseDuration(TextFiles.readText(file, "file " + file).strip()));
       } catch (IOException | IllegalArgumentException _) {
         // The file is absent or partly written, so the previous duration stays.
       }

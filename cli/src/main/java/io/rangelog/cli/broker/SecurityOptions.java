@@ -150,7 +150,7 @@ final class SecurityOptions {
 
   /** Returns null without a tokens file. */
   @Nullable TokenTable loadTokens() throws IOException {
-    return tokensFile == null ? null : readTokens(tokensFile);
+    return tokensFile == null ? null : TokensFile.readTokens(tokensFile);
   }
 
   /** Passes each later version of the tokens file, if there is one, to {@code listener}. */
@@ -160,19 +160,11 @@ final class SecurityOptions {
       FileWatcher.startWatching(
           List.of(file),
           () -> {
-            TokenTable tokens = readTokens(file);
+            TokenTable tokens = TokensFile.readTokens(file);
             listener.accept(tokens);
             LoggerFactory.getLogger(SecurityOptions.class)
                 .info("Loaded {} tokens from {}", tokens.getTokenCount(), file);
           });
-    }
-  }
-
-  static TokenTable readTokens(Path file) throws IOException {
-    try {
-      return TokenTable.parse(Files.readString(file));
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("tokens file " + file + ": " + e.getMessage(), e);
     }
   }
 

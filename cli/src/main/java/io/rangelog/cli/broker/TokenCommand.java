@@ -1,7 +1,9 @@
 package io.rangelog.cli.broker;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.FileAttribute;
+import io.rangelog.broker.security.GrantFormat;
 import io.rangelog.broker.security.Grant;
-import io.rangelog.broker.security.Right;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.protocol.Tokens;
@@ -10,53 +12,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code rangelog token}. */
-@Command(name = "token", description = "Creates client tokens.")
+@Command(name = "token", description = "Creates and lists client tokens.")
 public final class TokenCommand {
+  private static final FileAttribute<?> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
   private final StandardStreams streams;
 
-  static final class RightOptions {
+  static final class FileOption {
     @Option(
-        names = "--produce",
-        split = ",",
-        paramLabel = "PATTERN",
-        description = "Topics to produce to: NAME, PREFIX* or *.")
-    private List<String> producePatterns = new ArrayList<>();
-
-    @Option(
-        names = "--consume",
-        split = ",",
-        paramLabel = "PATTERN",
-        description = "Topics to consume.")
-    private List<String> consumePatterns = new ArrayList<>();
-
-    @Option(
-        names = "--admin",
-        split = ",",
-        paramLabel = "PATTERN",
-        description = "Topics to create, alter and delete.")
-    private List<String> adminPatterns = new ArrayList<>();
-
-    @Option(names = "--cluster-admin", description = "Allow operations on brokers.")
-    private boolean clusterAdmin;
-
-    Grant createGrant(String name) {
-      return new Grant(
-          name,
-          Map.of(
-              Right.PRODUCE, producePatterns,
-              Right.CONSUME, consumePatterns,
-              Right.ADMIN, adminPatterns),
-          clusterAdmin);
-    }
+        names = "--tokens-file",
+        required = true,
+        paramLabel = "FILE",
+        description = "The brokers' tokens file.")
+    private Path path = Path.of("");
   }
 
   public TokenCommand(StandardStreams streams) {
@@ -65,26 +40,64 @@ public final class TokenCommand {
 
   @Command(
       name = "create",
-      description = "Prints a new token, and appends its hash and rights to a tokens file.")
+      description =
+          "Prints a new token, and appends its hash and rights to a tokens file, which is created"
+              + " if missing. A token with the name of another keeps its groups and namespace.")
   void createToken(
-      @Parameters(paramLabel = "NAME", description = "Shown in errors and logs.") String name,
-      @Option(
-              names = "--tokens-file",
-              required = true,
-              paramLabel = "FILE",
-              description = "Created if missing.")
-          Path file,
-      @Mixin RightOptions rights)
+      @Parameters(paramLabel = "NAME", description = "The service that gets the token.")
+          String name,
+      @Mixin FileOption file,
+      @Mixin GrantOptions options)
       throws IOException {
-    String token = Tokens.createToken(new SecureRandom());
-    String line = TokenTable.formatLine(token, rights.createGrant(name)) + "\n";
-    if (Files.exists(file)) {
-      SecurityOptions.readTokens(file);
-      String separator = Files.readString(file).endsWith("\n") ? "" : "\n";
-      Files.writeString(file, separator + line, StandardOpenOption.APPEND);
-    } else {
-      Files.writeString(file, Tokens.FILE_HEADER + "\n" + line, StandardOpenOption.CREATE_NEW);
+    SecureRandom random = new SecureRandom();
+    boolean exists = Files.exists(file.path);
+    String text = exists ? TokensFile.readText(file.path) : Tokens.createFileHeader(random);
+    TokenTable tokens = TokensFile.parseText(file.path, text);
+    String token = Tokens.createToken(random);
+    Grant grant = options.createGrant(name, tokens);
+    String line = (text.endsWith("\n") ? "" : "\n") + TokenTable.formatLine(token, grant) + "\n";
+    // The brokers would refuse the whole file for one conflicting line.
+    TokensFile.parseText(file.path, text + line);
+    if (!exists) {
+      Files.createFile(file.path, OWNER_ONLY);
     }
+    Files.writeString(file.path, exists ? line : text + line, StandardOpenOption.APPEND);
     streams.printLine(token);
+    if (tokens.findGrantByName(name) != null) {
+      streams
+          .error()
+          .printf("This token shares its producer IDs with the earlier token '%s'.%n", name);
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "Checks a tokens file, and prints its tokens without any secret.")
+  void listTokens(@Mixin FileOption file) throws IOException {
+    for (Grant grant : TokensFile.readTokens(file.path).listGrants()) {
+      streams.printLine((grant.name() + " " + GrantFormat.formatFields(grant)).strip());
+    }
+  }
+
+  @Command(
+      name = "upgrade",
+      description =
+          "Converts a tokens file to version 2, and changes no token. Run it once, after `cluster"
+              + " finalize-upgrade`, and copy the result to every broker.")
+  void upgradeFile(@Mixin FileOption file) throws IOException {
+    String text = TokensFile.readText(file.path);
+    if (TokensFile.parseText(file.path, text).supportsIsolation()) {
+      streams.error().println(file.path + " already has version 2.");
+      return;
+    }
+    // Only blank lines and comments precede the header.
+    TokensFile.replaceText(
+        file.path,
+        text.replaceFirst(
+            "(?m)^[^#\\r\\n]*" + Tokens.VERSION_1_HEADER,
+            Tokens.createFileHeader(new SecureRandom())));
+    streams
+        .error()
+        .println(file.path + " now holds a secret key. Back it up, and let only brokers read it.");
   }
 }

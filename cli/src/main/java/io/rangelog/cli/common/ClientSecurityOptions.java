@@ -1,9 +1,9 @@
 package io.rangelog.cli.common;
 
+import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.client.ClientSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import picocli.CommandLine.Option;
@@ -40,7 +40,7 @@ public final class ClientSecurityOptions {
 
   private String readTokenFile() {
     try {
-      return Files.readString(Path.of(tokenFile));
+      return TextFiles.readText(Path.of(tokenFile), "token file " + tokenFile);
     } catch (IOException e) {
       // The message omits the path, which could be a token that was passed by mistake.
       throw new UncheckedIOException(

@@ -1,10 +1,10 @@
 package io.rangelog.cli.records;
 
+import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogException;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,16 +13,11 @@ import java.nio.file.StandardCopyOption;
 
 /** Reads and writes files that hold the text of one cursor. */
 final class CursorFiles {
-  private static final int MAX_FILE_BYTES = 16 << 20;
-
   private CursorFiles() {}
 
   static Cursor readCursor(Path file) throws IOException {
-    if (Files.isDirectory(file)) {
-      throw new IOException("cursor file " + file + " is a directory");
-    }
-    try (InputStream input = Files.newInputStream(file)) {
-      return Cursor.parse(new String(input.readNBytes(MAX_FILE_BYTES), StandardCharsets.UTF_8));
+    try {
+      return Cursor.parse(TextFiles.readText(file, "cursor file " + file));
     } catch (RangelogException e) {
       String detail = String.valueOf(e.getMessage()).replace(e.getCode() + ": ", "");
       throw new RangelogException(e.getCode(), file + ": " + detail, e);

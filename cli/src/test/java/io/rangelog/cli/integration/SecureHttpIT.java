@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SecureHttpIT {
   private static final String RECORDS_PATH = "/v1/topics/parcels/records";
-  private static final String WORKERS_PATH = "/v1/topics/parcels/groups/billing/workers";
+  private static final String WORKERS_PATH = "/v1/topics/parcels/groups/reader/workers";
 
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
   @TempDir static Path directory;
@@ -107,6 +107,27 @@ class SecureHttpIT {
         .containsOnly("403 PERMISSION_DENIED");
     assertThat(writer.sendPost(WORKERS_PATH + "/" + workerId + "/poll", "").formatError())
         .isEqualTo("404 WORKER_NOT_FOUND");
+  }
+
+  @Test
+  void servicesShareNoProducerIdOrGroupAndARotationStoresNoRetryTwice() throws Exception {
+    List<HttpCaller> callers = new ArrayList<>();
+    for (String name : List.of("billing", "reports", "billing")) {
+      String token = createToken(name, "--produce=secret", "--consume=secret");
+      callers.add(new HttpCaller(client, url, token));
+    }
+    waitForProduceStatus(callers.getLast(), 200);
+
+    List<Integer> appendedCounts = new ArrayList<>();
+    List<Integer> joinStatuses = new ArrayList<>();
+    for (HttpCaller caller : callers) {
+      String path = "/v1/topics/secret/records?producerId=main&firstSequence=0";
+      appendedCounts.add(caller.sendPost(path, createInput(0, 3)).body().get("appended").asInt());
+      joinStatuses.add(caller.sendPost("/v1/topics/secret/groups/billing/workers", "").status());
+    }
+
+    assertThat(appendedCounts).containsExactly(3, 3, 0);
+    assertThat(joinStatuses).containsExactly(201, 403, 201);
   }
 
   @Test

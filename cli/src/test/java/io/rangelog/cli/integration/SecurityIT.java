@@ -164,12 +164,13 @@ class SecurityIT {
 
   @Test
   void groupsNeedTheRightsOfTheirTopic() throws IOException {
-    runAs("writer", "consume secret --group=g").requireFailure("PERMISSION_DENIED", "consume");
-    assertThat(runAs("reader", "consume secret --group=g --max-records=1").getOutputLines())
+    runAs("writer", "consume secret --group=writer").requireFailure("PERMISSION_DENIED", "consume");
+    runAs("reader", "consume secret --group=g").requireFailure("PERMISSION_DENIED", "group 'g'");
+    assertThat(runAs("reader", "consume secret --group=reader --max-records=1").getOutputLines())
         .hasSize(1);
-    runAs("writer", "group describe secret g").requireFailure("PERMISSION_DENIED", "consume");
-    runAs("reader", "group delete secret g").requireFailure("PERMISSION_DENIED", "admin right");
-    runAs("admin", "group delete secret g").requireSuccess();
+    runAs("writer", "group describe secret reader").requireFailure("PERMISSION_DENIED", "consume");
+    runAs("reader", "group delete secret reader").requireFailure("PERMISSION_DENIED", "admin right");
+    runAs("admin", "group delete secret reader").requireSuccess();
   }
 
   @Test

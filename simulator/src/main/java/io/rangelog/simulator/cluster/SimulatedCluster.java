@@ -1,5 +1,6 @@
 package io.rangelog.simulator.cluster;
 
+import io.rangelog.broker.security.TokenTable;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
@@ -36,6 +37,7 @@ public final class SimulatedCluster {
   private final List<BrokerHost> brokers = new ArrayList<>();
   private ReleasePolicy releases = ReleasePolicy.CURRENT;
   private long clusterId;
+  private @Nullable TokenTable tokens;
   private boolean observed = true;
   private @Nullable StorageObserver storageObserver;
 
@@ -71,6 +73,11 @@ public final class SimulatedCluster {
   /** Applies to the processes that start later. */
   public void setReleasePolicy(ReleasePolicy policy) {
     releases = policy;
+  }
+
+  /** Must precede {@link #addBroker}. */
+  public void requireTokens(TokenTable newTokens) {
+    tokens = newTokens;
   }
 
   /** Starts a broker with the next ID on an empty disk. */
@@ -161,7 +168,8 @@ public final class SimulatedCluster {
               return observed
                   ? shardObserver.observeShard(brokerId, shard, topicShard)
                   : topicShard;
-            });
+            },
+            tokens);
     releases.onBrokerStarted(broker);
     // A restart forgets the request, so an operator repeats it until the cluster exists.
     if (brokerId < scenario.founderCount()

@@ -61,6 +61,9 @@ public record SimulationScenario(
   /** The million seeds from this one on upgrade the cluster from the previous release. */
   public static final long FIRST_UPGRADE_SEED = 25_000_000;
 
+  /** Lower seeds draw no tokens. */
+  public static final long FIRST_TOKEN_SEED = 25_000_000;
+
   /** From this seed on, a run loses records or restores the cluster, and has no small limits. */
   public static final long FIRST_LOSS_SEED = 30_000_000;
 
@@ -130,6 +133,11 @@ public record SimulationScenario(
 
   public boolean expiresProducerIds() {
     return dataPlane.maxProducerCount() == SMALL_PRODUCER_LIMIT;
+  }
+
+  /** Returns whether each client host has its own token, and all choose the same producer IDs. */
+  public boolean usesTokens() {
+    return seed >= FIRST_TOKEN_SEED && seed < FIRST_LOSS_SEED && seed % 3 == 0;
   }
 
   public boolean expiresNamedProducers() {

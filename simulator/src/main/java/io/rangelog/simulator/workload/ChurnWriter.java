@@ -14,10 +14,12 @@ import java.util.random.RandomGenerator;
 final class ChurnWriter extends Writer {
   private final RandomGenerator random;
   private final String name;
+  private final String idPrefix;
   private final Traffic traffic;
   private final List<SentRecord> records = new ArrayList<>();
 
-  ChurnWriter(RandomGenerator random, String name, Traffic traffic) {
+  ChurnWriter(RandomGenerator random, String name, String idPrefix, Traffic traffic) {
+    this.idPrefix = idPrefix;
     this.random = random;
     this.name = name;
     this.traffic = traffic;
@@ -35,11 +37,12 @@ final class ChurnWriter extends Writer {
     } else {
       record = records.get(records.size() - Draws.drawCount(random, 1, records.size()));
     }
+    String producerId = idPrefix + record.getProducerName().substring(name.length());
     session.callUntilSuccess(
         () ->
             session
                 .client()
-                .createProducerAsync(record.getTopic().name(), record.getProducerName()),
+                .createProducerAsync(record.getTopic().name(), producerId),
         producer -> sendRecord(session, producer, record));
   }
 

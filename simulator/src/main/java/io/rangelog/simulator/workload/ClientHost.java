@@ -1,5 +1,6 @@
 package io.rangelog.simulator.workload;
 
+import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.runtime.EventLoop;
@@ -49,6 +50,11 @@ public final class ClientHost {
   /** Makes this and all later processes act as the release with that highest wire version. */
   public void setMaxWireVersion(int version) {
     process.setMaxWireVersion(version);
+  }
+
+  /** Gives the later processes another token. */
+  void setSecurity(ClientSecurity security) {
+    config.setSecurity(security);
   }
 
   /** Starts a new process and all applications. The previous process must have ended. */

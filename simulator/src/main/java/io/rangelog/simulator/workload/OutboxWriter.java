@@ -24,6 +24,7 @@ final class OutboxWriter extends Writer {
   private static final int MAX_FAILED_ROW_DISTANCE = 100;
 
   private final RandomGenerator random;
+  private final String name;
   private final String producerId;
   private final Traffic traffic;
   private final int maxSequenceGap;
@@ -33,7 +34,8 @@ final class OutboxWriter extends Writer {
   private long lastSequence;
   private int nextRowIndex;
 
-  OutboxWriter(RandomGenerator random, String producerId, Traffic traffic) {
+  OutboxWriter(RandomGenerator random, String name, String producerId, Traffic traffic) {
+    this.name = name;
     this.random = random;
     this.producerId = producerId;
     this.traffic = traffic;
@@ -63,7 +65,7 @@ final class OutboxWriter extends Writer {
       return;
     }
     if (nextRowIndex == rows.size()) {
-      for (SentRecord row : traffic.createBurst(producerId)) {
+      for (SentRecord row : traffic.createBurst(name)) {
         lastSequence += 1 + random.nextInt(maxSequenceGap);
         sequences.put(row, lastSequence);
         rows.add(row);

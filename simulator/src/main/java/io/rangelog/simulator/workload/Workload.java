@@ -1,5 +1,7 @@
 package io.rangelog.simulator.workload;
 
+import java.util.stream.Stream;
+import io.rangelog.broker.security.TokenTable;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Hashes;
@@ -53,10 +55,10 @@ public final class Workload {
     history.setMaxSpanCount(scenario.dataPlane().maxSpanCount());
     List<String> seeds = scenario.getSeedAddresses();
     this.probeHost =
-        new ClientHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds));
+        createHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds));
     for (int index = 0; index < scenario.clientCount(); index++) {
       clientHosts.add(
-          new ClientHost(scheduler, network, "client" + index, drawConfig(random, scenario)));
+          createHost(scheduler, network, "client" + index, drawConfig(random, scenario)));
     }
     for (TopicPlan plan : scenario.topics()) {
       operators.add(new Operator(random, plan, () -> startApplications(plan)));
@@ -66,6 +68,11 @@ public final class Workload {
       recreators.add(new TopicRecreator(random, history));
       probeHost.addApplication(recreators.getLast());
     }
+  }
+
+  /** Returns the tokens of a run that {@linkplain SimulationScenario#usesTokens uses them}. */
+  public TokenTable createTokenTable() {
+    return WorkloadTokens.createTable(listAllHosts().stream().map(ClientHost::getHost).toList());
   }
 
   public List<ClientHost> getClientHosts() {
@@ -231,9 +238,14 @@ public final class Workload {
           // Named IDs do not expire, so one per record would exhaust a small limit.
           switch (random.nextInt(scenario.expiresProducerIds() ? 2 : 3)) {
             case 0 -> new AutomaticWriter(random, name, traffic);
-            case 1 -> new OutboxWriter(random, name, traffic);
-            default -> new ChurnWriter(random, name, traffic);
+            case 1 -> new OutboxWriter(random, name, name, traffic);
+            default -> new ChurnWriter(random, name, name, traffic);
           });
+    }
+    if (scenario.usesTokens()
+        && !scenario.expiresProducerIds()
+        && !scenario.expiresNamedProducers()) {
+      addWritersWithEqualIds(plan);
     }
     for (int index = random.nextInt(3); index >= 0; index--) {
       addReader(
@@ -245,6 +257,30 @@ public final class Workload {
     for (int index = Draws.drawElement(random, List.of(0, 0, 1, 1, 2)); index > 0; index--) {
       addGroup(topic, "group" + index);
     }
+  }
+
+  /** Only the namespaces of their tokens keep these writers' sequences apart. */
+  private void addWritersWithEqualIds(TopicPlan plan) {
+    for (ClientHost host : listAllHosts()) {
+      String name = host.getHost() + "/shared";
+      addWriter(host, new ChurnWriter(random, name, "shared", new Traffic(random, history, plan)));
+      addWriter(host, new OutboxWriter(random, name, "shared", new Traffic(random, history, plan)));
+    }
+  }
+
+  private List<ClientHost> listAllHosts() {
+    return Stream.concat(Stream.of(probeHost), clientHosts.stream()).toList();
+  }
+
+  private ClientHost createHost(
+      Scheduler scheduler, SimulatedNetwork network, String name, ClientConfig.Builder config) {
+    if (!scenario.usesTokens()) {
+      return new ClientHost(scheduler, network, name, config);
+    }
+    config.setSecurity(WorkloadTokens.createSecurity(name, /* isRotated= */ false));
+    ClientHost host = new ClientHost(scheduler, network, name, config);
+    host.setSecurity(WorkloadTokens.createSecurity(name, /* isRotated= */ true));
+    return host;
   }
 
   private void addGroup(HistoryTopic topic, String name) {

@@ -1,0 +1,103 @@
+package io.rangelog.cli.broker;
+
+import io.rangelog.broker.security.Grant;
+import io.rangelog.broker.security.Isolation;
+import io.rangelog.broker.security.NamePatterns;
+import io.rangelog.broker.security.ProducerNamespace;
+import io.rangelog.broker.security.Right;
+import io.rangelog.broker.security.TokenTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code token create}. A rotation inherits the isolation that they do not set. */
+final class GrantOptions {
+  @Option(
+      names = "--produce",
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Topics to produce to: NAME, PREFIX* or *.")
+  private List<String> producePatterns = new ArrayList<>();
+
+  @Option(
+      names = "--consume",
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Topics to consume.")
+  private List<String> consumePatterns = new ArrayList<>();
+
+  @Option(
+      names = "--admin",
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Topics to create, alter and delete.")
+  private List<String> adminPatterns = new ArrayList<>();
+
+  @Option(names = "--cluster-admin", description = "Allow operations on brokers.")
+  private boolean clusterAdmin;
+
+  @Option(
+      names = "--groups",
+      split = ",",
+      paramLabel = "PATTERN",
+      description = "Groups to join (default: NAME and NAME.*).")
+  private List<String> groupPatterns = new ArrayList<>();
+
+  @Option(
+      names = "--namespace",
+      paramLabel = "NAMESPACE",
+      description = "Only tokens of one namespace share their producer IDs (default: NAME).")
+  private @Nullable String namespaceName;
+
+  @Option(
+      names = "--no-isolation",
+      description = "Allow all groups, and share producer IDs with all tokens without a namespace.")
+  private boolean omitsIsolation;
+
+  Grant createGrant(String name, TokenTable tokens) {
+    return new Grant(
+        name,
+        Map.of(
+            Right.PRODUCE, producePatterns,
+            Right.CONSUME, consumePatterns,
+            Right.ADMIN, adminPatterns),
+        clusterAdmin,
+        new Isolation(selectGroupPatterns(name, tokens), selectNamespace(name, tokens)));
+  }
+
+  private @Nullable ProducerNamespace selectNamespace(String name, TokenTable tokens) {
+    if (namespaceName != null) {
+      return tokens.deriveNamespace(namespaceName);
+    }
+    if (omitsIsolation) {
+      return null;
+    }
+    Grant rotated = tokens.findGrantByName(name);
+    return rotated == null ? tokens.deriveNamespace(name) : rotated.isolation().namespace();
+  }
+
+  private List<String> selectGroupPatterns(String name, TokenTable tokens) {
+    if (!groupPatterns.isEmpty()) {
+      return groupPatterns;
+    }
+    if (omitsIsolation) {
+      return Isolation.ALL_GROUPS;
+    }
+    Grant rotated = tokens.findGrantByName(name);
+    if (rotated != null) {
+      return rotated.isolation().groupPatterns();
+    }
+    List<String> ownPatterns = List.of(name, name + ".*");
+    for (Grant other : tokens.listGrants()) {
+      List<String> otherPatterns = other.isolation().groupPatterns();
+      if (!otherPatterns.contains("*") && NamePatterns.haveCommonName(ownPatterns, otherPatterns)) {
+        throw new IllegalArgumentException(
+            "the groups %s overlap the groups %s of token '%s': choose another name, or pass --groups"
+                .formatted(ownPatterns, otherPatterns, other.name()));
+      }
+    }
+    return ownPatterns;
+  }
+}
