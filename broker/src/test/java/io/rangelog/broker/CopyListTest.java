@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CopyListTest extends DataPlaneFixture {
   private static final long FLOOR_ID = 1500;
@@ -71,9 +70,6 @@ class CopyListTest extends DataPlaneFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-restart-counts-copied-blocks.md",
-      withExceptions = AssertionError.class)
   void copiedBlocksDoNotCountAsReplicatedAfterARestart() {
     a.losePower();
     TestStream stream = openStream(ALL, b, c, a);

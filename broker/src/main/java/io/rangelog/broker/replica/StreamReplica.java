@@ -1,5 +1,6 @@
 package io.rangelog.broker.replica;
 
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.Ownership;
@@ -62,7 +63,7 @@ public final class StreamReplica {
   private long durablePosition;
   private long durableRecordPosition;
   private long recordSizeBytes;
-  private long positionBeforeCopy = Long.MAX_VALUE;
+  private long positionBeforeCopy;
 
   /** A monotonic time at or after the append of the last record. */
   private long lastRecordNanos;
@@ -78,6 +79,8 @@ public final class StreamReplica {
     this.context = services.context();
     this.metadata = metadata;
     this.streamId = metadata.getStream().getStreamId();
+    this.positionBeforeCopy =
+        metadata.hasPositionBeforeCopy() ? metadata.getPositionBeforeCopy() : Long.MAX_VALUE;
     this.lastRecordNanos = context.loop().getMonotonicNanos();
     this.fetcher = new BlockFetcher(this, services);
     this.producerState = services.producerStates().openTopic(getTopicId()).getState();
@@ -216,7 +219,7 @@ public final class StreamReplica {
       ReplicaMetadata.addMarkers(metadata, block).ifPresent(this::storeMetadata);
     }
     if (state instanceof Fenced || state instanceof Created) {
-      positionBeforeCopy = Math.min(positionBeforeCopy, lastPosition);
+      recordCopyStart();
     }
     context.storage().append(block);
     if (lastRecords != null) {
@@ -235,7 +238,15 @@ public final class StreamReplica {
     requestSync();
   }
 
-  /** Returns the last usable position, without the blocks that this process copied while fenced. */
+  /** Precedes each copied block, so that none is durable without this position. */
+  private void recordCopyStart() {
+    positionBeforeCopy = Math.min(positionBeforeCopy, lastPosition);
+    if (!metadata.hasPositionBeforeCopy() && context.features().isEnabled(FeatureVersion.V0_3)) {
+      storeMetadata(metadata.toBuilder().setPositionBeforeCopy(positionBeforeCopy).build());
+    }
+  }
+
+  /** Returns the last usable position, without the blocks that were copied while fenced. */
   long getReplicatedPosition() {
     return Math.min(positionBeforeCopy, getLastUsablePosition());
   }
