@@ -19,7 +19,7 @@ names the missing right. The data path thus got no new frame or outcome.
 A connection's rights are fixed, and a change closes it. Otherwise a record could be refused, the
 next one stored under a new right, and the first stored after it by a retry.
 
-Producer IDs are not scoped by token. That would stop one producer from using up another's sequences,
+Producer IDs were [at first](bug-services-share-producer-ids.md) not scoped by token. That would stop one producer from using up another's sequences,
 but a repeat after turning on security, or after renaming a token, would be stored twice.
 
 ## Peers

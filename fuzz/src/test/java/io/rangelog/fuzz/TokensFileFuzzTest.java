@@ -16,7 +16,10 @@ class TokensFileFuzzTest {
     String line = "\na sha256:" + "1".repeat(64) + " produce=a,b* cluster-admin";
     return Stream.of(
             Tokens.VERSION_1_HEADER + line + " # comment",
-            header + line + " groups=a.* namespace=" + TokenTable.parse(header).deriveNamespace("a"))
+            header
+                + line
+                + " groups=a.* namespace="
+                + TokenTable.parse(header).deriveNamespace("a"))
         .map(text -> text.getBytes(UTF_8));
   }
 

@@ -12,7 +12,9 @@ public final class Tokens {
   /** The first line of a tokens file that every release reads. */
   public static final String VERSION_1_HEADER = "version 1";
 
-  /** Precedes the hexadecimal key of the producer namespaces, in the first line of a tokens file. */
+  /**
+   * Precedes the hexadecimal key of the producer namespaces, in the first line of a tokens file.
+   */
   public static final String VERSION_2_HEADER_PREFIX = "version 2 namespace-key=";
 
   private static final int RANDOM_BYTE_COUNT = 32;
@@ -24,7 +26,9 @@ public final class Tokens {
     return "rl_" + Base64.getUrlEncoder().withoutPadding().encodeToString(drawBytes(random));
   }
 
-  /** Returns the first line of a new tokens file. {@code random} must be cryptographically strong. */
+  /**
+   * Returns the first line of a new tokens file. {@code random} must be cryptographically strong.
+   */
   public static String createFileHeader(RandomGenerator random) {
     return VERSION_2_HEADER_PREFIX + HexFormat.of().formatHex(drawBytes(random));
   }

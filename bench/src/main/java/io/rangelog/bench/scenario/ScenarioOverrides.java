@@ -1,7 +1,7 @@
 package io.rangelog.bench.scenario;
 
-import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.runtime.Durations;
+import io.rangelog.runtime.file.TextFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +43,8 @@ public record ScenarioOverrides(List<String> assignments, double timeScale, doub
     if (!Files.isReadable(file) || Files.isDirectory(file)) {
       throw new IllegalArgumentException("scenario " + file + " is not a readable file");
     }
-    JsonNode root = ScenarioMapper.readTree(TextFiles.readText(file, "scenario " + file), file.toString());
+    JsonNode root =
+        ScenarioMapper.readTree(TextFiles.readText(file, "scenario " + file), file.toString());
     for (String assignment : assignments) {
       String[] parts = assignment.split("=", 2);
       if (parts.length != 2 || !PATH.matcher(parts[0]).matches()) {

@@ -1,6 +1,5 @@
 package io.rangelog.broker.produce;
 
-import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.broker.data.ClientHeartbeat;
 import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.RecordSender;
@@ -12,6 +11,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;

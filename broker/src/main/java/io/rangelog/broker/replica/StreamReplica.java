@@ -1,6 +1,5 @@
 package io.rangelog.broker.replica;
 
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.delivery.Ownership;
@@ -19,6 +18,7 @@ import io.rangelog.broker.replica.ReplicaState.Fenced;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.Marker;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.Lineage;
 import io.rangelog.storage.RecoveredStream;

@@ -1,8 +1,5 @@
 package io.rangelog.broker.security;
 
-import io.rangelog.protocol.version.VersionFailures;
-import io.rangelog.protocol.version.FeatureVersion;
-import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProducerId;
@@ -12,6 +9,9 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.protocol.version.VersionFailures;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
@@ -148,7 +148,9 @@ public final class AccessControl {
         hello, new NamespacedAccess(createAccess(grant), namespace.createIdMapper()));
   }
 
-  /** A broker without a cluster has no data plane, and needs its tokens for {@code cluster init}. */
+  /**
+   * A broker without a cluster has no data plane, and needs its tokens for {@code cluster init}.
+   */
   private boolean isRollbackPossible() {
     return features.isKnown() && !features.isEnabled(FeatureVersion.V0_3);
   }

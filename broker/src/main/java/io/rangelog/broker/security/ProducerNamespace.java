@@ -52,23 +52,23 @@ public final class ProducerNamespace {
     try {
       Cipher cipher = Cipher.getInstance("AES/ECB/NoPadding");
       cipher.init(Cipher.ENCRYPT_MODE, key);
-      ByteBuffer input = ByteBuffer.allocate(BLOCK_BYTES);
-      ByteBuffer output = ByteBuffer.allocate(BLOCK_BYTES);
+      byte[] input = new byte[BLOCK_BYTES];
+      byte[] output = new byte[BLOCK_BYTES];
       return id -> encryptId(cipher, id, input, output);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK has no AES", e);
     }
   }
 
-  private static ProducerId encryptId(
-      Cipher cipher, ProducerId id, ByteBuffer input, ByteBuffer output) {
-    input.putLong(0, id.high()).putLong(Long.BYTES, id.low());
+  private static ProducerId encryptId(Cipher cipher, ProducerId id, byte[] input, byte[] output) {
+    ByteBuffer.wrap(input).putLong(id.high()).putLong(id.low());
     try {
-      cipher.update(input.array(), 0, BLOCK_BYTES, output.array());
+      cipher.update(input, 0, BLOCK_BYTES, output);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the output has no room for an AES block", e);
     }
-    return ProducerId.fromHash(output.getLong(0), output.getLong(Long.BYTES));
+    ByteBuffer encrypted = ByteBuffer.wrap(output);
+    return ProducerId.fromHash(encrypted.getLong(), encrypted.getLong());
   }
 
   @Override

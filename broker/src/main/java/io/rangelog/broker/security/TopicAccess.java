@@ -1,7 +1,7 @@
 package io.rangelog.broker.security;
 
-import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.ProducerSummary;
 
 /** The rights of one data connection. */
 public interface TopicAccess {

@@ -1,7 +1,5 @@
 package io.rangelog.broker.forwarding;
 
-import io.rangelog.protocol.version.FeatureVersion;
-import io.rangelog.protocol.version.FeatureGate;
 import static io.rangelog.protocol.FrameType.CHANNEL_CLOSE;
 import static io.rangelog.protocol.FrameType.CREDIT;
 import static io.rangelog.protocol.FrameType.HEARTBEAT;
@@ -17,6 +15,8 @@ import io.rangelog.protocol.Tokens;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.version.FeatureGate;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -35,7 +35,8 @@ class ProducerNamespaceTest {
     ProducerNamespace namespace = TokenTable.parse(HEADER).deriveNamespace("billing");
 
     assertThat(namespace.getFingerprint()).isEqualTo("cc1d0c9bc5196620");
-    assertThat(namespace.createIdMapper().apply(ID)).isEqualTo(new ProducerId(0x6cc397592d5e4a7bL, 0x59b2c504da0b960eL));
+    assertThat(namespace.createIdMapper().apply(ID))
+        .isEqualTo(new ProducerId(0x6cc397592d5e4a7bL, 0x59b2c504da0b960eL));
   }
 
   @Test

@@ -1,13 +1,12 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.file.TextFiles;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -1,7 +1,7 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.runtime.Durations;
+import io.rangelog.runtime.file.TextFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

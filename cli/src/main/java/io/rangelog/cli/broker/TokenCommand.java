@@ -1,9 +1,7 @@
 package io.rangelog.cli.broker;
 
-import java.nio.file.attribute.PosixFilePermissions;
-import java.nio.file.attribute.FileAttribute;
-import io.rangelog.broker.security.GrantFormat;
 import io.rangelog.broker.security.Grant;
+import io.rangelog.broker.security.GrantFormat;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.protocol.Tokens;
@@ -11,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,7 +1,7 @@
 package io.rangelog.cli.common;
 
-import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.client.ClientSecurity;
+import io.rangelog.runtime.file.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

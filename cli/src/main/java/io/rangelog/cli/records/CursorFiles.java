@@ -1,8 +1,8 @@
 package io.rangelog.cli.records;
 
-import io.rangelog.runtime.file.TextFiles;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogException;
+import io.rangelog.runtime.file.TextFiles;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

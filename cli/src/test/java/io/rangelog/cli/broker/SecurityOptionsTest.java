@@ -101,7 +101,9 @@ class SecurityOptionsTest {
     runCommand("token", "create", "x", "--tokens-file=" + file, "--admin=a b")
         .requireFailure("INVALID_ARGUMENT", "admin pattern");
 
-    assertThat(Files.readString(file)).matches("version 2 \\S+\napp sha256:\\w{64} consume=a,b\\* groups=app,app.\\* namespace=app:\\w{16}\n");
+    assertThat(Files.readString(file))
+        .matches(
+            "version 2 \\S+\napp sha256:\\w{64} consume=a,b\\* groups=app,app.\\* namespace=app:\\w{16}\n");
     ClientSecurity security = ClientSecurity.createTls(null).withToken(token);
     assertThat(ClientConfig.createBuilder("a:1").setSecurity(security).build().toString())
         .doesNotContain(token);

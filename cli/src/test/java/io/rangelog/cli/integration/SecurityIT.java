@@ -169,7 +169,8 @@ class SecurityIT {
     assertThat(runAs("reader", "consume secret --group=reader --max-records=1").getOutputLines())
         .hasSize(1);
     runAs("writer", "group describe secret reader").requireFailure("PERMISSION_DENIED", "consume");
-    runAs("reader", "group delete secret reader").requireFailure("PERMISSION_DENIED", "admin right");
+    runAs("reader", "group delete secret reader")
+        .requireFailure("PERMISSION_DENIED", "admin right");
     runAs("admin", "group delete secret reader").requireSuccess();
   }
 

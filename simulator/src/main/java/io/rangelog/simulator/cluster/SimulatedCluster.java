@@ -1,11 +1,11 @@
 package io.rangelog.simulator.cluster;
 
-import io.rangelog.broker.security.TokenTable;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.broker.security.TokenTable;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.EventLoop;

@@ -62,7 +62,7 @@ public record SimulationScenario(
   public static final long FIRST_UPGRADE_SEED = 25_000_000;
 
   /** Lower seeds draw no tokens. */
-  public static final long FIRST_TOKEN_SEED = 25_000_000;
+  public static final long FIRST_TOKEN_SEED = 26_000_000;
 
   /** From this seed on, a run loses records or restores the cluster, and has no small limits. */
   public static final long FIRST_LOSS_SEED = 30_000_000;

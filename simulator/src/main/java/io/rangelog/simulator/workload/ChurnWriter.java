@@ -39,10 +39,7 @@ final class ChurnWriter extends Writer {
     }
     String producerId = idPrefix + record.getProducerName().substring(name.length());
     session.callUntilSuccess(
-        () ->
-            session
-                .client()
-                .createProducerAsync(record.getTopic().name(), producerId),
+        () -> session.client().createProducerAsync(record.getTopic().name(), producerId),
         producer -> sendRecord(session, producer, record));
   }
 

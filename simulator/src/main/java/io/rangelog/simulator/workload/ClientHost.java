@@ -1,7 +1,7 @@
 package io.rangelog.simulator.workload;
 
-import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
@@ -81,6 +81,8 @@ public final class ClientHost {
     process.setMaxPassDelayNanos(20_000);
     EventLoop loop = process.createLoop("io");
     return new ClientSession(
-        process.getScheduler(), loop, RangelogClient.create(config, loop, network.attach(process)));
+        process.getScheduler(),
+        loop,
+        RangelogClient.create(config, loop, new TrustedNetwork(network.attach(process))));
   }
 }

@@ -1,6 +1,5 @@
 package io.rangelog.simulator.workload;
 
-import java.util.stream.Stream;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.protocol.HashInterval;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Creates the client hosts and applications of a run, and leads them through convergence. */
 public final class Workload {
@@ -54,8 +54,7 @@ public final class Workload {
     this.scenario = scenario;
     history.setMaxSpanCount(scenario.dataPlane().maxSpanCount());
     List<String> seeds = scenario.getSeedAddresses();
-    this.probeHost =
-        createHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds));
+    this.probeHost = createHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds));
     for (int index = 0; index < scenario.clientCount(); index++) {
       clientHosts.add(
           createHost(scheduler, network, "client" + index, drawConfig(random, scenario)));
