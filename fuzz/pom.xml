@@ -29,6 +29,11 @@
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-gateway</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-simulated-runtime</artifactId>
       <scope>test</scope>
     </dependency>

@@ -19,7 +19,6 @@ import java.util.function.LongSupplier;
 
 /** Waits for the records of one response or event, and passes them to its encoder. */
 final class BatchWriter {
-  private static final int TARGET_BYTES = 256 << 10;
   private static final int FIRST_POLL_RECORD_COUNT = 1;
   private static final long DISCONNECT_CHECK_NANOS = 1_000_000_000;
 
@@ -46,7 +45,8 @@ final class BatchWriter {
    */
   int writeBatch(Consumer consumer, boolean untilEnd) {
     int recordCount = 0;
-    while (recordCount < settings.maxRecordCount() && encoder.getSizeBytes() < TARGET_BYTES) {
+    while (recordCount < settings.maxRecordCount()
+        && encoder.getSizeBytes() < settings.maxBytes()) {
       long waitNanos = recordCount > 0 && !untilEnd ? 0 : computeWaitNanos();
       int previousCount = recordCount;
       int pollCount =
@@ -107,7 +107,7 @@ final class BatchWriter {
     while (result.get() == null) {
       long chargedBytes = getRecordBytes.getAsLong();
       budget.runEncoder(
-          chargedBytes,
+          chargedBytes * encoder.getExpansionFactor(),
           () -> {
             if (getRecordBytes.getAsLong() <= 2 * chargedBytes) {
               T batch = poll.apply(maxRecordCount);
@@ -124,7 +124,7 @@ final class BatchWriter {
     int writtenBytes = encoder.getSizeBytes();
     return writtenCount == 0
         ? FIRST_POLL_RECORD_COUNT
-        : 1 + (int) ((long) (TARGET_BYTES - writtenBytes) * writtenCount / writtenBytes);
+        : 1 + (int) ((long) (settings.maxBytes() - writtenBytes) * writtenCount / writtenBytes);
   }
 
   private long computeWaitNanos() {

@@ -45,6 +45,7 @@ final class ConsumeEndpoints {
       "keyBase64",
       "timeout",
       "maxRecords",
+      "maxBytes",
       "appendTime",
       "valueJson"
     };
@@ -123,6 +124,7 @@ final class ConsumeEndpoints {
   private static ConsumerOptions readOptions(Request request) {
     String endText = request.findParameter("end");
     return ConsumerOptions.createDefault()
+        .withPrefetchBytes(PollSettings.readRequest(request, Duration.ZERO).getPrefetchBytes())
         .withEnd(endText == null ? null : Cursor.parse(endText))
         .withStopAtEnd(request.getBoolean("untilEnd"))
         .withUntil(Selections.parseTime("parameter until", findWithPlusSigns(request, "until")))

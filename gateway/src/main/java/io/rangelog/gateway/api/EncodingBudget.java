@@ -5,9 +5,6 @@ import java.util.concurrent.Semaphore;
 
 /** Bounds the heap of the responses that polls encode at one time. Thread-safe. */
 final class EncodingBudget {
-  /** An escaped byte takes six, and a growing buffer exists twice. */
-  private static final int EXPANSION_FACTOR = 12;
-
   private final int capacityBytes;
   private final Semaphore permits;
   private final SharedHeapBudget.Account account;
@@ -18,11 +15,9 @@ final class EncodingBudget {
     this.account = heapBudget.createAccount(1);
   }
 
-  /**
-   * Waits until records of {@code recordBytes} fit, and runs {@code encoder}, which must not wait.
-   */
-  void runEncoder(long recordBytes, Runnable encoder) {
-    long sizeBytes = Math.min(recordBytes * EXPANSION_FACTOR, capacityBytes);
+  /** Waits until {@code heapBytes} fit, and runs {@code encoder}, which must not wait. */
+  void runEncoder(long heapBytes, Runnable encoder) {
+    long sizeBytes = Math.min(heapBytes, capacityBytes);
     // While the heap has room for only a part of the capacity, each byte takes more permits.
     int permitCount =
         Math.clamp(

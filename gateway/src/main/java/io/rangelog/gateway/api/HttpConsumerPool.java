@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class HttpConsumerPool {
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A worker reads at most half of this per commit, which limits its rate. */
-  private static final long MAX_PREFETCH_BYTES = 2 << 20;
-
   /** A consumer in use. It must be passed to {@link #releaseLease} or {@link #closeLease}. */
   record Lease(Session session, Consumer consumer, long generation) {}
 
@@ -130,7 +127,7 @@ final class HttpConsumerPool {
   /** Returns {@code options} with a prefetch limit that the present consumers could all have. */
   synchronized ConsumerOptions limitPrefetch(ConsumerOptions options) {
     return options.withPrefetchBytes(
-        Math.clamp(maxPrefetchedBytes / Math.max(1, consumerCount), 1, MAX_PREFETCH_BYTES));
+        Math.clamp(maxPrefetchedBytes / Math.max(1, consumerCount), 1, options.prefetchBytes()));
   }
 
   synchronized boolean hasConsumers() {

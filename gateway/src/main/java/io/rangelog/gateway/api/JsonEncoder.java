@@ -37,6 +37,12 @@ final class JsonEncoder implements RecordEncoder {
     return output.readableBytes() + generator.streamWriteOutputBuffered();
   }
 
+  /** An escaped byte takes six, and a growing buffer exists twice. */
+  @Override
+  public int getExpansionFactor() {
+    return 12;
+  }
+
   @Override
   public Response createResponse(ObjectNode fields) {
     finishArray().writeCharSequence("," + fields.toString().substring(1) + "\n", UTF_8);

@@ -52,7 +52,10 @@ final class MessagePackEncoder implements RecordEncoder {
     for (ConsumerRecord record : records) {
       sizeBytes += RECORD_OVERHEAD_BYTES + record.getKeyLength() + record.getValueLength();
     }
-    output.ensureWritable(sizeBytes);
+    // The buffer would round up to a power of two, and the JVM would clear all of it.
+    if (!output.isWritable(sizeBytes)) {
+      output.capacity((output.writerIndex() + sizeBytes) / 4 * 5);
+    }
     for (ConsumerRecord record : records) {
       output.writeByte(FIXARRAY | 4);
       writeBytes(BIN_32, record.getArray(), record.getKeyOffset(), record.getKeyLength());
@@ -66,6 +69,12 @@ final class MessagePackEncoder implements RecordEncoder {
   @Override
   public int getSizeBytes() {
     return output.readableBytes();
+  }
+
+  /** Short records take twice their size, and a growing buffer exists twice. */
+  @Override
+  public int getExpansionFactor() {
+    return 4;
   }
 
   @Override

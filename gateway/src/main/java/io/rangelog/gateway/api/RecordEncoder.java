@@ -19,6 +19,9 @@ sealed interface RecordEncoder permits JsonEncoder, MessagePackEncoder {
 
   int getSizeBytes();
 
+  /** Returns the heap that a byte of records can take while it is encoded. */
+  int getExpansionFactor();
+
   /** Returns an object with "records" and {@code fields}, which must not be empty. */
   Response createResponse(ObjectNode fields);
 }

@@ -3,6 +3,7 @@ package io.rangelog.gateway.api;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.Checkpoint;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.gateway.api.ClientPool.Session;
@@ -27,6 +28,9 @@ final class WorkerEndpoints {
   private static final String WORKER_PATH = WORKERS_PATH + "/{worker}";
   private static final Duration DEFAULT_PROCESSING_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MAX_PROCESSING_TIMEOUT = Duration.ofMinutes(10);
+
+  /** A worker reads at most half of this per commit, which limits its rate. */
+  private static final long PREFETCH_BYTES = 2 << 20;
 
   private record JoinBody(
       @Nullable String name,
@@ -111,7 +115,8 @@ final class WorkerEndpoints {
             .withStart(
                 StartPositions.parseStartPosition(
                     "field \"from\"", Objects.requireNonNullElse(body.from(), "earliest")))
-            .withProcessingTimeout(timeout);
+            .withProcessingTimeout(timeout)
+            .withConsumerOptions(ConsumerOptions.createDefault().withPrefetchBytes(PREFETCH_BYTES));
     if (body.sessionTimeout() != null) {
       options = options.withSessionTimeout(Durations.parseDuration(body.sessionTimeout()));
     }

@@ -25,7 +25,7 @@ class EncodingBudgetTest {
     Thread second = new Thread(() -> budget.runEncoder(1, () -> {}));
 
     budget.runEncoder(
-        1_000_000,
+        12_000_000,
         () -> {
           second.start();
           while (second.isAlive() && second.getState() != Thread.State.WAITING) {

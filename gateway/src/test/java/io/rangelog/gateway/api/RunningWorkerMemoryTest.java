@@ -85,7 +85,11 @@ class RunningWorkerMemoryTest {
     Request request = TestRequests.createEmpty();
     PollSettings settings =
         new PollSettings(
-            Duration.ZERO, 10, /* includeAppendTime= */ false, /* embedJsonValues= */ false);
+            Duration.ZERO,
+            10,
+            1 << 20,
+            /* includeAppendTime= */ false,
+            /* embedJsonValues= */ false);
     Thread poll =
         new Thread(
             () ->

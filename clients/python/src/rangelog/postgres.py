@@ -1,0 +1,148 @@
+"""A checkpoint store in PostgreSQL. It needs the extra `rangelog[postgres]`."""
+
+import secrets
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, Self
+
+import psycopg
+
+from rangelog._transport import LOGGER, format_duration
+from rangelog.checkpoints import Checkpoint, CheckpointChanges, GroupId
+
+Connection = psycopg.Connection[tuple[Any, ...]]
+
+# The tables are those of the Java client's JdbcCheckpointStore, so both can share a group.
+_CREATE_TABLES = """
+    CREATE TABLE IF NOT EXISTS rangelog_groups (
+      topic VARCHAR(255) NOT NULL,
+      group_name VARCHAR(255) NOT NULL,
+      claim_count BIGINT NOT NULL,
+      PRIMARY KEY (topic, group_name));
+    CREATE TABLE IF NOT EXISTS rangelog_checkpoints (
+      topic VARCHAR(255) NOT NULL,
+      group_name VARCHAR(255) NOT NULL,
+      generation BIGINT NOT NULL,
+      cursor_text TEXT NOT NULL,
+      PRIMARY KEY (topic, group_name, generation))"""
+_STORE_ID_KEY = GroupId(".", "store-id")
+_WHERE_GROUP = " WHERE topic = %s AND group_name = %s"
+_WHERE_CHECKPOINT = _WHERE_GROUP + " AND generation = %s AND cursor_text = %s"
+_INSERT_STORE_ID = "INSERT INTO rangelog_groups VALUES (%s, %s, %s) ON CONFLICT DO NOTHING"
+_SELECT_STORE_ID = "SELECT claim_count FROM rangelog_groups" + _WHERE_GROUP
+_LOCK_GROUP = """
+    INSERT INTO rangelog_groups AS stored VALUES (%s, %s, 1)
+    ON CONFLICT (topic, group_name) DO UPDATE SET claim_count = stored.claim_count + 1"""
+_SELECT_CHECKPOINTS = "SELECT generation, cursor_text FROM rangelog_checkpoints" + _WHERE_GROUP
+_SELECT_CHECKPOINT = "SELECT 1 FROM rangelog_checkpoints" + _WHERE_CHECKPOINT
+_INSERT_CHECKPOINT = "INSERT INTO rangelog_checkpoints VALUES (%s, %s, %s, %s)"
+_UPDATE_CHECKPOINT = "UPDATE rangelog_checkpoints SET cursor_text = %s" + _WHERE_CHECKPOINT
+_DELETE_CHECKPOINT = "DELETE FROM rangelog_checkpoints" + _WHERE_CHECKPOINT
+_SET_TIMEOUTS = """
+    SELECT set_config('idle_in_transaction_session_timeout', %(timeout)s, true),
+      set_config('lock_timeout', %(timeout)s, true)"""
+
+# The idle timeout misses a worker that stalls within a COPY or a pipeline. The column xmax of a
+# locked row is the ID of the transaction that has changed it.
+_TERMINATE_STALLED_OWNER = f"""
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE usename = current_user AND wait_event_type = 'Client'
+      AND state_change < clock_timestamp() - %s::interval
+      AND backend_xid IN (SELECT xmax FROM rangelog_checkpoints {_WHERE_CHECKPOINT})"""
+
+
+class PostgresStore:
+    """A CheckpointStore with one connection, which it opens again after a failure. Thread-safe,
+    but its transactions run one at a time, so give each worker its own store.
+
+    PostgreSQL rolls a transaction back once it has waited for its worker, or for a lock, for
+    `stall_timeout` seconds.
+    """
+
+    def __init__(self, conninfo: str, *, stall_timeout: float = 3.0) -> None:
+        if stall_timeout < 0.001:
+            raise ValueError(f"stall_timeout must be at least 0.001, but is {stall_timeout}")
+        self._conninfo = conninfo
+        self._stall_timeout = format_duration(stall_timeout)
+        self._connection: Connection | None = None
+        self._lock = threading.Lock()
+
+    def create_tables(self) -> None:
+        """Creates the store's two tables unless they exist. Workers may call this concurrently."""
+        with self._open_transaction() as connection:
+            connection.execute("SELECT pg_advisory_xact_lock(hashtext('rangelog_groups'))")
+            # CREATE TABLE IF NOT EXISTS needs the CREATE privilege even if the table exists.
+            if connection.execute("SELECT to_regclass('rangelog_groups')").fetchone() == (None,):
+                connection.execute(_CREATE_TABLES)
+            _read_or_insert_store_id(connection)
+
+    def update_checkpoints(
+        self, group: GroupId, compute_changes: Callable[[int, list[Checkpoint]], CheckpointChanges]
+    ) -> None:
+        changes = CheckpointChanges([], [])
+        try:
+            with self._open_transaction() as connection:
+                store_id = _read_or_insert_store_id(connection)
+                connection.execute(_LOCK_GROUP, group)
+                rows = connection.execute(_SELECT_CHECKPOINTS, group)
+                changes = compute_changes(store_id, list(map(Checkpoint._make, rows)))
+                for checkpoint in changes.deleted:
+                    if connection.execute(_DELETE_CHECKPOINT, group + checkpoint).rowcount == 0:
+                        raise psycopg.Rollback()
+                for checkpoint in changes.inserted:
+                    connection.execute(_INSERT_CHECKPOINT, group + checkpoint)
+        except (psycopg.errors.LockNotAvailable, psycopg.errors.DeadlockDetected) as error:
+            LOGGER.warning("A claim in %s is repeated after a conflict: %s", group, error)
+            with self._open_transaction() as connection:
+                for checkpoint in changes.deleted:
+                    parameters = (self._stall_timeout, *group, *checkpoint)
+                    connection.execute(_TERMINATE_STALLED_OWNER, parameters)
+
+    def commit_output(
+        self,
+        group: GroupId,
+        expected: Checkpoint,
+        cursor: str,
+        write_output: Callable[[Connection], bool],
+    ) -> bool:
+        is_committed = False
+        with self._open_transaction() as connection:
+            # The row stays locked, so a claim waits for the outcome of this transaction.
+            update = connection.execute(_UPDATE_CHECKPOINT, (cursor, *group, *expected))
+            is_committed = update.rowcount == 1 and write_output(connection)
+            if not is_committed:
+                raise psycopg.Rollback()
+            # After a failed statement, PostgreSQL turns a commit into a silent rollback.
+            parameters = (*group, expected.generation, cursor)
+            if connection.execute(_SELECT_CHECKPOINT, parameters).fetchone() is None:
+                raise psycopg.ProgrammingError("write_output rolled back the transaction")
+        return is_committed
+
+    def close(self) -> None:
+        with self._lock:
+            if self._connection is not None:
+                self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @contextmanager
+    def _open_transaction(self) -> Iterator[Connection]:
+        with self._lock:
+            if self._connection is None or self._connection.closed:
+                self._connection = psycopg.connect(self._conninfo)
+                self._connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
+            # Rollback escapes the transaction if PostgreSQL has already ended the session.
+            with suppress(psycopg.Rollback), self._connection.transaction():
+                self._connection.execute(_SET_TIMEOUTS, {"timeout": self._stall_timeout})
+                yield self._connection
+
+
+def _read_or_insert_store_id(connection: Connection) -> int:
+    connection.execute(_INSERT_STORE_ID, (*_STORE_ID_KEY, 1 + secrets.randbits(62)))
+    ((store_id,),) = connection.execute(_SELECT_STORE_ID, _STORE_ID_KEY)
+    return int(store_id)

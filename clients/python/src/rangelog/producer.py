@@ -1,0 +1,210 @@
+"""Sends records in batches, from a background thread."""
+
+import json
+import threading
+import time
+import uuid
+from base64 import b64encode
+from collections import deque
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Literal, Self
+
+from rangelog._transport import Transport, format_path
+from rangelog.errors import RangelogError, SendError
+
+_MAX_BATCH_BYTES = 1 << 20
+_MAX_BATCH_COUNT = 16
+_MAX_SEQUENCE = 2**63 - 2
+
+# After a request that failed with another code, and without "failures", nothing is stored.
+_UNKNOWN_OUTCOME_CODES = {"NO_RESPONSE", "INTERNAL"}
+
+Headers = Mapping[str, str | bytes] | Iterable[tuple[str, str | bytes]]
+
+
+@dataclass
+class _Batch:
+    """One request. Its line numbers count from 1."""
+
+    deadline: float
+    body: bytearray = field(default_factory=bytearray)
+    line_count: int = 0
+    is_sealed: bool = False
+    duplicate_lines: frozenset[int] = frozenset()
+    errors_by_line: dict[int, SendError] = field(default_factory=dict)
+    completion: threading.Event = field(default_factory=threading.Event)
+
+
+@dataclass(slots=True, repr=False, eq=False)
+class Delivery:
+    """The future outcome of one send."""
+
+    _batch: _Batch
+    _line_number: int
+
+    def wait_for_result(self) -> Literal["APPENDED", "DUPLICATE"]:
+        """Returns once the record is durable, or raises SendError."""
+        self._batch.completion.wait()
+        if self._line_number in self._batch.errors_by_line:
+            raise self._batch.errors_by_line[self._line_number].with_traceback(None)
+        return "DUPLICATE" if self._line_number in self._batch.duplicate_lines else "APPENDED"
+
+
+class Producer:
+    """Stores the records of each key in send order, and none twice. Thread-safe.
+
+    One request is in flight at a time, and the records that are sent meanwhile form the next.
+    """
+
+    def __init__(self, transport: Transport, topic: str, producer_id: str | None) -> None:
+        self._transport = transport
+        self._path = format_path("topics", topic, "records")
+        self._has_own_sequences = producer_id is None
+        self._producer_id = _create_producer_id() if producer_id is None else producer_id
+        self._next_sequence = 0
+        self._batches: deque[_Batch] = deque()
+        self._unreported_error: SendError | None = None
+        self._is_closed = False
+        self._condition = threading.Condition()
+        threading.Thread(target=self._send_batches, name="rangelog-producer", daemon=True).start()
+
+    def send(
+        self,
+        key: str | bytes,
+        value: str | bytes,
+        headers: Headers = (),
+        *,
+        sequence: int | None = None,
+    ) -> Delivery:
+        """Queues a record, and blocks while 16 MiB are queued. Strings are stored as UTF-8."""
+        if (sequence is None) != self._has_own_sequences:
+            raise ValueError("sequence must be passed exactly if the producer has a producer_id")
+        if sequence is not None and not 0 <= sequence <= _MAX_SEQUENCE:
+            raise ValueError(f"sequence must be from 0 to {_MAX_SEQUENCE}, but is {sequence}")
+        fields = b'"keyBase64":"%b","valueBase64":"%b"%b' % (
+            _encode_base64(key),
+            _encode_base64(value),
+            _encode_headers(headers) if headers else b"",
+        )
+        with self._condition:
+            batch = self._reserve_space(len(fields))
+            if sequence is None:
+                sequence = self._next_sequence
+                self._next_sequence += 1
+            batch.body += b'{"sequence":%d,%b}\n' % (sequence, fields)
+            batch.line_count += 1
+            return Delivery(batch, batch.line_count)
+
+    def flush(self) -> None:
+        """Waits for all earlier sends, and raises the first SendError since the last flush."""
+        with self._condition:
+            batches = list(self._batches)
+        for batch in batches:
+            batch.completion.wait()
+        with self._condition:
+            error, self._unreported_error = self._unreported_error, None
+        # A concurrent flush may have taken the error of a batch that this one has waited for.
+        for batch in batches:
+            error = error or next(iter(batch.errors_by_line.values()), None)
+        if error:
+            raise error
+
+    @property
+    def is_closed(self) -> bool:
+        return self._is_closed
+
+    def close(self) -> None:
+        """Refuses further sends, and flushes."""
+        with self._condition:
+            self._is_closed = True
+            self._condition.notify_all()
+        self.flush()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _reserve_space(self, size_bytes: int) -> _Batch:
+        while not self._is_closed:
+            last = self._batches[-1] if self._batches else None
+            if last and not last.is_sealed and len(last.body) + size_bytes <= _MAX_BATCH_BYTES:
+                return last
+            if len(self._batches) < _MAX_BATCH_COUNT:
+                self._batches.append(_Batch(time.monotonic() + self._transport.retry_timeout))
+                self._condition.notify_all()
+                return self._batches[-1]
+            self._condition.wait()
+        raise SendError("CLOSED", "the producer is closed", {"outcome": "NOT_STORED"})
+
+    def _send_batches(self) -> None:
+        while True:
+            with self._condition:
+                self._condition.wait_for(lambda: self._batches or self._is_closed)
+                if not self._batches:
+                    return
+                batch = self._batches[0]
+                batch.is_sealed = True
+            self._send_batch(batch)
+            with self._condition:
+                first_error = next(iter(batch.errors_by_line.values()), None)
+                self._unreported_error = self._unreported_error or first_error
+                self._batches.popleft().body.clear()
+                self._condition.notify_all()
+            batch.completion.set()
+
+    def _send_batch(self, batch: _Batch) -> None:
+        may_be_stored = False
+
+        def post_batch(api_url: str, timeout: float) -> Any:
+            nonlocal may_be_stored
+            query = {"producerId": self._producer_id}
+            try:
+                return self._transport.send_request(
+                    "POST", api_url + self._path, timeout, query=query, body=bytes(batch.body)
+                )
+            except RangelogError as error:
+                # A retry of a failed line could store it after a later line of its key.
+                if "failures" in error.fields:
+                    return error.fields
+                may_be_stored |= error.code in _UNKNOWN_OUTCOME_CODES
+                raise
+
+        def fail_lines(lines: Iterable[int], code: str, message: str, outcome: str) -> None:
+            error = SendError(code, message, {"outcome": "UNKNOWN" if may_be_stored else outcome})
+            batch.errors_by_line.update(dict.fromkeys(lines, error))
+
+        all_lines = range(1, batch.line_count + 1)
+        try:
+            response = self._transport.run_with_failover(post_batch, batch.deadline)
+            batch.duplicate_lines = frozenset(response["duplicateLines"])
+            for entry in response["failures"]:
+                fail_lines(entry["lines"], entry["code"], entry["message"], entry["outcome"])
+                if entry["code"] == "STALE_SEQUENCE" and self._has_own_sequences:
+                    # Keys that have lost their producer state accept only IDs that are newer.
+                    self._producer_id = _create_producer_id()
+        except RangelogError as error:
+            fail_lines(all_lines, error.code, error.message, "NOT_STORED")
+        except Exception as error:
+            # Without this thread, every flush would wait forever.
+            fail_lines(all_lines, "INTERNAL", repr(error), "UNKNOWN")
+
+
+def _create_producer_id() -> str:
+    return f"python-{uuid.uuid4()}~since-{int(time.time())}"
+
+
+def _encode_base64(data: str | bytes) -> bytes:
+    return b64encode(data.encode() if isinstance(data, str) else data)
+
+
+def _encode_headers(headers: Headers) -> bytes:
+    pairs = headers.items() if isinstance(headers, Mapping) else headers
+    # The broker refuses a whole request for one name that is not UTF-8, so encode() fails here.
+    return b',"headers":[%b]' % b",".join(
+        b'{"name":%b,"valueBase64":"%b"}'
+        % (json.dumps(str(name), ensure_ascii=False).encode(), _encode_base64(value))
+        for name, value in pairs
+    )

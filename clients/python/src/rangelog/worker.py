@@ -1,0 +1,262 @@
+"""The workers of a consumer group."""
+
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any, Generic, Self, TypeVar
+
+from rangelog._transport import (
+    FIRST_RESPONSE_TIMEOUT,
+    LOGGER,
+    Transport,
+    format_duration,
+    format_path,
+)
+from rangelog.checkpoints import Checkpoint, CheckpointChanges, CheckpointStore, GroupId
+from rangelog.errors import DataLostError, RangelogError, UnavailableError
+from rangelog.records import Record, create_records
+
+Transaction = TypeVar("Transaction")
+
+
+class _Session:
+    """One membership in a group, through one broker. A thread sends its heartbeats."""
+
+    def __init__(self, transport: Transport, worker_url: str, session_timeout: float) -> None:
+        self.ended = threading.Event()
+        # The batch ID of a DATA_LOST error that the application has seen.
+        self.reported_loss_id: str | None = None
+        self._transport = transport
+        self._worker_url = worker_url
+        self._session_timeout = session_timeout
+        self._heartbeats = threading.Thread(
+            target=self._send_heartbeats, name="rangelog-heartbeat", daemon=True
+        )
+        self._heartbeats.start()
+
+    def send_request(
+        self, operation: str, timeout: float = FIRST_RESPONSE_TIMEOUT, **arguments: Any
+    ) -> Any:
+        """Raises UnavailableError if the session has ended, or the broker is overloaded."""
+        try:
+            return self._transport.send_request(
+                "POST", f"{self._worker_url}/{operation}", timeout, **arguments
+            )
+        except RangelogError as error:
+            if error.code in ("NO_RESPONSE", "WORKER_NOT_FOUND", "WORKER_BUSY"):
+                self.ended.set()
+                raise UnavailableError(error.code, error.message) from error
+            raise
+
+    def leave_group(self) -> None:
+        self.ended.set()
+        self._heartbeats.join()
+        try:
+            self._transport.send_request("DELETE", self._worker_url, self._session_timeout)
+        except RangelogError as error:
+            LOGGER.info("The worker's keys move after its session timeout, because of %s", error)
+
+    def _send_heartbeats(self) -> None:
+        while not self.ended.wait(self._session_timeout / 3):
+            try:
+                self.send_request("heartbeat", self._session_timeout)
+            except RangelogError as error:
+                LOGGER.warning("A heartbeat failed: %s", error)
+
+
+@dataclass(frozen=True)
+class GroupBatch:
+    """The result of a worker's poll. A later owner of a key has a higher `generation`."""
+
+    records: list[Record]
+    generation: int
+    _session: _Session = field(repr=False)
+    _batch_id: str = field(repr=False)
+    _checkpoint: Mapping[str, str] | None = field(repr=False)
+
+    def _send_request(self, operation: str, record_count: int | None) -> Any:
+        """Returns None if the batch is outdated, or its broker cannot confirm that it is not."""
+        body = {"batchId": self._batch_id, "recordCount": record_count}
+        try:
+            return self._session.send_request(operation, body=body)
+        except RangelogError as error:
+            if error.code != "STALE_BATCH" and not isinstance(error, UnavailableError):
+                raise
+            LOGGER.warning("The %s request of a batch failed: %s", operation, error)
+            return None
+
+
+class _BaseWorker:
+    """Joins again, through any broker, whenever its session has ended. Not thread-safe."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        group: GroupId,
+        session_timeout: float,
+        join_fields: Mapping[str, Any],
+    ) -> None:
+        self._transport = transport
+        self._group = group
+        self._session_timeout = session_timeout
+        self._join_fields = {**join_fields, "sessionTimeout": format_duration(session_timeout)}
+        self._is_closed = False
+        self._session = transport.run_with_failover(self._join_group)
+
+    def poll(self, timeout: float = 5.0, max_records: int | None = None) -> GroupBatch:
+        """Returns the records after the last commit, or an empty batch after `timeout` seconds.
+
+        After DataLostError, the next poll continues after the loss.
+        """
+        if self._is_closed:
+            raise RangelogError("CLOSED", "the worker is closed")
+        query = {"timeout": format_duration(timeout), "maxRecords": max_records}
+
+        def join_and_poll(api_url: str, response_timeout: float) -> GroupBatch:
+            if self._session.ended.is_set():
+                self._session = self._join_group(api_url, response_timeout)
+            return self._poll_session(timeout + FIRST_RESPONSE_TIMEOUT, query)
+
+        return self._transport.run_with_failover(join_and_poll)
+
+    @property
+    def is_closed(self) -> bool:
+        return self._is_closed
+
+    def close(self) -> None:
+        """Leaves the group, which frees the worker's keys at once. Commits nothing."""
+        if not self._is_closed:
+            self._is_closed = True
+            self._session.leave_group()
+
+    def __iter__(self) -> Iterator[GroupBatch]:
+        """Yields the batches that have records, and waits through any outage of the cluster."""
+        while not self._is_closed:
+            try:
+                batch = self.poll()
+            except UnavailableError as error:
+                LOGGER.warning("The worker polls again after %s", error)
+                continue
+            if batch.records:
+                yield batch
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _join_group(self, api_url: str, timeout: float) -> _Session:
+        topic, name = self._group
+        url = api_url + format_path("topics", topic, "groups", name, "workers")
+        response = self._transport.send_request("POST", url, timeout, body=self._join_fields)
+        return _Session(self._transport, f"{url}/{response['workerId']}", self._session_timeout)
+
+    def _poll_session(self, timeout: float, query: Mapping[str, Any]) -> GroupBatch:
+        session = self._session
+        loss_id, session.reported_loss_id = session.reported_loss_id, None
+        try:
+            if loss_id is not None:
+                session.send_request("commit", body={"batchId": loss_id})
+            response = session.send_request("poll", timeout, query=query)
+        except DataLostError as error:
+            session.reported_loss_id = error.fields["batchId"]
+            raise
+        except RangelogError as error:
+            if error.code == "STALE_BATCH":
+                raise UnavailableError(error.code, error.message) from error
+            raise
+        return GroupBatch(
+            create_records(response["records"]),
+            int(response["generation"]),
+            session,
+            response["batchId"],
+            response.get("checkpoint"),
+        )
+
+
+class Worker(_BaseWorker):
+    """A worker whose cursor the cluster stores. It gets each record at least once."""
+
+    def commit(self, batch: GroupBatch, *, record_count: int | None = None) -> bool:
+        """Commits the latest batch, or its first `record_count` records.
+
+        Returns False if the records may be delivered again, as after the worker was replaced.
+        """
+        return batch._send_request("commit", record_count) is not None
+
+
+class TransactionalWorker(_BaseWorker, Generic[Transaction]):
+    """A worker that commits its cursor with its output, so each record takes effect once."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        group: GroupId,
+        session_timeout: float,
+        join_fields: Mapping[str, Any],
+        store: CheckpointStore[Transaction],
+    ) -> None:
+        self._store = store
+        super().__init__(
+            transport, group, session_timeout, {**join_fields, "checkpointStore": True}
+        )
+
+    def commit(
+        self,
+        batch: GroupBatch,
+        write_output: Callable[[Transaction, list[Record]], object],
+        *,
+        record_count: int | None = None,
+    ) -> bool:
+        """Calls `write_output` with the latest batch, or its first `record_count` records, in the
+        transaction that stores the cursor after them.
+
+        Returns False, and writes nothing, if the batch is outdated. After that or an exception,
+        continue with the next poll: it resumes at the cursor that the store holds.
+        """
+        checkpoint = batch._checkpoint
+        if checkpoint is None:
+            return True
+        if record_count is not None:
+            response = batch._send_request("checkpoint", record_count)
+            if response is None:
+                return False
+            checkpoint = dict(response["checkpoint"])
+
+        def write_as_owner(transaction: Transaction) -> bool:
+            write_output(transaction, batch.records[:record_count])
+            # Until a successor has claimed the keys, only this check fences a replaced worker.
+            return batch._send_request("checkpoint", None) is not None
+
+        expected = Checkpoint(int(checkpoint["generation"]), checkpoint["expectedCursor"])
+        if self._store.commit_output(self._group, expected, checkpoint["cursor"], write_as_owner):
+            # If this request fails, the next poll finds the cursor in the store.
+            batch._send_request("commit", record_count)
+            return True
+        return False
+
+    def _poll_session(self, timeout: float, query: Mapping[str, Any]) -> GroupBatch:
+        while True:
+            try:
+                batch = super()._poll_session(timeout, query)
+                break
+            except RangelogError as error:
+                if error.code != "CLAIM_REQUIRED":
+                    raise
+            self._store.update_checkpoints(self._group, self._compute_claim)
+        if batch.records:
+            return batch
+        # Its cursor may have advanced, and the stored one would expire with retention.
+        self.commit(batch, lambda transaction, records: None)
+        return replace(batch, _checkpoint=None)
+
+    def _compute_claim(self, store_id: int, checkpoints: list[Checkpoint]) -> CheckpointChanges:
+        rows = [{"generation": str(row.generation), "cursor": row.cursor} for row in checkpoints]
+        body = {"storeId": str(store_id), "checkpoints": rows}
+        response = self._session.send_request("claim", body=body)
+        deleted, inserted = (
+            [Checkpoint(int(row["generation"]), row["cursor"]) for row in response[name]]
+            for name in ("delete", "insert")
+        )
+        return CheckpointChanges(deleted, inserted)

@@ -1,0 +1,157 @@
+"""Workers, with and without the PostgreSQL checkpoint store."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any
+
+import psycopg
+from servers import create_schema, execute_statement, wait_until
+from test_records import TopicTestCase, create_pairs, sort_by_key
+
+import rangelog
+from rangelog.postgres import Connection, PostgresStore
+
+PAIRS = create_pairs(0, 200)
+
+
+def insert_records(connection: Connection, records: list[rangelog.Record]) -> None:
+    rows = [record[:2] for record in records]
+    connection.cursor().executemany("INSERT INTO output (key, value) VALUES (%s, %s)", rows)
+
+
+class WorkerTest(TopicTestCase):
+    def assert_rest_is_delivered(
+        self, worker: rangelog.Worker, records: list[rangelog.Record]
+    ) -> None:
+        def process_batch() -> bool:
+            batch = worker.poll()
+            records.extend(batch.records)
+            worker.commit(batch)
+            return len(records) >= len(PAIRS)
+
+        wait_until("the worker has all records", process_batch)
+        self.assertEqual(sort_by_key(records), sort_by_key(PAIRS))
+
+    def test_heartbeats_keep_a_slow_worker_and_it_commits_a_part(self) -> None:
+        self.produce_pairs(PAIRS)
+        worker = self.client.join_group(self.topic, "billing", session_timeout=2)
+        batch = next(batch for batch in worker if len(batch.records) > 3)
+        time.sleep(2.5)
+        self.assertTrue(worker.commit(batch, record_count=3))
+        self.assert_rest_is_delivered(worker, batch.records[:3])
+
+    def test_graceful_restart_between_poll_and_commit_repeats_nothing(self) -> None:
+        self.produce_pairs(PAIRS)
+        client = self.enterContext(self.cluster.create_client(urls=self.cluster.urls[1]))
+        worker = client.join_group(self.topic, "billing")
+        batch = next(iter(worker))
+        client.join_group(self.topic, "idle")
+
+        self.cluster.signal_broker(1, signal.SIGTERM)
+        try:
+            path = f"/topics/{self.topic}/groups/idle"
+            wait_until(
+                "the broker has removed its idle worker",
+                lambda: not self.cluster.send_request("GET", path)["workers"],
+            )
+            self.assertTrue(worker.commit(batch))
+        finally:
+            wait_until("broker 1 has exited", lambda: not self.cluster.is_listening(1))
+            self.cluster.start_brokers()
+        self.assert_rest_is_delivered(worker, batch.records)
+
+
+class TransactionalWorkerTest(TopicTestCase):
+    def setUp(self) -> None:
+        super().setUp()
+        self.produce_pairs(PAIRS)
+        self.conninfo = create_schema()
+        execute_statement(self.conninfo, "CREATE TABLE output (id SERIAL, key BYTEA, value BYTEA)")
+
+    def join_group(
+        self, stall_timeout: float = 60, **options: Any
+    ) -> rangelog.TransactionalWorker[Connection]:
+        store = self.enterContext(PostgresStore(self.conninfo, stall_timeout=stall_timeout))
+        store.create_tables()
+        return self.client.join_group(self.topic, "billing", store=store, **options)
+
+    def read_output(self) -> list[tuple[Any, ...]]:
+        return execute_statement(self.conninfo, "SELECT key, value FROM output ORDER BY id")
+
+    def assert_output_completes(self, worker: rangelog.TransactionalWorker[Connection]) -> None:
+        def process_batch() -> bool:
+            # A slow machine can exceed a short stall timeout.
+            with suppress(psycopg.errors.IdleInTransactionSessionTimeout, psycopg.OperationalError):
+                worker.commit(worker.poll(timeout=0.1), insert_records)
+            return len(self.read_output()) >= len(PAIRS)
+
+        wait_until("the output has all records", process_batch)
+        self.assertEqual(sort_by_key(self.read_output()), sort_by_key(PAIRS))
+
+    def test_partial_failed_and_skipped_commits_resume_at_the_stored_cursor(self) -> None:
+        def hide_failed_statement(connection: Connection, records: list[rangelog.Record]) -> None:
+            insert_records(connection, records)
+            with suppress(psycopg.DataError):
+                connection.execute("SELECT 1 / 0")
+
+        worker = self.join_group()
+        skipped_batch = next(iter(worker))
+        batch = next(batch for batch in worker if len(batch.records) > 3)
+        self.assertFalse(worker.commit(skipped_batch, insert_records))
+        self.assertRaises(psycopg.Error, worker.commit, batch, hide_failed_statement)
+        self.assertTrue(worker.commit(batch, insert_records, record_count=3))
+        self.assertFalse(worker.commit(batch, insert_records))
+        self.assertEqual(self.read_output(), [record[:2] for record in batch.records[:3]])
+        self.assert_output_completes(worker)
+
+    def test_replaced_worker_writes_nothing_before_any_successor_has_claimed(self) -> None:
+        worker = self.join_group(processing_timeout=1)
+        batch = next(iter(worker))
+
+        def write_until_replaced(connection: Connection, records: list[rangelog.Record]) -> None:
+            insert_records(connection, records)
+            path = f"/topics/{self.topic}/groups/billing"
+            wait_until("it has left", lambda: not self.cluster.send_request("GET", path)["workers"])
+
+        self.assertFalse(worker.commit(batch, write_until_replaced))
+        self.assertEqual(self.read_output(), [])
+        self.assert_output_completes(worker)
+
+    def test_successor_ends_a_transaction_that_stalls_in_a_copy(self) -> None:
+        def stall_in_copy(connection: Connection, records: list[rangelog.Record]) -> None:
+            insert_records(connection, records)
+            with connection.cursor().copy("COPY output (key, value) FROM STDIN"):
+                with ThreadPoolExecutor() as executor:
+                    successor = self.join_group(stall_timeout=0.3)
+                    results.append(executor.submit(self.assert_output_completes, successor))
+
+        results: list[Any] = []
+        worker = self.join_group(processing_timeout=1)
+        self.assertRaises(psycopg.Error, worker.commit, next(iter(worker)), stall_in_copy)
+        results[0].result()
+        self.assertEqual(len(self.read_output()), len(PAIRS))
+
+    def test_claim_changes_nothing_if_a_row_was_committed_after_its_read(self) -> None:
+        worker = self.join_group()
+        batch = next(iter(worker))
+
+        def replace_rows(_: int, rows: list[rangelog.Checkpoint]) -> rangelog.CheckpointChanges:
+            self.assertTrue(worker.commit(batch, insert_records))
+            return rangelog.CheckpointChanges(rows, [rows[0]._replace(generation=2**62)])
+
+        with PostgresStore(self.conninfo, stall_timeout=60) as store:
+            store.update_checkpoints(rangelog.GroupId(self.topic, "billing"), replace_rows)
+        rows = execute_statement(self.conninfo, "SELECT generation FROM rangelog_checkpoints")
+        self.assertEqual(rows, [(batch.generation,)])
+
+    def test_lost_rows_fail_polls_until_a_reset(self) -> None:
+        with self.join_group() as worker:
+            self.assert_output_completes(worker)
+        execute_statement(self.conninfo, "TRUNCATE output, rangelog_checkpoints")
+        with self.join_group() as worker:
+            self.assertRaisesRegex(rangelog.InvalidArgumentError, "lost the rows", worker.poll)
+        path = f"/topics/{self.topic}/groups/billing/reset"
+        self.cluster.send_request("POST", path, {"to": "earliest"})
+        self.assert_output_completes(self.join_group())

@@ -1,0 +1,20 @@
+"""The built package."""
+
+import subprocess
+import sys
+import unittest
+
+from servers import PACKAGE_DIRECTORY, create_temporary_directory
+
+
+class PackageTest(unittest.TestCase):
+    def test_wheel_installs_outside_the_checkout(self) -> None:
+        directory = create_temporary_directory()
+        pip_options = ["--quiet", "--no-index", "--no-deps", "--no-build-isolation"]
+        install = ["-m", "pip", "install", *pip_options, "--target=.", str(PACKAGE_DIRECTORY)]
+        subprocess.run([sys.executable, *install], cwd=directory, check=True)
+
+        script = "import rangelog.postgres; print(rangelog.__file__)"
+        output = subprocess.check_output([sys.executable, "-E", "-c", script], cwd=directory)
+        self.assertEqual(output.decode().strip(), str(directory / "rangelog/__init__.py"))
+        self.assertTrue((directory / "rangelog/py.typed").exists())
