@@ -12,8 +12,6 @@ rack's return, so a change of the live brokers now ends that cache.
 
 **Cost.** A replica set that an operator has put into two racks shows as `under-replicated` for as long as it is kept.
 
-**Limit.** While a rack is down, health returns to `ok` after repair, since no placement in two racks tolerates the loss of either. It stays so until the
-coordinators see one of that rack's brokers alive. Counting racks that are down was rejected, because `ok` is how an operator learns that the repair has ended.
-`known/K14` itself waits for that `ok`. The case failed once under load, when it asked between the broker's start and the coordinators' first news of it. No report can tell that moment from the outage,
-and `/readyz` must not depend on other brokers, so the runbook waits until `cluster status` lists the rack as alive.
-`RackHealthTest#healthWhileARackIsDownIsOkOnlyIfAnotherRackCanFail` is expected to fail. A fix must also change the other test there, which expects that `ok`.
+**While the rack is down.** Health first returned to `ok` after repair, because that is how an operator learns that repair has ended. It then also said `ok` between a broker's start and the
+coordinators' first news of it. The state `degraded` now tells both. Each group derives it from the same liveness as its other findings, so no gap is left. A cluster with three live racks is not degraded.
+It travels in the new field `advisories`, because a client of release 0.2 takes an unknown kind of finding for an outage. The test is `RackHealthTest#healthWhileARackIsDownIsOkOnlyIfAnotherRackCanFail`.

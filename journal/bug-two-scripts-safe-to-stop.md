@@ -12,9 +12,9 @@ without an order, makes both scripts wait until they time out. Ordering by broke
 
 **Test.** `ConcurrentMaintenanceTest`.
 
-**Cost and limits.** A broker that was left drained counts as stopped. Scripts that do not drain first announce nothing, and can still both get yes.
+**Cost and limits.** A broker that was left drained counts as stopped. Scripts that did not drain first announced nothing, and could still both get yes. The command now says no for a broker that is not drained, and `--what-if` keeps the plain query.
 
 An independent model tester interleaved the drains of two racks, and both scripts got no. That answer stays. The registry cannot tell this from a third script
 that drained only the second broker and already has its yes, so any yes could be wrong.
 
-`ConcurrentMaintenanceTest` has an expected failure for each of these limits: `onlyOneOfTwoUndrainedBrokersOfAMajorityIsSafeToStop` and `oneOfTwoRacksWithInterleavedDrainsIsSafeToStop`.
+`ConcurrentMaintenanceTest#oneOfTwoRacksWithInterleavedDrainsIsSafeToStop` is an expected failure for that limit.

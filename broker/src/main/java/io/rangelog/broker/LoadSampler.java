@@ -50,6 +50,7 @@ final class LoadSampler {
   }
 
   void onTick() {
+    totals.getCommitDelays().onTick();
     // A broker without streams rarely has a write waiting, but its disk must still look slow.
     writeDelaySumNanos +=
         Math.max(context.storage().getWriteDelayNanos(), context.storage().getLastCommitNanos());

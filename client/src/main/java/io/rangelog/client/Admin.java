@@ -98,7 +98,19 @@ public interface Admin {
     return awaitResult(declareBrokerLostAsync(brokerId, acceptDataLoss));
   }
 
-  CompletableFuture<BrokerLost> declareBrokerLostAsync(int brokerId, boolean acceptDataLoss);
+  /**
+   * Like the other form, but retires only {@code diskIds}, and accepts only their loss. A health
+   * report names them. An empty list sets no limit.
+   */
+  default BrokerLost declareBrokerLost(int brokerId, boolean acceptDataLoss, List<Long> diskIds) {
+    return awaitResult(declareBrokerLostAsync(brokerId, acceptDataLoss, diskIds));
+  }
+
+  default CompletableFuture<BrokerLost> declareBrokerLostAsync(int brokerId, boolean acceptDataLoss) {
+    return declareBrokerLostAsync(brokerId, acceptDataLoss, List.of());
+  }
+
+  CompletableFuture<BrokerLost> declareBrokerLostAsync(int brokerId, boolean acceptDataLoss, List<Long> diskIds);
 
   /**
    * Declares that the brokers run on restored data directories, and accepts the loss of everything

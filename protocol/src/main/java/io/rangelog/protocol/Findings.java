@@ -1,5 +1,9 @@
 package io.rangelog.protocol;
 
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.BrokerMode;
+import java.util.stream.Collectors;
+import java.util.Optional;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health.Finding;
 import java.util.List;
@@ -7,19 +11,48 @@ import java.util.List;
 /** Classifies the findings of a health report. */
 public final class Findings {
   public static final String RESTORE_COMMAND = "rangelog cluster restore";
+  private static final int REGISTRY_SHARD = -1;
 
   private Findings() {}
 
-  /**
-   * Returns the commands that end {@code wait} if its disks do not return. The command for a broker
-   * needs the flag if any of {@code allWaits} does, since it is otherwise refused.
-   */
+  /** Returns the commands that end {@code wait} if its disks do not return. */
   public static List<String> listCommands(DiskWait wait, List<DiskWait> allWaits) {
-    if (wait.getNeedsRestore()) {
-      return List.of(RESTORE_COMMAND);
-    }
     return wait.getBrokerIdsList().stream()
-        .map(id -> formatCommand(id, allWaits.stream().anyMatch(each -> needsDataLoss(each, id))))
+        .flatMap(brokerId -> findCommand(brokerId, allWaits).stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the command that ends all waits for a broker, or none if the broker may be serving in a
+   * majority. It needs the flag if any of {@code allWaits} does, since it is otherwise refused.
+   */
+  public static Optional<String> findCommand(int brokerId, List<DiskWait> allWaits) {
+    if (allWaits.stream().anyMatch(DiskWait::getNeedsRestore)) {
+      return Optional.of(RESTORE_COMMAND);
+    }
+    if (allWaits.stream().anyMatch(DiskWait::hasMinority)) {
+      return Optional.empty();
+    }
+    boolean needsDataLoss = allWaits.stream().anyMatch(wait -> needsDataLoss(wait, brokerId));
+    String diskIds =
+        allWaits.stream()
+            .flatMap(wait -> listDiskIds(wait, brokerId).stream())
+            .distinct()
+            .map(Long::toHexString)
+            .sorted()
+            .collect(Collectors.joining(","));
+    return Optional.of(
+        "rangelog broker declare-lost "
+            + brokerId
+            + (needsDataLoss ? " --accept-data-loss" : "")
+            + (diskIds.isEmpty() ? "" : " --disk " + diskIds));
+  }
+
+  public static List<Long> listDiskIds(DiskWait wait, int brokerId) {
+    return wait.getDisksList().stream()
+        .filter(disk -> disk.getBrokerId() == brokerId)
+        .map(DiskWait.Disk::getDiskId)
         .toList();
   }
 
@@ -30,10 +63,10 @@ public final class Findings {
         && !wait.getLosslessBrokerIdsList().contains(brokerId);
   }
 
-  public static String formatCommand(int brokerId, boolean needsDataLoss) {
-    return "rangelog broker declare-lost "
-        + brokerId
-        + (needsDataLoss ? " --accept-data-loss" : "");
+  public static String describeMinority(DiskWait.Minority minority) {
+    return ("only %d of %d brokers are reachable from here, so the others may be serving behind a"
+            + " partition; check the network, and then see 'A quorum is lost' in the runbook")
+        .formatted(minority.getReachableBrokerCount(), minority.getBrokerCount());
   }
 
   /** Returns the rest of a sentence about whatever waits. */
@@ -43,8 +76,29 @@ public final class Findings {
           + " To continue without what was written after the backup, start all brokers and run: "
           + RESTORE_COMMAND;
     }
+    if (wait.hasMinority()) {
+      return "wait for the brokers %s: %s"
+          .formatted(wait.getBrokerIdsList(), describeMinority(wait.getMinority()));
+    }
     return "wait for the disks of the brokers %s. Start them, or if those disks are gone for good or damaged, run: %s"
         .formatted(wait.getBrokerIdsList(), String.join("; ", listCommands(wait, List.of(wait))));
+  }
+
+  public static boolean isAvailable(Health health) {
+    return health.getFindingsList().stream().noneMatch(Findings::isUnavailable);
+  }
+
+  /**
+   * Returns whether the brokers whose stop {@code health} assumes may stop. They must be drained,
+   * because only that makes the report about another stop allow for this one.
+   */
+  public static boolean isSafeToStop(Health health) {
+    return isAvailable(health)
+        && health.getShardsList().stream()
+            .anyMatch(
+                shard ->
+                    shard.getShard() == REGISTRY_SHARD
+                        && shard.getRoles().getMode() != BrokerMode.ACTIVE);
   }
 
   /** Returns false if the data still serves, with fewer copies or less space than it needs. */
@@ -56,6 +110,8 @@ public final class Findings {
           DISK_LOW,
           DESCRIPTORS_LOW,
           BROKER_IMPAIRED,
+          RACK_DOWN,
+          COMMITS_SLOW,
           PRODUCER_IDS_EXHAUSTED ->
           false;
       case KEYS_UNAVAILABLE,

@@ -1,5 +1,8 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.Findings;
+import io.rangelog.broker.cluster.WaitAdvice;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.cluster.BrokerInfo;
@@ -140,6 +143,15 @@ public final class BrokerTracker {
   public boolean isLost(int brokerId) {
     return isDownFor(brokerId, config.maintenance().repairDelayNanos())
         || (isDownFor(brokerId, 0) && isDeclaredLost(getReplicaId(brokerId)));
+  }
+
+  public List<BrokerInfo> getGossip() {
+    return entries.values().stream().map(entry -> entry.gossip).toList();
+  }
+
+  /** Returns the rest of a sentence about whatever waits, with the advice for an operator. */
+  public String describeWait(DiskWait wait) {
+    return Findings.describeWait(new WaitAdvice(getGossip()).completeWait(wait));
   }
 
   public DeclaredLosses getLosses() {

@@ -268,6 +268,6 @@ final class ReconcilingCoordinator implements ShardCoordinator {
     return "shard %d has lost log entries, and its topics %s"
         .formatted(
             services.metadata().getShard(),
-            wait.getBrokerIdsCount() == 0 ? "are being recovered" : Findings.describeWait(wait));
+            wait.getBrokerIdsCount() == 0 ? "are being recovered" : services.brokers().describeWait(wait));
   }
 }

@@ -6,6 +6,11 @@ public final class LeaderTotals {
   long appendedRecordCount;
   int leaderCount;
   long catchUpBytesPerSecond;
+  private final CommitDelayMonitor commitDelays = new CommitDelayMonitor();
+
+  public CommitDelayMonitor getCommitDelays() {
+    return commitDelays;
+  }
 
   /** Returns the bytes of uncommitted blocks, without those of stalled streams. */
   public long getUncommittedBytes() {

@@ -80,6 +80,7 @@ public final class StreamLeader implements ReplicaRole {
   private DiskAdmission diskAdmission = DiskAdmission.APPEND;
   private boolean refusesProducerIds;
   private long lastCommitDelayNanos;
+  private boolean commitsSlow;
   private boolean stalled;
   private boolean stopped;
 
@@ -256,9 +257,22 @@ public final class StreamLeader implements ReplicaRole {
       refusesProducerIds = !refusesProducerIds;
       requestReport();
     }
+    reportCommitDelay();
     stateCopies.onTick();
     reportStateCopies();
     reporter.onTick(operations.hasUnconfirmedMarker() || diskAdmission == DiskAdmission.STALL);
+  }
+
+  private void reportCommitDelay() {
+    CommitDelayMonitor monitor = services.totals().getCommitDelays();
+    if (!stalled && !uncommittedBlocks.isEmpty()) {
+      monitor.recordDelay(
+          context.loop().getMonotonicNanos() - uncommittedBlocks.element().cutNanos());
+    }
+    if (commitsSlow != monitor.isSlow()) {
+      commitsSlow = !commitsSlow;
+      requestReport();
+    }
   }
 
   LeaderOperations getOperations() {
@@ -557,6 +571,7 @@ public final class StreamLeader implements ReplicaRole {
             .setLacksProducerState(scopeRebuilder.lacksProducerState())
             .setProducerStateLost(scopeRebuilder.isProducerStateLost())
             .addAllStatelessBrokerIds(reportedStatelessIds)
+            .setCommitsSlow(commitsSlow)
             .setHasQuorum(!stalled);
     for (FollowerProgress follower : followers) {
       if (follower.isFailed()) {

@@ -68,6 +68,9 @@ class OldDiskTest {
     assertThat(health.getFindingsList())
         .hasSize(cluster.shardCount + 1)
         .extracting(Health.Finding::getWait)
+        .allSatisfy(
+            wait -> assertThat(wait.getDisksList()).map(DiskWait.Disk::getBrokerId).containsOnly(brokerIds))
+        .map(wait -> wait.toBuilder().clearDisks().clearMinority().build())
         .containsOnly(
             DiskWait.newBuilder()
                 .addAllBrokerIds(List.of(brokerIds))

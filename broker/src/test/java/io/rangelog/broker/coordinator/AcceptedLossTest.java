@@ -110,10 +110,14 @@ class AcceptedLossTest {
     assertThat(cluster.executeRequest(request).getFailure().getMessage())
         .contains("are being recovered");
     List<FakeBroker> silentBrokers = cluster.brokers.subList(3, 6);
-    silentBrokers.forEach(broker -> broker.setAlive(false));
+    cluster.brokers.subList(3, 5).forEach(broker -> broker.setAlive(false));
     cluster.runForSeconds(1);
     assertThat(cluster.executeRequest(request).getFailure().getMessage())
-        .contains("[3, 4, 5]", "declare-lost");
+        .contains("[3, 4]", "declare-lost");
+    silentBrokers.getLast().setAlive(false);
+    cluster.runForSeconds(1);
+    assertThat(cluster.executeRequest(request).getFailure().getMessage())
+        .contains("[3, 4, 5]", "only 3 of 6 brokers").doesNotContain("declare-lost");
 
     silentBrokers.forEach(broker -> broker.setAlive(true));
     cluster.dropsCommand = (_, _) -> false;

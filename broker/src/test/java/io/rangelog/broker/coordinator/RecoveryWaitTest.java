@@ -49,6 +49,7 @@ class RecoveryWaitTest {
             DiskWait.newBuilder()
                 .addBrokerIds(leader.brokerId)
                 .addLosslessBrokerIds(leader.brokerId)
+                .addDisks(DiskWait.Disk.newBuilder().setBrokerId(leader.brokerId).setDiskId(leader.diskId))
                 .build());
   }
 

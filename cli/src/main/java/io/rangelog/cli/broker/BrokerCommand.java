@@ -1,5 +1,9 @@
 package io.rangelog.cli.broker;
 
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.ITypeConverter;
+import java.util.function.Predicate;
+import java.util.Objects;
 import io.rangelog.cli.admin.ReportOptions;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.StandardStreams;
@@ -44,6 +48,16 @@ public final class BrokerCommand {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final String WAIT_DESCRIPTION =
       "Give up waiting after DURATION; the cluster continues (default: no limit).";
+
+  static final class DiskIdConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      if (!text.matches("\\p{XDigit}{1,16}")) {
+        throw new TypeConversionException("'" + text + "' is not a hexadecimal disk ID");
+      }
+      return Long.parseUnsignedLong(text, 16);
+    }
+  }
 
   private final StandardStreams streams;
 
@@ -102,9 +116,17 @@ public final class BrokerCommand {
               description =
                   "Continue from the surviving copies even where they may lack acknowledged records or metadata.")
           boolean acceptDataLoss,
+      @Option(
+              names = "--disk",
+              paramLabel = "DISK",
+              split = ",",
+              converter = DiskIdConverter.class,
+              description =
+                  "Retire only these disks of the broker, and accept only their loss. 'cluster status' names them.")
+          @Nullable List<Long> diskIds,
       @Mixin ClientOptions clientOptions) {
     try (RangelogClient client = clientOptions.connectClient()) {
-      BrokerLost result = client.getAdmin().declareBrokerLost(brokerId, acceptDataLoss);
+      BrokerLost result = client.getAdmin().declareBrokerLost(brokerId, acceptDataLoss, Objects.requireNonNullElse(diskIds, List.of()));
       streams
           .error()
           .printf(
@@ -124,7 +146,7 @@ public final class BrokerCommand {
 
   private static String describePresentDisk(BrokerLost result) {
     if (result.getPresentDiskKept()) {
-      return "These are its earlier disks. To retire its current disk too, repeat the command.";
+      return "These are its earlier disks. To retire its current disk too, repeat the command without --disk.";
     }
     return result.getRunning()
         ? "It keeps running on its current disk."
@@ -143,7 +165,7 @@ public final class BrokerCommand {
   @Command(
       name = "safe-to-stop",
       description =
-          "Exits with 0 if all keys, history and metadata stay available without the given brokers, and with 3 if not.")
+          "Exits with 0 if the given brokers are drained, and all keys, history and metadata stay available without them, and with 3 if not.")
   int checkSafeToStop(
       @Parameters(paramLabel = "ID", arity = "1..*", split = ",") List<Integer> brokerIds,
       @Option(
@@ -152,21 +174,33 @@ public final class BrokerCommand {
               defaultValue = "0s",
               description = "Repeat the check for up to DURATION while the answer is no.")
           Duration waitTimeout,
+      @Option(
+              names = "--what-if",
+              description = "Also answer for brokers that are not drained. A yes then reserves nothing.")
+          boolean isHypothetical,
       @Mixin ReportOptions report,
       @Mixin ClientOptions clientOptions)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     try (RangelogClient client = clientOptions.connectClient()) {
+      Predicate<Health> isSafe = isHypothetical ? Findings::isAvailable : Findings::isSafeToStop;
       Health health = client.getAdmin().getHealthWithout(brokerIds);
-      while (!isSafe(health) && !hasElapsed(startNanos, waitTimeout)) {
+      while (!isSafe.test(health) && !hasElapsed(startNanos, waitTimeout)) {
         Thread.sleep(CHECK_INTERVAL);
         health = client.getAdmin().getHealthWithout(brokerIds);
       }
       ObjectNode description =
-          JsonNodeFactory.instance.objectNode().put("safeToStop", isSafe(health));
+          JsonNodeFactory.instance.objectNode().put("safeToStop", isSafe.test(health));
       description.setAll(HealthReports.describeHealth(health).retain("unavailable"));
       report.printReport(description, streams);
-      return isSafe(health) ? ExitCode.OK : NOT_SAFE_EXIT_CODE;
+      if (!isSafe.test(health) && Findings.isAvailable(health)) {
+        streams
+            .error()
+            .printf(
+                "The brokers %s are not all drained, so another stop could be approved meanwhile. Run 'broker drain' for each, or add --what-if.%n",
+                brokerIds);
+      }
+      return isSafe.test(health) ? ExitCode.OK : NOT_SAFE_EXIT_CODE;
     }
   }
 
@@ -216,10 +250,6 @@ public final class BrokerCommand {
 
   private static int sumRoles(Health health, ToIntFunction<Health.Roles> getCount) {
     return health.getShardsList().stream().map(Health.Shard::getRoles).mapToInt(getCount).sum();
-  }
-
-  private static boolean isSafe(Health health) {
-    return health.getFindingsList().stream().noneMatch(Findings::isUnavailable);
   }
 
   private static boolean hasElapsed(long startNanos, Duration duration) {

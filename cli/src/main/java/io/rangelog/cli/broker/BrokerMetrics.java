@@ -220,33 +220,34 @@ final class BrokerMetrics {
     addFindings(health, "under_replicated", Finding.Kind.KEYS_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.HISTORY_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.METADATA_UNDER_REPLICATED);
+    for (Finding.Kind kind : List.of(Finding.Kind.RACK_DOWN, Finding.Kind.COMMITS_SLOW)) {
+      addGauge(
+          "degraded",
+          "1 while a shard that this broker coordinates reports the subject as degraded.",
+          health.getAdvisoriesList().stream().anyMatch(each -> each.getKind() == kind) ? 1 : 0,
+          "subject",
+          HealthReports.getSubject(kind));
+    }
   }
 
   void addDiskWaits(List<DiskWait> groupWaits, Health health) {
-    Map<Integer, Boolean> dataLossByBrokerId = new TreeMap<>();
-    Stream.concat(groupWaits.stream(), health.getFindingsList().stream().map(Finding::getWait))
-        .forEach(
-            wait ->
-                wait.getBrokerIdsList()
-                    .forEach(
-                        id ->
-                            dataLossByBrokerId.merge(
-                                id, Findings.needsDataLoss(wait, id), Boolean::logicalOr)));
-    boolean needsRestore =
+    List<DiskWait> waits =
         Stream.concat(groupWaits.stream(), health.getFindingsList().stream().map(Finding::getWait))
-            .anyMatch(DiskWait::getNeedsRestore);
-    dataLossByBrokerId.forEach(
-        (brokerId, needsDataLoss) ->
-            addGauge(
-                "awaited_broker",
-                "1 while keys or metadata wait for the broker's disk. The command ends the wait if the disk is lost.",
-                1,
-                "broker",
-                brokerId.toString(),
-                "command",
-                needsRestore
-                    ? Findings.RESTORE_COMMAND
-                    : Findings.formatCommand(brokerId, needsDataLoss)));
+            .distinct()
+            .toList();
+    waits.stream()
+        .flatMap(wait -> wait.getBrokerIdsList().stream())
+        .distinct()
+        .forEach(
+            brokerId ->
+                addGauge(
+                    "awaited_broker",
+                    "1 while keys or metadata wait for the broker's disk. The command ends the wait if the disk is lost, and is empty in a minority.",
+                    1,
+                    "broker",
+                    brokerId.toString(),
+                    "command",
+                    Findings.findCommand(brokerId, waits).orElse("")));
   }
 
   MetricSnapshots createSnapshots() {

@@ -154,13 +154,16 @@ class OperationsIT {
           .tryCommand("broker decommission 3", "")
           .requireFailure("INSUFFICIENT_REDUNDANCY", "[1, 2]");
 
+      CLUSTER.runCommand("broker safe-to-stop 3 --what-if --wait 30s");
+      assertThat(CLUSTER.tryCommand("broker safe-to-stop 3", "").exitCode()).isEqualTo(3);
+      CLUSTER.runCommand("broker drain 3");
       CLUSTER.runCommand("broker safe-to-stop 3 --wait 30s");
       CLUSTER.getBroker(3).kill();
       traffic.waitForProgress();
       waitUntil(
           "the topic is under-replicated",
           () -> readStatus().get("underReplicated").toString().contains("\"traffic\""));
-      CommandResult unsafe = CLUSTER.tryCommand("broker safe-to-stop 2", "");
+      CommandResult unsafe = CLUSTER.tryCommand("broker safe-to-stop 2 --what-if", "");
       assertThat(unsafe.exitCode()).isEqualTo(3);
       assertThat(unsafe.output()).contains("false", "metadata");
       int recordCount = traffic.stopAndVerify();

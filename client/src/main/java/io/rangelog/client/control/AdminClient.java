@@ -1,5 +1,7 @@
 package io.rangelog.client.control;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
@@ -80,24 +82,36 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<Health> getHealthWithoutAsync(List<Integer> brokerIds) {
-    return calls.submitCall(future -> requestHealth(brokerIds, future));
+    return calls.submitCall(future -> requestHealth(brokerIds, future::complete, future));
   }
 
   /** Repeats the request until it also assumes the stop of each unreliable broker. */
-  private void requestHealth(List<Integer> brokerIds, CompletableFuture<Health> future) {
+  private void requestHealth(List<Integer> brokerIds, Consumer<Health> onHealth, CompletableFuture<Health> future) {
     control.sendRequest(
         ModeChange.createHealthRequest(brokerIds),
         response -> {
           List<Integer> unreliableIds = response.getHealth().getUnreliableBrokerIdsList();
           if (unreliableIds.isEmpty()) {
-            future.complete(response.getHealth());
+            onHealth.accept(response.getHealth());
           } else {
             requestHealth(
                 Stream.concat(brokerIds.stream(), unreliableIds.stream()).distinct().toList(),
+                health -> onHealth.accept(copyModes(response.getHealth(), health)),
                 future);
           }
         },
         future::completeExceptionally);
+  }
+
+  /** A report's modes are those of the requested brokers, without the unreliable ones. */
+  private static Health copyModes(Health source, Health target) {
+    Map<Integer, BrokerMode> modesByShard = new HashMap<>();
+    source.getShardsList().forEach(shard -> modesByShard.put(shard.getShard(), shard.getRoles().getMode()));
+    Health.Builder result = target.toBuilder();
+    for (Health.Shard.Builder shard : result.getShardsBuilderList()) {
+      shard.getRolesBuilder().setMode(modesByShard.getOrDefault(shard.getShard(), BrokerMode.ACTIVE));
+    }
+    return result.build();
   }
 
   @Override
@@ -118,9 +132,9 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<BrokerLost> declareBrokerLostAsync(
-      int brokerId, boolean acceptDataLoss) {
+      int brokerId, boolean acceptDataLoss, List<Long> diskIds) {
     DeclareBrokerLost.Builder body =
-        DeclareBrokerLost.newBuilder().setBrokerId(brokerId).setAcceptDataLoss(acceptDataLoss);
+        DeclareBrokerLost.newBuilder().setBrokerId(brokerId).setAcceptDataLoss(acceptDataLoss).addAllDiskIds(diskIds);
     return submitRequest(
         ControlRequest.newBuilder().setDeclareBrokerLost(body), ControlResponse::getBrokerLost);
   }

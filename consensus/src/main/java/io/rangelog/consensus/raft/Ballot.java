@@ -162,12 +162,12 @@ final class Ballot {
             .toList();
     // A response that is only late is no evidence against its disk.
     List<MemberId> absent = silent.stream().filter(member -> !disks.isRunning(member)).toList();
-    List<Integer> brokerIds =
+    List<MemberId> awaited =
         // A silent disk may hold the entry that the others lack.
         (silent.isEmpty() || !listFailedQuorums(disks::isDeclaredLost).isEmpty()
                 ? Stream.concat(absent.stream(), listUnacceptedLosses().stream())
                 : absent.stream())
-            .map(MemberId::brokerId)
+            .map(MemberId::withoutLineage)
             .distinct()
             .sorted()
             .toList();
@@ -178,7 +178,7 @@ final class Ballot {
                 ? mayLackEntries(isMissing)
                 : !listFailedQuorums(isMissing).isEmpty())
             || absent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
-    return brokerIds.isEmpty() ? null : new ElectionWait(brokerIds, needsDataLoss, needsRestore());
+    return awaited.isEmpty() ? null : new ElectionWait(awaited, needsDataLoss, needsRestore());
   }
 
   private boolean needsRestore() {

@@ -5,8 +5,12 @@ import java.util.List;
 /**
  * Why a group has no leader.
  *
- * @param brokerIds the brokers whose disks did not answer the last ballot, in ID order
+ * @param disks the disks that did not answer the last ballot or need an acceptance, in ID order
  * @param needsDataLoss whether committed entries may exist only on those disks and on lost ones
  * @param needsRestore whether all disks that answered, and a majority of the voters, are restored
  */
-public record ElectionWait(List<Integer> brokerIds, boolean needsDataLoss, boolean needsRestore) {}
+public record ElectionWait(List<MemberId> disks, boolean needsDataLoss, boolean needsRestore) {
+  public List<Integer> listBrokerIds() {
+    return disks.stream().map(MemberId::brokerId).distinct().toList();
+  }
+}

@@ -14,13 +14,17 @@ class ElectionWaitTest {
     cluster.dropFilter = _ -> true;
     cluster.runForMillis(5000);
     assertThat(candidate.node.findElectionWait())
-        .isEqualTo(new ElectionWait(List.of(1, 2), true, false));
+        .isEqualTo(new ElectionWait(List.of(getDisk(1), getDisk(2)), true, false));
 
     candidate.reportedRunningMembers = List.of(cluster.getMember(1).id);
     assertThat(candidate.node.findElectionWait())
-        .isEqualTo(new ElectionWait(List.of(2), false, false));
+        .isEqualTo(new ElectionWait(List.of(getDisk(2)), false, false));
 
     candidate.reportedRunningMembers = cluster.founders;
     assertThat(candidate.node.findElectionWait()).isNull();
+  }
+
+  private MemberId getDisk(int brokerId) {
+    return cluster.getMember(brokerId).id.withoutLineage();
   }
 }

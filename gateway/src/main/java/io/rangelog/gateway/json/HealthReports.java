@@ -18,12 +18,12 @@ public final class HealthReports {
   private HealthReports() {}
 
   /**
-   * Returns {@code health}, and the findings as {@code unavailable}, {@code underReplicated} and
-   * {@code lowResources}.
+   * Returns {@code health}, and the findings as {@code unavailable}, {@code underReplicated},
+   * {@code lowResources} and {@code degraded}.
    */
   public static ObjectNode describeHealth(Health health) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
-    report.put("health", summarizeFindings(health.getFindingsList()));
+    report.put("health", summarizeHealth(health));
     ArrayNode unavailable = report.putArray("unavailable");
     ArrayNode underReplicated = report.putArray("underReplicated");
     ArrayNode lowResources = report.putArray("lowResources");
@@ -34,6 +34,8 @@ public final class HealthReports {
       (Findings.isUnavailable(finding) ? unavailable : available)
           .add(describeFinding(finding, waits));
     }
+    ArrayNode degraded = report.putArray("degraded");
+    health.getAdvisoriesList().forEach(advisory -> degraded.add(describeFinding(advisory, waits)));
     return report;
   }
 
@@ -46,6 +48,8 @@ public final class HealthReports {
       case DISK_FULL, DISK_LOW -> "disk";
       case DELETION_PENDING -> "deletion";
       case BROKER_IMPAIRED -> "broker";
+      case RACK_DOWN -> "rack";
+      case COMMITS_SLOW -> "commits";
       case DESCRIPTORS_LOW -> "descriptors";
       case PRODUCER_IDS_EXHAUSTED -> "producers";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";
@@ -58,9 +62,10 @@ public final class HealthReports {
         || finding.getKind() == Finding.Kind.PRODUCER_IDS_EXHAUSTED;
   }
 
-  private static String summarizeFindings(List<Finding> findings) {
+  private static String summarizeHealth(Health health) {
+    List<Finding> findings = health.getFindingsList();
     if (findings.isEmpty()) {
-      return "ok";
+      return health.getAdvisoriesCount() == 0 ? "ok" : "degraded";
     }
     if (findings.stream().anyMatch(Findings::isUnavailable)) {
       return "unavailable";

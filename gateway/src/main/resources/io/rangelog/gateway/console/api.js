@@ -22,9 +22,9 @@
  *   recordsPerSecond: number[], rangeCounts: number[], runs: Run[], boundaries: Boundary[],
  *   seals: Seal[], creationColumn: number, ratesPending?: boolean}} KeySpace
  * @typedef {{subject: string, shard: number, topic: string | null, missingBrokers: number[],
- *   commandsIfLost: string[]}} Finding
+ *   commandsIfLost: string[], error: string | null}} Finding
  * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[],
- *   lowResources: Finding[]}} Health
+ *   lowResources: Finding[], degraded: Finding[]}} Health
  */
 
 const TOKEN_STORAGE_KEY = "rangelog-token";

@@ -60,6 +60,7 @@ export function createFindings(health) {
     ...health.unavailable.map((finding) => formatFinding("Unavailable", finding)),
     ...health.underReplicated.map((finding) => formatFinding("At risk", finding)),
     ...health.lowResources.map((finding) => formatFinding("Low", finding)),
+    ...health.degraded.map((finding) => formatFinding("Degraded", finding)),
   ];
   return [...new Set(lines)].map((line) => createElement("li", line));
 }
@@ -68,11 +69,12 @@ export function createFindings(health) {
  * @param {string} state
  * @param {Finding} finding
  */
-function formatFinding(state, { subject, topic, missingBrokers, commandsIfLost }) {
+function formatFinding(state, { subject, topic, missingBrokers, commandsIfLost, error }) {
   return [
     `${state}: ${subject}`,
     topic ? ` of topic ${topic}` : "",
     missingBrokers.length > 0 ? `, because of broker ${missingBrokers.join(", ")}.` : ".",
+    error ? ` Detail: ${error}.` : "",
     commandsIfLost.length > 0 ? ` If a disk will not return: ${commandsIfLost.join("; ")}` : "",
   ].join("");
 }

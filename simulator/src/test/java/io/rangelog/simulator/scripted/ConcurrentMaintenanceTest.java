@@ -28,15 +28,16 @@ class ConcurrentMaintenanceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-two-scripts-safe-to-stop.md",
-      withExceptions = AssertionError.class)
-  void onlyOneOfTwoUndrainedBrokersOfAMajorityIsSafeToStop() {
+  void undrainedBrokerIsNotSafeToStop() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
     run.startProducer("producer").sendBacklog(2);
-    run.pollUntil("a safe stop of the first broker", () -> isSafeToStop(run, 0));
 
-    assertThat(isSafeToStop(run, 1)).as("a safe stop of the second broker").isFalse();
+    for (int brokerId : List.of(0, 1)) {
+      run.pollUntil(
+          "availability without the broker",
+          () -> Findings.isAvailable(run.await(run.getAdmin().getHealthWithoutAsync(List.of(brokerId)))));
+      assertThat(isSafeToStop(run, brokerId)).isFalse();
+    }
   }
 
   @Test
@@ -63,7 +64,6 @@ class ConcurrentMaintenanceTest {
   }
 
   private static boolean isSafeToStop(ScriptedRun run, List<Integer> brokerIds) {
-    return run.await(run.getAdmin().getHealthWithoutAsync(brokerIds)).getFindingsList().stream()
-        .noneMatch(Findings::isUnavailable);
+    return Findings.isSafeToStop(run.await(run.getAdmin().getHealthWithoutAsync(brokerIds)));
   }
 }

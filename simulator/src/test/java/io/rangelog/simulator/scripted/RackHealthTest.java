@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.protocol.proto.Health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.Findings;
@@ -16,12 +17,7 @@ class RackHealthTest {
     assertThat(listFindings(run, List.of())).isEmpty();
 
     run.getBroker(2).start();
-    run.pollUntil(
-        "a status in which all brokers are alive",
-        () ->
-            run.await(run.getAdmin().getClusterStatusAsync()).getBrokersList().stream()
-                .allMatch(broker -> broker.getAlive()));
-    run.pollUntil("a report without findings", () -> listFindings(run, List.of()).isEmpty());
+    run.pollUntil("the health ok", () -> isHealthOk(run));
 
     assertThat(listFindings(run, run.listRackMemberIds(0))).noneMatch(Findings::isUnavailable);
     assertThat(run.getReplicaIds(Keys.UPPER)).contains(2);
@@ -29,19 +25,34 @@ class RackHealthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-health-ignores-racks.md",
-      withExceptions = AssertionError.class)
   void healthWhileARackIsDownIsOkOnlyIfAnotherRackCanFail() {
     ScriptedRun run = repairStoppedRack(1);
 
-    boolean isHealthOk = listFindings(run, List.of()).isEmpty();
+    boolean isHealthOk = isHealthOk(run);
     boolean dependsOnOneRack =
         listFindings(run, run.listRackMemberIds(0)).stream().anyMatch(Findings::isUnavailable);
 
     assertThat(isHealthOk && dependsOnOneRack)
         .as("health is ok, and one rack holds a majority")
         .isFalse();
+  }
+
+  @Test
+  void decommissionedRackDoesNotDegradeTheHealth() {
+    ScriptedRun run = repairStoppedRack(1);
+    assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getAdvisoriesList())
+        .singleElement()
+        .returns(Finding.Kind.RACK_DOWN, Finding::getKind)
+        .returns(List.of(2), Finding::getMissingBrokerIdsList);
+
+    run.await(run.getAdmin().decommissionBrokerAsync(2, _ -> {}));
+
+    run.pollUntil("the health ok", () -> isHealthOk(run));
+  }
+
+  private static boolean isHealthOk(ScriptedRun run) {
+    Health health = run.await(run.getAdmin().getHealthWithoutAsync(List.of()));
+    return health.getFindingsCount() == 0 && health.getAdvisoriesCount() == 0;
   }
 
   /** Stops the only broker of one rack, and waits until it is replaced. */

@@ -179,10 +179,19 @@ final class RaftGroup<R> implements RaftHost {
     return wait == null || leaders.findLeader(group) != null
         ? null
         : DiskWait.newBuilder()
-            .addAllBrokerIds(wait.brokerIds())
+            .addAllBrokerIds(wait.listBrokerIds()).addAllDisks(describeDisks(wait.disks()))
             .setNeedsDataLoss(wait.needsDataLoss())
             .setNeedsRestore(wait.needsRestore())
             .build();
+  }
+
+  private static List<DiskWait.Disk> describeDisks(List<MemberId> disks) {
+    return disks.stream()
+        .filter(disk -> disk.diskId() != UNKNOWN_DISK_ID)
+        .map(
+            disk ->
+                DiskWait.Disk.newBuilder().setBrokerId(disk.brokerId()).setDiskId(disk.diskId()).build())
+        .toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.ShardStateMachine;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
@@ -46,6 +47,7 @@ public final class RaftGroups {
   private final HistoryCheck historyCheck;
   private final IntFunction<ShardStateMachine<?>> shardFactory;
   private final Map<Integer, RaftGroup<?>> groups = new TreeMap<>();
+  private boolean hadWaits;
 
   public RaftGroups(
       GroupEnvironment environment,
@@ -157,11 +159,18 @@ public final class RaftGroups {
               return wait != null ? wait : leaders.findMemberlessWait(group);
             })
         .filter(Objects::nonNull)
+        .map(wait -> new WaitAdvice(environment.directory().getBrokers()).completeWait(wait))
         .toList();
   }
 
+  /** Skips the first call of an outage, at which gossip may not show a partition's extent yet. */
   public void logWaits() {
     List<DiskWait> waits = listWaits();
+    boolean isOutageNew = !hadWaits;
+    hadWaits = !waits.isEmpty();
+    if (isOutageNew) {
+      return;
+    }
     waits.stream()
         .distinct()
         .forEach(

@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.RackOutages;
+import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.consensus.raft.FollowerStatus;
@@ -30,6 +32,11 @@ final class RaftHealth {
   static void addMembers(
       Health.Builder health, GetHealth request, GroupEnvironment environment, RaftNode<?> leader) {
     List<Integer> stoppedIds = request.getBrokerIdsList();
+    if (stoppedIds.isEmpty()) {
+      List<BrokerInfo> brokers = environment.directory().getBrokers();
+      new WaitAdvice(brokers).completeWaits(health);
+      RackOutages.findAdvisory(brokers, BrokerInfo::alive).ifPresent(health::addAdvisories);
+    }
     RaftStatus status = leader.getStatus();
     int leaderId = environment.local().getBrokerId();
     List<MemberId> workingVoters = findWorkingFollowers(environment, leader);

@@ -100,23 +100,39 @@ public final class DeclareLostHandler {
               StatusCode.INVALID_ARGUMENT, "broker %d is not registered".formatted(brokerId)));
       return;
     }
+    for (long diskId : request.getDiskIdsList()) {
+      if (!isKnownDisk(registration, health, diskId)) {
+        responder.accept(
+            Failures.createResponse(
+                StatusCode.INVALID_ARGUMENT,
+                "broker %d has never had the disk %x".formatted(brokerId, diskId)));
+        return;
+      }
+    }
     // Another awaited broker that is only down may return without the data, so it excuses nothing.
     List<Finding> losses =
         health.getFindingsList().stream()
             .filter(finding -> Findings.needsDataLoss(finding.getWait(), brokerId))
+            .filter(finding -> coversAnyDisk(request, Findings.listDiskIds(finding.getWait(), brokerId)))
             .toList();
     Optional<Finding> dataLoss = losses.stream().findFirst();
     BrokerIdentity process = environment.directory().findProcess(brokerId, probeNanos);
     // A silent broker may only be paused, and the command may be meant for its earlier disk.
     boolean keepsPresentDisk =
         process == null
-            && !registration.getRetiredDiskIdsList().stream()
-                .allMatch(environment.local().getLosses()::isLost);
+            && (request.getDiskIdsCount() > 0
+                ? !request.getDiskIdsList().contains(registration.getDiskId())
+                : !registration.getRetiredDiskIdsList().stream()
+                    .allMatch(environment.local().getLosses()::isLost));
+    Stream<Long> selectedDiskIds =
+        request.getDiskIdsCount() > 0
+            ? request.getDiskIdsList().stream().distinct()
+            : Stream.concat(
+                registration.getRetiredDiskIdsList().stream(),
+                keepsPresentDisk ? Stream.empty() : Stream.of(registration.getDiskId()));
     // The disk on which the broker runs stays in use, whether or not it is the registered one.
     List<Long> diskIds =
-        Stream.concat(
-                registration.getRetiredDiskIdsList().stream(),
-                keepsPresentDisk ? Stream.empty() : Stream.of(registration.getDiskId()))
+        selectedDiskIds
             .filter(diskId -> process == null || diskId != process.getDiskId())
             .toList();
     if (dataLoss.isPresent() && !request.getAcceptDataLoss()) {
@@ -141,6 +157,20 @@ public final class DeclareLostHandler {
                 () -> responder.accept(ControlResponse.newBuilder().setBrokerLost(result).build()));
           });
     }
+  }
+
+  /** A restored registry may have forgotten a disk that a log or a stream still names. */
+  private static boolean isKnownDisk(Registration registration, Health health, long diskId) {
+    int brokerId = registration.getEndpoint().getBrokerId();
+    return diskId == registration.getDiskId()
+        || registration.getRetiredDiskIdsList().contains(diskId)
+        || health.getFindingsList().stream()
+            .anyMatch(finding -> Findings.listDiskIds(finding.getWait(), brokerId).contains(diskId));
+  }
+
+  private static boolean coversAnyDisk(DeclareBrokerLost request, List<Long> diskIds) {
+    return request.getDiskIdsCount() == 0
+        || diskIds.stream().anyMatch(request.getDiskIdsList()::contains);
   }
 
   /**
@@ -192,10 +222,10 @@ public final class DeclareLostHandler {
     LossDeclarations.Builder declarations =
         environment.local().getLosses().declarations().toBuilder().addAllLostDiskIds(diskIds);
     if (request.getAcceptDataLoss()) {
-      declarations.addAllAcceptedDiskIds(declarations.getLostDiskIdsList());
+      declarations.addAllAcceptedDiskIds(request.getDiskIdsCount() > 0 ? diskIds : declarations.getLostDiskIdsList());
       losses.forEach(
           finding -> declarations.addAllAcceptedDamageIds(finding.getWait().getDamageIdsList()));
-      if (process != null && !losses.isEmpty()) {
+      if (process != null && !losses.isEmpty() && coversAnyDisk(request, List.of(process.getDiskId()))) {
         declarations.addAcceptedIncarnations(process.getIncarnation());
       }
     }

@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.routing;
 
+import io.rangelog.protocol.Findings;
+import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
@@ -47,7 +49,7 @@ public final class HealthCollector {
   }
 
   /**
-   * Names the brokers that are impaired or short of file descriptors. A request about a stop gets
+   * Completes the waits, and names the brokers that are impaired or short of file descriptors. A request about a stop gets
    * only the impaired ones, as unreliable.
    */
   static ControlResponse addBrokerFindings(
@@ -62,6 +64,8 @@ public final class HealthCollector {
           .forEach(health::addUnreliableBrokerIds);
       return response.toBuilder().setHealth(health).build();
     }
+    new WaitAdvice(brokers).completeWaits(health);
+    health.getFindingsBuilderList().forEach(HealthCollector::addMinorityToError);
     addFinding(
         health,
         Finding.Kind.DESCRIPTORS_LOW,
@@ -77,6 +81,13 @@ public final class HealthCollector {
       }
     }
     return response.toBuilder().setHealth(health).build();
+  }
+
+  private static void addMinorityToError(Finding.Builder finding) {
+    if (finding.getWait().hasMinority()) {
+      String prefix = finding.getError().isEmpty() ? "" : finding.getError() + "; ";
+      finding.setError(prefix + Findings.describeMinority(finding.getWait().getMinority()));
+    }
   }
 
   private static List<Integer> listLiveBrokerIds(
@@ -119,6 +130,8 @@ public final class HealthCollector {
                 .setError(response.getFailure().getMessage());
           }
         });
+    List<Finding> advisories = health.getAdvisoriesList().stream().distinct().toList();
+    health.clearAdvisories().addAllAdvisories(advisories);
     return ControlResponse.newBuilder().setHealth(health).build();
   }
 }

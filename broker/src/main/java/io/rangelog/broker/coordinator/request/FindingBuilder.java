@@ -1,5 +1,7 @@
 package io.rangelog.broker.coordinator.request;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -26,6 +28,7 @@ final class FindingBuilder {
   private final SortedSet<Integer> awaitedBrokerIds = new TreeSet<>();
   private final SortedSet<Integer> dataLossBrokerIds = new TreeSet<>();
   private final SortedSet<Integer> unsearchedBrokerIds = new TreeSet<>();
+  private final Set<DiskWait.Disk> awaitedDisks = new LinkedHashSet<>();
   private final SortedSet<Long> damageIds = new TreeSet<>();
   private String error = "";
   private int addedIntervalCount;
@@ -42,6 +45,7 @@ final class FindingBuilder {
   FindingBuilder addWait(@Nullable DiskWait wait) {
     if (wait != null) {
       awaitedBrokerIds.addAll(wait.getBrokerIdsList());
+      awaitedDisks.addAll(wait.getDisksList());
       if (damageIds.size() < MAX_DAMAGE_ID_COUNT) {
         damageIds.addAll(wait.getDamageIdsList());
       }
@@ -91,7 +95,7 @@ final class FindingBuilder {
     return Finding.newBuilder()
         .setWait(
             DiskWait.newBuilder()
-                .addAllBrokerIds(awaitedBrokerIds)
+                .addAllBrokerIds(awaitedBrokerIds).addAllDisks(awaitedDisks)
                 .setNeedsDataLoss(!dataLossBrokerIds.isEmpty())
                 .addAllLosslessBrokerIds(
                     awaitedBrokerIds.stream()

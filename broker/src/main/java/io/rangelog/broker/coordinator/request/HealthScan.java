@@ -1,5 +1,10 @@
 package io.rangelog.broker.coordinator.request;
 
+import io.rangelog.broker.coordinator.sealing.DiskWaits;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.RackOutages;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.StalledOpens;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
@@ -81,6 +86,7 @@ final class HealthScan {
   /** Most of a long history is complete, on few distinct replica lists. */
   private final Map<List<ReplicaId>, Verdict> completeVerdicts = new HashMap<>();
 
+  private final SortedSet<Integer> slowLeaderIds = new TreeSet<>();
   private final ArrayDeque<TopicScan> unfinishedTopics = new ArrayDeque<>();
 
   HealthScan(
@@ -179,12 +185,29 @@ final class HealthScan {
     if (stoppedIds.isEmpty() && services.metadata().getShard() == 0) {
       addLowDisks();
     }
+    if (stoppedIds.isEmpty()) {
+      addAdvisories();
+    }
     // A truncation during the scan has started the recoveries that change the producer scope.
     totals.setLossProgress(
         lossProgress.setPending(lossProgress.getPending() || hasPendingRecovery()));
     return health
         .addShards(totals.setShard(services.metadata().getShard()).setRoles(roles.setMode(mode)))
         .build();
+  }
+
+  private void addAdvisories() {
+    RackOutages.findAdvisory(
+            services.brokers().getGossip(), broker -> cluster.isAlive(broker.getBrokerId()))
+        .ifPresent(health::addAdvisories);
+    for (int brokerId : slowLeaderIds) {
+      health
+          .addAdvisoriesBuilder()
+          .setKind(Finding.Kind.COMMITS_SLOW)
+          .setShard(ClusterView.ROOT_GROUP)
+          .addMissingBrokerIds(brokerId)
+          .setError("its records wait long for their commit: check its load, links and disk, or drain it");
+    }
   }
 
   /** Returns whether, after an accepted loss, a stream needs a recovery that awaits no disk. */
@@ -225,6 +248,9 @@ final class HealthScan {
     // A replica without producer state commits records, but is no copy that a stop may rely on.
     List<Integer> missingIds = stoppedIds.isEmpty() ? downIds : incompleteIds;
     addFullDisks(scan, stream);
+    if (assignments.getStatus(stream).getCommitsSlow()) {
+      slowLeaderIds.add(stream.getLeaderId());
+    }
     if (stoppedIds.isEmpty() && assignments.getStatus(stream).getRefusesProducerIds()) {
       scan.getFinding(Finding.Kind.PRODUCER_IDS_EXHAUSTED)
           .addStream(List.of())
@@ -291,14 +317,14 @@ final class HealthScan {
     if (wait != null || !stoppedIds.isEmpty() || absent.size() < stream.getMajorityCount()) {
       return wait;
     }
-    return DiskWait.newBuilder()
+    return DiskWaits.addDisks(DiskWait.newBuilder()
         .addAllBrokerIds(
             absent.stream()
                 .filter(replica -> !services.brokers().isDeclaredLost(replica))
                 .map(ReplicaId::brokerId)
                 .toList())
         .setNeedsDataLoss(absent.contains(stream.getReplicas().getFirst()))
-        .build();
+        .build(), absent);
   }
 
   private void addLowDisks() {

@@ -149,7 +149,7 @@ public final class DeletionDriver {
         LOG.warn(
             "The streams of the deleted topic {} {}",
             deletion.pending.getName(),
-            Findings.describeWait(createWait(deletion)));
+            services.brokers().describeWait(createWait(deletion)));
       }
     }
     return !deletionsByTopicId.isEmpty();
@@ -218,8 +218,7 @@ public final class DeletionDriver {
   }
 
   private String describeWait(Deletion deletion) {
-    return ("the deletion of topic '%s' waits for the brokers %s, which may still accept its records;"
-            + " it completes when they are reachable, or after 'rangelog broker declare-lost ID'")
-        .formatted(deletion.pending.getName(), createWait(deletion).getBrokerIdsList());
+    return "the deletion of topic '%s' waits for the brokers that may still accept its records. Its streams %s"
+        .formatted(deletion.pending.getName(), services.brokers().describeWait(createWait(deletion)));
   }
 }

@@ -28,7 +28,7 @@ public final class DiskWaits {
             .filter(wait.getBrokerIdsList()::contains)
             .toList();
     if (lateIds.isEmpty()) {
-      return wait;
+      return addDisks(wait, replicas);
     }
     // A running replica that lacks blocks may still fetch them from a late one.
     List<Integer> absentIds =
@@ -37,9 +37,20 @@ public final class DiskWaits {
             .map(ReplicaId::brokerId)
             .filter(id -> wait.getBrokerIdsList().contains(id) && !lateIds.contains(id))
             .toList();
-    return DiskWait.newBuilder()
+    return addDisks(DiskWait.newBuilder()
         .addAllBrokerIds(absentIds)
         .setNeedsDataLoss(wait.getNeedsDataLoss() && 2 * absentIds.size() > replicas.size())
-        .build();
+        .build(), replicas);
+  }
+
+  /** Names the disks of those {@code replicas} whose brokers are awaited. */
+  public static DiskWait addDisks(DiskWait wait, List<ReplicaId> replicas) {
+    DiskWait.Builder result = wait.toBuilder();
+    for (ReplicaId replica : replicas) {
+      if (wait.getBrokerIdsList().contains(replica.brokerId())) {
+        result.addDisksBuilder().setBrokerId(replica.brokerId()).setDiskId(replica.diskId());
+      }
+    }
+    return result.build();
   }
 }

@@ -338,7 +338,7 @@ public final class RecoveryDriver {
           "The keys of stream {} of topic {} {}",
           Long.toHexString(recovery.stream.getStreamId()),
           recovery.stream.getTopic().getName(),
-          Findings.describeWait(wait));
+          services.brokers().describeWait(wait));
     }
   }
 

@@ -1,0 +1,95 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.Admin;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.simulator.trace.LogCapture;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The commands that brokers propose can harm no healthy disk. */
+class LossAdviceTest {
+  @ParameterizedTest
+  @CsvSource({"3, 0", "60, 0", "60, 1000"})
+  void rackThatIsCutOffProposesNoCommand(int brokerCount, int delayMillis) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(brokerCount).start();
+    run.runFor(Duration.ofMillis(10_000 + delayMillis));
+    Admin admin = connectToFirstBroker(run);
+    List<String> logLines = new ArrayList<>();
+    LogCapture.setSink(logLines::add);
+
+    run.getNetwork().partition(listRackHosts(run, 0), listRackHosts(run, 1, 2));
+    run.runFor(Duration.ofSeconds(20));
+    LogCapture.setSink(null);
+
+    String reason = "only %d of %d brokers are reachable".formatted(brokerCount / 3, brokerCount);
+    assertThat(logLines).filteredOn(line -> line.contains("declare-lost")).isEmpty();
+    assertThat(logLines).anyMatch(line -> line.contains(reason));
+    List<Finding> findings = run.await(admin.getHealthWithoutAsync(List.of())).getFindingsList();
+    assertThat(findings).isNotEmpty().allMatch(finding -> finding.getError().contains(reason));
+    assertThat(listCommands(findings)).isEmpty();
+  }
+
+  @Test
+  void commandForAnEarlierDiskNeverRetiresThePresentOne() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+    TestProducer producer = run.startProducer("producer");
+    producer.sendBacklog(2);
+    run.runFor(Duration.ofSeconds(1));
+    BrokerHost wiped = run.getBroker(2);
+    long diskId = Objects.requireNonNull(wiped.getMemberStatus()).diskId();
+    wiped.wipeDisk();
+    run.getBroker(1).losePower();
+    wiped.start();
+    run.getBroker(1).start();
+    run.runFor(Duration.ofSeconds(10));
+    Admin admin = connectToFirstBroker(run);
+    assertThat(listCommands(run.await(admin.getHealthWithoutAsync(List.of())).getFindingsList()))
+        .containsOnly("rangelog broker declare-lost 2 --disk " + Long.toHexString(diskId));
+    run.getModel().getHistory().addDeclarationRequest(wiped.getHost(), false);
+    run.await(admin.declareBrokerLostAsync(2, false, List.of(diskId)));
+    run.runFor(Duration.ofSeconds(10));
+
+    run.getProcess(2).pause();
+    run.runFor(Duration.ofSeconds(5));
+
+    assertThat(run.await(admin.declareBrokerLostAsync(2, false, List.of(diskId))).getDiskIdsList())
+        .containsExactly(diskId);
+    assertThatThrownBy(() -> run.await(admin.declareBrokerLostAsync(1, false, List.of(diskId))))
+        .hasMessageContaining("broker 1 has never had the disk");
+    run.getProcess(2).resume();
+    assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
+  }
+
+  private static Admin connectToFirstBroker(ScriptedRun run) {
+    return run.createClient(_ -> ClientConfig.createBuilder(List.of(Hosts.formatBrokerAddress(0))))
+        .getSession()
+        .client()
+        .getAdmin();
+  }
+
+  private static List<String> listCommands(List<Finding> findings) {
+    List<DiskWait> waits = findings.stream().map(Finding::getWait).toList();
+    return waits.stream().flatMap(wait -> Findings.listCommands(wait, waits).stream()).toList();
+  }
+
+  private static List<String> listRackHosts(ScriptedRun run, Integer... memberIds) {
+    return Stream.of(memberIds)
+        .flatMap(memberId -> run.listRackMemberIds(memberId).stream())
+        .map(Hosts::formatBrokerHost)
+        .toList();
+  }
+}
