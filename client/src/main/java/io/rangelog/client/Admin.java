@@ -106,11 +106,13 @@ public interface Admin {
     return awaitResult(declareBrokerLostAsync(brokerId, acceptDataLoss, diskIds));
   }
 
-  default CompletableFuture<BrokerLost> declareBrokerLostAsync(int brokerId, boolean acceptDataLoss) {
+  default CompletableFuture<BrokerLost> declareBrokerLostAsync(
+      int brokerId, boolean acceptDataLoss) {
     return declareBrokerLostAsync(brokerId, acceptDataLoss, List.of());
   }
 
-  CompletableFuture<BrokerLost> declareBrokerLostAsync(int brokerId, boolean acceptDataLoss, List<Long> diskIds);
+  CompletableFuture<BrokerLost> declareBrokerLostAsync(
+      int brokerId, boolean acceptDataLoss, List<Long> diskIds);
 
   /**
    * Declares that the brokers run on restored data directories, and accepts the loss of everything

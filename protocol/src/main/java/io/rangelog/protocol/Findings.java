@@ -1,12 +1,12 @@
 package io.rangelog.protocol;
 
-import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.BrokerMode;
-import java.util.stream.Collectors;
-import java.util.Optional;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Classifies the findings of a health report. */
 public final class Findings {

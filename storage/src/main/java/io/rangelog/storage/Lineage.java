@@ -225,7 +225,7 @@ public final class Lineage {
   }
 
   private WriteLoss classifyLoss(LineageHistory storedHistory, long syncCounter) {
-    boolean isSameBoot = memory.getValue(INCARNATION_SLOT) != 0;
+    boolean isSameBoot = memory.getValue(INCARNATION_SLOT) != 0 && !isMemoryOutdated(storedHistory);
     if (isSameBoot && isTruncatedInThisBoot(storedHistory.getLastIncarnation(), syncCounter)) {
       return WriteLoss.TRUNCATED;
     }
@@ -241,6 +241,14 @@ public final class Lineage {
             && syncCounter < persistentMemory.getValue(PERSISTENT_COUNTER_SLOT)
         ? WriteLoss.TRUNCATED
         : WriteLoss.NO_KNOWN_LOSS;
+  }
+
+  /** Returns whether the directory has run on another host since its last process on this one. */
+  private boolean isMemoryOutdated(LineageHistory storedHistory) {
+    return memory.getValue(ID_SLOT) != 0
+        && !isSameLineage(memory.getValue(ID_SLOT), storedHistory.getLastIncarnation())
+        && (storedHistory.hasLineageAfter(memory.getValue(INCARNATION_SLOT))
+            || storedHistory.hasLineageAfter(memory.getValue(FOUND_INCARNATION_SLOT)));
   }
 
   private boolean isTruncatedInThisBoot(long storedIncarnation, long syncCounter) {

@@ -96,6 +96,11 @@ record LineageHistory(StoredLineages stored) {
         && getWorstLoss(index + 1).compareTo(WriteLoss.RESTORED) <= 0;
   }
 
+  boolean hasLineageAfter(long incarnation) {
+    int index = findLineageIndex(incarnation);
+    return incarnation != 0 && index >= 0 && index < stored.getLineagesCount() - 1;
+  }
+
   /** Returns the index of the last lineage that contains {@code incarnation}, or -1. */
   private int findLineageIndex(long incarnation) {
     for (int index = stored.getLineagesCount() - 1; index >= 0; index--) {

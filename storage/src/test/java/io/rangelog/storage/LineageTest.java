@@ -189,6 +189,27 @@ final class LineageTest {
     }
   }
 
+  @Test
+  void returnToAnEarlierHostIsARestoreOnlyForABackup() {
+    MachineMemory state = new InterruptibleMemory();
+    MachineMemory firstHost = new InterruptibleMemory();
+    LineageHistory history = LineageHistory.parseEntries(List.of(), 0);
+    LineageHistory backup = history;
+    long syncCounter = 0;
+
+    for (MachineMemory host : List.of(firstHost, new InterruptibleMemory(), firstHost)) {
+      Lineage lineage = new Lineage(host, state, history, syncCounter, false, fixture.random);
+      lineage.onGroupDurable(++syncCounter);
+      assertThat(lineage.getLossSince(0)).isEqualTo(WriteLoss.NO_KNOWN_LOSS);
+      assertThat(lineage.containsIncarnation(history.getLastIncarnation())).isFalse();
+      backup = history;
+      history = lineage.getHistory();
+    }
+
+    assertThat(new Lineage(firstHost, state, backup, 2, false, fixture.random).getLossSince(0))
+        .isEqualTo(WriteLoss.RESTORED);
+  }
+
   private Lineage startLineage(MachineMemory memory, LineageHistory history, long syncCounter) {
     return new Lineage(
         memory, new InterruptibleMemory(), history, syncCounter, false, fixture.random);

@@ -15,13 +15,15 @@ public final class RackOutages {
   private RackOutages() {}
 
   /** {@code isAlive} must be the liveness from which the rest of the health report follows. */
-  public static Optional<Finding> findAdvisory(List<BrokerInfo> brokers, Predicate<BrokerInfo> isAlive) {
+  public static Optional<Finding> findAdvisory(
+      List<BrokerInfo> brokers, Predicate<BrokerInfo> isAlive) {
     List<BrokerInfo> members =
         brokers.stream().filter(broker -> broker.mode() != BrokerMode.DECOMMISSIONED).toList();
-    List<String> liveRacks =
-        listRacks(members.stream().filter(isAlive).toList());
+    List<String> liveRacks = listRacks(members.stream().filter(isAlive).toList());
     List<BrokerInfo> missing =
-        members.stream().filter(broker -> !liveRacks.contains(broker.endpoint().getRack())).toList();
+        members.stream()
+            .filter(broker -> !liveRacks.contains(broker.endpoint().getRack()))
+            .toList();
     if (missing.isEmpty() || liveRacks.size() >= MIN_SAFE_RACK_COUNT) {
       return Optional.empty();
     }

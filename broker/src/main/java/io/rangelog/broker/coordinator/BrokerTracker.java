@@ -1,12 +1,10 @@
 package io.rangelog.broker.coordinator;
 
-import io.rangelog.protocol.proto.DiskWait;
-import io.rangelog.protocol.Findings;
-import io.rangelog.broker.cluster.WaitAdvice;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.DeclaredLosses;
+import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
@@ -14,8 +12,10 @@ import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.policy.BrokerState;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.StreamRoute;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;

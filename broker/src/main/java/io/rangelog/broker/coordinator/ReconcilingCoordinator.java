@@ -15,7 +15,6 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamReports;
-import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -268,6 +267,8 @@ final class ReconcilingCoordinator implements ShardCoordinator {
     return "shard %d has lost log entries, and its topics %s"
         .formatted(
             services.metadata().getShard(),
-            wait.getBrokerIdsCount() == 0 ? "are being recovered" : services.brokers().describeWait(wait));
+            wait.getBrokerIdsCount() == 0
+                ? "are being recovered"
+                : services.brokers().describeWait(wait));
   }
 }

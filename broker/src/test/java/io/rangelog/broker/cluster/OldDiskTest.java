@@ -69,7 +69,10 @@ class OldDiskTest {
         .hasSize(cluster.shardCount + 1)
         .extracting(Health.Finding::getWait)
         .allSatisfy(
-            wait -> assertThat(wait.getDisksList()).map(DiskWait.Disk::getBrokerId).containsOnly(brokerIds))
+            wait ->
+                assertThat(wait.getDisksList())
+                    .map(DiskWait.Disk::getBrokerId)
+                    .containsOnly(brokerIds))
         .map(wait -> wait.toBuilder().clearDisks().clearMinority().build())
         .containsOnly(
             DiskWait.newBuilder()

@@ -117,7 +117,8 @@ class AcceptedLossTest {
     silentBrokers.getLast().setAlive(false);
     cluster.runForSeconds(1);
     assertThat(cluster.executeRequest(request).getFailure().getMessage())
-        .contains("[3, 4, 5]", "only 3 of 6 brokers").doesNotContain("declare-lost");
+        .contains("[3, 4, 5]", "only 3 of 6 brokers")
+        .doesNotContain("declare-lost");
 
     silentBrokers.forEach(broker -> broker.setAlive(true));
     cluster.dropsCommand = (_, _) -> false;

@@ -49,7 +49,10 @@ class RecoveryWaitTest {
             DiskWait.newBuilder()
                 .addBrokerIds(leader.brokerId)
                 .addLosslessBrokerIds(leader.brokerId)
-                .addDisks(DiskWait.Disk.newBuilder().setBrokerId(leader.brokerId).setDiskId(leader.diskId))
+                .addDisks(
+                    DiskWait.Disk.newBuilder()
+                        .setBrokerId(leader.brokerId)
+                        .setDiskId(leader.diskId))
                 .build());
   }
 

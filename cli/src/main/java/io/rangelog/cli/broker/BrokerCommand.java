@@ -1,9 +1,5 @@
 package io.rangelog.cli.broker;
 
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.ITypeConverter;
-import java.util.function.Predicate;
-import java.util.Objects;
 import io.rangelog.cli.admin.ReportOptions;
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.StandardStreams;
@@ -18,6 +14,7 @@ import io.rangelog.runtime.Durations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -25,13 +22,16 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -126,7 +126,11 @@ public final class BrokerCommand {
           @Nullable List<Long> diskIds,
       @Mixin ClientOptions clientOptions) {
     try (RangelogClient client = clientOptions.connectClient()) {
-      BrokerLost result = client.getAdmin().declareBrokerLost(brokerId, acceptDataLoss, Objects.requireNonNullElse(diskIds, List.of()));
+      BrokerLost result =
+          client
+              .getAdmin()
+              .declareBrokerLost(
+                  brokerId, acceptDataLoss, Objects.requireNonNullElse(diskIds, List.of()));
       streams
           .error()
           .printf(
@@ -176,7 +180,8 @@ public final class BrokerCommand {
           Duration waitTimeout,
       @Option(
               names = "--what-if",
-              description = "Also answer for brokers that are not drained. A yes then reserves nothing.")
+              description =
+                  "Also answer for brokers that are not drained. A yes then reserves nothing.")
           boolean isHypothetical,
       @Mixin ReportOptions report,
       @Mixin ClientOptions clientOptions)

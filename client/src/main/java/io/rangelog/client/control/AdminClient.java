@@ -1,7 +1,5 @@
 package io.rangelog.client.control;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
@@ -29,8 +27,10 @@ import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.runtime.Backoff;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +86,8 @@ public final class AdminClient implements Admin {
   }
 
   /** Repeats the request until it also assumes the stop of each unreliable broker. */
-  private void requestHealth(List<Integer> brokerIds, Consumer<Health> onHealth, CompletableFuture<Health> future) {
+  private void requestHealth(
+      List<Integer> brokerIds, Consumer<Health> onHealth, CompletableFuture<Health> future) {
     control.sendRequest(
         ModeChange.createHealthRequest(brokerIds),
         response -> {
@@ -106,10 +107,14 @@ public final class AdminClient implements Admin {
   /** A report's modes are those of the requested brokers, without the unreliable ones. */
   private static Health copyModes(Health source, Health target) {
     Map<Integer, BrokerMode> modesByShard = new HashMap<>();
-    source.getShardsList().forEach(shard -> modesByShard.put(shard.getShard(), shard.getRoles().getMode()));
+    source
+        .getShardsList()
+        .forEach(shard -> modesByShard.put(shard.getShard(), shard.getRoles().getMode()));
     Health.Builder result = target.toBuilder();
     for (Health.Shard.Builder shard : result.getShardsBuilderList()) {
-      shard.getRolesBuilder().setMode(modesByShard.getOrDefault(shard.getShard(), BrokerMode.ACTIVE));
+      shard
+          .getRolesBuilder()
+          .setMode(modesByShard.getOrDefault(shard.getShard(), BrokerMode.ACTIVE));
     }
     return result.build();
   }
@@ -134,7 +139,10 @@ public final class AdminClient implements Admin {
   public CompletableFuture<BrokerLost> declareBrokerLostAsync(
       int brokerId, boolean acceptDataLoss, List<Long> diskIds) {
     DeclareBrokerLost.Builder body =
-        DeclareBrokerLost.newBuilder().setBrokerId(brokerId).setAcceptDataLoss(acceptDataLoss).addAllDiskIds(diskIds);
+        DeclareBrokerLost.newBuilder()
+            .setBrokerId(brokerId)
+            .setAcceptDataLoss(acceptDataLoss)
+            .addAllDiskIds(diskIds);
     return submitRequest(
         ControlRequest.newBuilder().setDeclareBrokerLost(body), ControlResponse::getBrokerLost);
   }

@@ -2,6 +2,7 @@ package io.rangelog.simulator.loss;
 
 import io.rangelog.client.Admin;
 import io.rangelog.client.ErrorCode;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.cluster.BrokerHost;
@@ -92,21 +93,31 @@ record RecoveryOperator(
       return;
     }
     Collections.shuffle(awaitedIds, random);
-    awaitedIds.forEach(brokerId -> declareLost(cluster.getBroker(brokerId), loss));
+    for (int brokerId : awaitedIds) {
+      List<Long> diskIds =
+          health.getFindingsList().stream()
+              .flatMap(finding -> Findings.listDiskIds(finding.getWait(), brokerId).stream())
+              .distinct()
+              .toList();
+      // Each form of the command must end all waits of a run by itself.
+      boolean namesDisks = cluster.getScenario().seed() % 2 == 0;
+      declareLost(cluster.getBroker(brokerId), namesDisks ? diskIds : List.of(), loss);
+    }
     if (Draws.drawChance(random, 0.2)) {
       restartRandomBroker();
     }
   }
 
-  private void declareLost(BrokerHost broker, Incident.DiskLoss loss) {
-    CompletableFuture<?> call = getAdmin().declareBrokerLostAsync(broker.getBrokerId(), false);
+  private void declareLost(BrokerHost broker, List<Long> diskIds, Incident.DiskLoss loss) {
+    CompletableFuture<?> call =
+        getAdmin().declareBrokerLostAsync(broker.getBrokerId(), false, diskIds);
     if (!waitForCall(
             call, ErrorCode.TIMEOUT, ErrorCode.INVALID_ARGUMENT, ErrorCode.DATA_LOSS_NOT_ACCEPTED)
         && ClientSession.hasCode(call.exceptionNow(), ErrorCode.DATA_LOSS_NOT_ACCEPTED)) {
       history.addDeclarationRequest(broker.getHost(), /* acceptDataLoss= */ true);
       loss.markAccepted();
       waitForCall(
-          getAdmin().declareBrokerLostAsync(broker.getBrokerId(), true),
+          getAdmin().declareBrokerLostAsync(broker.getBrokerId(), true, diskIds),
           ErrorCode.TIMEOUT,
           ErrorCode.INVALID_ARGUMENT);
       // A send that starts after the last acceptance must store a destroyed record again.

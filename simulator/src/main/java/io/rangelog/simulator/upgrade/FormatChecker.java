@@ -5,11 +5,14 @@ import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.DiscoveryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.history.Property;
@@ -33,6 +36,10 @@ final class FormatChecker implements FrameObserver {
           "rangelog.cluster.LeaderMessage." + LeaderMessage.PREPARED_STATE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.DiscoveryResponse.Founder."
               + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
+          "rangelog.DiskWait." + DiskWait.DISKS_FIELD_NUMBER,
+          "rangelog.DiskWait." + DiskWait.MINORITY_FIELD_NUMBER,
+          "rangelog.Health." + Health.ADVISORIES_FIELD_NUMBER,
+          "rangelog.LeaderStatus." + LeaderStatus.COMMITS_SLOW_FIELD_NUMBER,
           "rangelog.ControlRequest." + ControlRequest.FINALIZE_UPGRADE_FIELD_NUMBER);
 
   private static final Set<Integer> RELEASED_FRAME_CODES =

@@ -6,7 +6,6 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.simulator.observation.Hosts;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;

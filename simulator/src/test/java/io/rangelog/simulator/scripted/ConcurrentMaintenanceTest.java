@@ -35,7 +35,9 @@ class ConcurrentMaintenanceTest {
     for (int brokerId : List.of(0, 1)) {
       run.pollUntil(
           "availability without the broker",
-          () -> Findings.isAvailable(run.await(run.getAdmin().getHealthWithoutAsync(List.of(brokerId)))));
+          () ->
+              Findings.isAvailable(
+                  run.await(run.getAdmin().getHealthWithoutAsync(List.of(brokerId)))));
       assertThat(isSafeToStop(run, brokerId)).isFalse();
     }
   }

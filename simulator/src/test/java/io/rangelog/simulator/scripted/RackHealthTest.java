@@ -1,14 +1,13 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.protocol.proto.Health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RackHealthTest {
   @SeededTest

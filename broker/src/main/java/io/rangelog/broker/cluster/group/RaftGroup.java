@@ -179,7 +179,8 @@ final class RaftGroup<R> implements RaftHost {
     return wait == null || leaders.findLeader(group) != null
         ? null
         : DiskWait.newBuilder()
-            .addAllBrokerIds(wait.listBrokerIds()).addAllDisks(describeDisks(wait.disks()))
+            .addAllBrokerIds(wait.listBrokerIds())
+            .addAllDisks(describeDisks(wait.disks()))
             .setNeedsDataLoss(wait.needsDataLoss())
             .setNeedsRestore(wait.needsRestore())
             .build();
@@ -190,7 +191,10 @@ final class RaftGroup<R> implements RaftHost {
         .filter(disk -> disk.diskId() != UNKNOWN_DISK_ID)
         .map(
             disk ->
-                DiskWait.Disk.newBuilder().setBrokerId(disk.brokerId()).setDiskId(disk.diskId()).build())
+                DiskWait.Disk.newBuilder()
+                    .setBrokerId(disk.brokerId())
+                    .setDiskId(disk.diskId())
+                    .build())
         .toList();
   }
 

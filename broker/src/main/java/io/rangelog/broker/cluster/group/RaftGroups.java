@@ -1,7 +1,7 @@
 package io.rangelog.broker.cluster.group;
 
-import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
 import io.rangelog.broker.cluster.proto.GroupWait;

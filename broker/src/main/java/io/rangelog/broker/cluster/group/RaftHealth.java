@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.group;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.RackOutages;
 import io.rangelog.broker.cluster.WaitAdvice;
-import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.consensus.raft.FollowerStatus;
 import io.rangelog.consensus.raft.MemberId;

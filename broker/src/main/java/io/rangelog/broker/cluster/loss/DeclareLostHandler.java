@@ -113,7 +113,9 @@ public final class DeclareLostHandler {
     List<Finding> losses =
         health.getFindingsList().stream()
             .filter(finding -> Findings.needsDataLoss(finding.getWait(), brokerId))
-            .filter(finding -> coversAnyDisk(request, Findings.listDiskIds(finding.getWait(), brokerId)))
+            .filter(
+                finding ->
+                    coversAnyDisk(request, Findings.listDiskIds(finding.getWait(), brokerId)))
             .toList();
     Optional<Finding> dataLoss = losses.stream().findFirst();
     BrokerIdentity process = environment.directory().findProcess(brokerId, probeNanos);
@@ -132,9 +134,7 @@ public final class DeclareLostHandler {
                 keepsPresentDisk ? Stream.empty() : Stream.of(registration.getDiskId()));
     // The disk on which the broker runs stays in use, whether or not it is the registered one.
     List<Long> diskIds =
-        selectedDiskIds
-            .filter(diskId -> process == null || diskId != process.getDiskId())
-            .toList();
+        selectedDiskIds.filter(diskId -> process == null || diskId != process.getDiskId()).toList();
     if (dataLoss.isPresent() && !request.getAcceptDataLoss()) {
       responder.accept(
           Failures.createResponse(
@@ -165,7 +165,8 @@ public final class DeclareLostHandler {
     return diskId == registration.getDiskId()
         || registration.getRetiredDiskIdsList().contains(diskId)
         || health.getFindingsList().stream()
-            .anyMatch(finding -> Findings.listDiskIds(finding.getWait(), brokerId).contains(diskId));
+            .anyMatch(
+                finding -> Findings.listDiskIds(finding.getWait(), brokerId).contains(diskId));
   }
 
   private static boolean coversAnyDisk(DeclareBrokerLost request, List<Long> diskIds) {
@@ -222,10 +223,13 @@ public final class DeclareLostHandler {
     LossDeclarations.Builder declarations =
         environment.local().getLosses().declarations().toBuilder().addAllLostDiskIds(diskIds);
     if (request.getAcceptDataLoss()) {
-      declarations.addAllAcceptedDiskIds(request.getDiskIdsCount() > 0 ? diskIds : declarations.getLostDiskIdsList());
+      declarations.addAllAcceptedDiskIds(
+          request.getDiskIdsCount() > 0 ? diskIds : declarations.getLostDiskIdsList());
       losses.forEach(
           finding -> declarations.addAllAcceptedDamageIds(finding.getWait().getDamageIdsList()));
-      if (process != null && !losses.isEmpty() && coversAnyDisk(request, List.of(process.getDiskId()))) {
+      if (process != null
+          && !losses.isEmpty()
+          && coversAnyDisk(request, List.of(process.getDiskId()))) {
         declarations.addAcceptedIncarnations(process.getIncarnation());
       }
     }

@@ -1,12 +1,12 @@
 package io.rangelog.broker.cluster.routing;
 
-import io.rangelog.protocol.Findings;
-import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GetHealth;
@@ -49,8 +49,8 @@ public final class HealthCollector {
   }
 
   /**
-   * Completes the waits, and names the brokers that are impaired or short of file descriptors. A request about a stop gets
-   * only the impaired ones, as unreliable.
+   * Completes the waits, and names the brokers that are impaired or short of file descriptors. A
+   * request about a stop gets only the impaired ones, as unreliable.
    */
   static ControlResponse addBrokerFindings(
       GetHealth request, List<BrokerInfo> brokers, ControlResponse response) {

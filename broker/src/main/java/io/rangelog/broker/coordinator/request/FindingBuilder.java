@@ -1,14 +1,14 @@
 package io.rangelog.broker.coordinator.request;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health.Finding;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -95,7 +95,8 @@ final class FindingBuilder {
     return Finding.newBuilder()
         .setWait(
             DiskWait.newBuilder()
-                .addAllBrokerIds(awaitedBrokerIds).addAllDisks(awaitedDisks)
+                .addAllBrokerIds(awaitedBrokerIds)
+                .addAllDisks(awaitedDisks)
                 .setNeedsDataLoss(!dataLossBrokerIds.isEmpty())
                 .addAllLosslessBrokerIds(
                     awaitedBrokerIds.stream()

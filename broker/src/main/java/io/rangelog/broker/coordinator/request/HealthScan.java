@@ -1,14 +1,12 @@
 package io.rangelog.broker.coordinator.request;
 
-import io.rangelog.broker.coordinator.sealing.DiskWaits;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.RackOutages;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.StalledOpens;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.ClosureDriver;
+import io.rangelog.broker.coordinator.sealing.DiskWaits;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.LineageCheckDriver;
 import io.rangelog.broker.coordinator.sealing.TruncationDriver;
@@ -34,6 +32,8 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,7 +206,8 @@ final class HealthScan {
           .setKind(Finding.Kind.COMMITS_SLOW)
           .setShard(ClusterView.ROOT_GROUP)
           .addMissingBrokerIds(brokerId)
-          .setError("its records wait long for their commit: check its load, links and disk, or drain it");
+          .setError(
+              "its records wait long for their commit: check its load, links and disk, or drain it");
     }
   }
 
@@ -317,14 +318,16 @@ final class HealthScan {
     if (wait != null || !stoppedIds.isEmpty() || absent.size() < stream.getMajorityCount()) {
       return wait;
     }
-    return DiskWaits.addDisks(DiskWait.newBuilder()
-        .addAllBrokerIds(
-            absent.stream()
-                .filter(replica -> !services.brokers().isDeclaredLost(replica))
-                .map(ReplicaId::brokerId)
-                .toList())
-        .setNeedsDataLoss(absent.contains(stream.getReplicas().getFirst()))
-        .build(), absent);
+    return DiskWaits.addDisks(
+        DiskWait.newBuilder()
+            .addAllBrokerIds(
+                absent.stream()
+                    .filter(replica -> !services.brokers().isDeclaredLost(replica))
+                    .map(ReplicaId::brokerId)
+                    .toList())
+            .setNeedsDataLoss(absent.contains(stream.getReplicas().getFirst()))
+            .build(),
+        absent);
   }
 
   private void addLowDisks() {

@@ -8,7 +8,6 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.proto.ReplicaStatus;
-import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
@@ -219,6 +218,7 @@ public final class DeletionDriver {
 
   private String describeWait(Deletion deletion) {
     return "the deletion of topic '%s' waits for the brokers that may still accept its records. Its streams %s"
-        .formatted(deletion.pending.getName(), services.brokers().describeWait(createWait(deletion)));
+        .formatted(
+            deletion.pending.getName(), services.brokers().describeWait(createWait(deletion)));
   }
 }

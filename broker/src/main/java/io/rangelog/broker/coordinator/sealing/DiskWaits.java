@@ -37,10 +37,12 @@ public final class DiskWaits {
             .map(ReplicaId::brokerId)
             .filter(id -> wait.getBrokerIdsList().contains(id) && !lateIds.contains(id))
             .toList();
-    return addDisks(DiskWait.newBuilder()
-        .addAllBrokerIds(absentIds)
-        .setNeedsDataLoss(wait.getNeedsDataLoss() && 2 * absentIds.size() > replicas.size())
-        .build(), replicas);
+    return addDisks(
+        DiskWait.newBuilder()
+            .addAllBrokerIds(absentIds)
+            .setNeedsDataLoss(wait.getNeedsDataLoss() && 2 * absentIds.size() > replicas.size())
+            .build(),
+        replicas);
   }
 
   /** Names the disks of those {@code replicas} whose brokers are awaited. */

@@ -88,7 +88,9 @@ public final class FailureDetector {
   public void refreshFaults(Topic topic) {
     for (OpenStream stream : topic.getOpenStreams()) {
       LeaderStatus status = assignments.getStatus(stream);
-      if (!status.getHasQuorum() || status.getCommitsSlow() || status.getFailedFollowerBrokerIdsCount() > 0) {
+      if (!status.getHasQuorum()
+          || status.getCommitsSlow()
+          || status.getFailedFollowerBrokerIdsCount() > 0) {
         assignments.refreshStatus(stream, FAULT_LIFETIME_TIMEOUTS * config.responseTimeoutNanos());
       }
     }

@@ -14,7 +14,6 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.ReplicaStatus;
-import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
