@@ -43,3 +43,18 @@ It needs no new stored format, so it works before an upgrade is finalized:
 ## What remains
 
 `isExcludedFromRestore`, the lineage IDs of `AnnouncedTerms` and the field `damaged` of a vote keep a candidate of 0.2.0 from guessing. They no longer excuse a loss.
+
+## One history ID per cursor
+
+A cursor used to list the shard's last eight forks, and to guess its fork when the lists did not match. That skipped records after an older and then a newer backup, and
+after nine restores with wrong clocks. A lost stream had no fork at all, so a short clock jump hid its loss. Each topic now has a random ID that every such loss replaces, and
+the metadata keeps all cuts. An unknown ID is an error, because the cursor may or may not have read the records that the second restore brought back.
+The tests are `TopicHistoryRestoreTest` and `LossAfterClockJumpTest`.
+
+- The client still applies the cuts, as it did the forks. The coordinator could, but a worker has four lines to lower, and the rows of its store.
+- A group stores only the ID. Storing the cuts would let it accept stale commits, but each of 1,024 groups would hold a list that a client has supplied.
+- Stream copies store up to 64 cuts, so a shard that has lost its log keeps its cursors valid. Without that, every consumer would have needed an operator after a second loss.
+- I expected that a stream must redirect subscribers with an earlier ID. It need not: only `Locate` leads past a lost run.
+- The cost: a restore from before an earlier loss used to be exact if the clocks were right, and now refuses the cursors from after that loss.
+
+`Timeline`'s forks remain for clusters that are not finalized, and can go with support for 0.2.0.

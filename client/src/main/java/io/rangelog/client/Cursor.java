@@ -75,14 +75,14 @@ public final class Cursor {
    * Returns a cursor over the keys of both cursors that is, for each key, the later of the two.
    *
    * @throws RangelogException with {@link ErrorCode#CURSOR_WRONG_TOPIC} if their topics differ, or
-   *     with {@link ErrorCode#INVALID_ARGUMENT} if one is from a history that a restore of the
-   *     cluster has abandoned, and the two do not tell which
+   *     with {@link ErrorCode#INVALID_ARGUMENT} if a restore or an accepted data loss lies between
+   *     them
    */
   public Cursor merge(Cursor other) {
     if (state.topicId() == other.state.topicId() && !state.hasComparableTimeline(other.state)) {
       throw new RangelogException(
           ErrorCode.INVALID_ARGUMENT,
-          "cannot merge cursors of two histories between which the cluster was restored: first pass"
+          "cannot merge cursors from before and after a restore or data loss: first pass"
               + " each to resolveCursor, or resume from it and take the consumer's cursor");
     }
     try {

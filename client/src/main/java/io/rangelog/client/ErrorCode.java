@@ -10,6 +10,8 @@ public enum ErrorCode {
   CURSOR_WRONG_TOPIC,
   /** The cursor belongs to a deleted topic of the same name, or to that name in another cluster. */
   CURSOR_TOPIC_DELETED,
+  /** The cursor belongs to a history of the topic that a later restore or data loss has erased. */
+  CURSOR_DIVERGED,
   /** An operator has accepted that records after the cursor may have been lost with their disks. */
   DATA_LOST,
   /** The record was not appended now, and its sequence is too old to tell whether it was before. */

@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.google.protobuf.ByteString;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.cursor.TopicHistory;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
@@ -24,7 +27,11 @@ class CursorFuzzTest {
     positions.put(HashInterval.ALL.getLowerHalf(), 1L << 60);
     positions.put(new HashInterval(-1000, -7), 5L);
     byte[] bytes = CursorCodec.encode(new TopicCursor(1, 2, positions, Timeline.INITIAL));
-    return Stream.of(bytes, Cursor.parse(bytes).encode().getBytes(UTF_8));
+    Timeline timeline = Timeline.INITIAL.withHistory(new TopicHistory(3, List.of()));
+    return Stream.of(
+        bytes,
+        CursorCodec.encode(new TopicCursor(1, 2, positions, timeline)),
+        Cursor.parse(bytes).encode().getBytes(UTF_8));
   }
 
   @MethodSource("createSeeds")
@@ -37,6 +44,31 @@ class CursorFuzzTest {
     checkCursor(input, () -> Cursor.parse(new String(input, UTF_8)));
     checkCursor(input, () -> Cursor.parse(corrected));
     checkCursor(input, () -> Cursor.parse(correctedText));
+  }
+
+  static Stream<byte[]> createTimelineSeeds() {
+    return Stream.of(
+        Timeline.INITIAL
+            .addFork(new Timeline.Fork(1, 50))
+            .withHistory(TopicHistory.INITIAL.addCut(3, IntervalSet.ALL, 70))
+            .toBytes()
+            .toByteArray());
+  }
+
+  @MethodSource("createTimelineSeeds")
+  @FuzzTest
+  void parseTimeline(byte[] input) {
+    IntervalMap<Long> line = new IntervalMap<>();
+    line.put(HashInterval.ALL, 100L);
+    ParserCheck.checkParser(
+        input,
+        () -> {
+          Timeline timeline = Timeline.fromBytes(ByteString.copyFrom(input));
+          ParserCheck.checkAccepted(
+              () ->
+                  assertThat(timeline.rebaseLine(line, Timeline.INITIAL).getEntries())
+                      .allMatch(entry -> 0 <= entry.value() && entry.value() <= 100));
+        });
   }
 
   private static void checkCursor(byte[] input, Supplier<Cursor> parser) {

@@ -27,9 +27,10 @@ public final class MachineWatermarks {
         .forEach(stream -> watermarks.raisePosition(stream.lastPosition()));
   }
 
+  /** The position is above every block, so a cursor that falls to it is inside a lost run. */
   public Watermarks getValues() {
     return Watermarks.newBuilder()
-        .setPosition(memory.getValue(POSITION_SLOT))
+        .setPosition(memory.getValue(POSITION_SLOT) + 1)
         .setGeneration(memory.getValue(GENERATION_SLOT))
         .build();
   }

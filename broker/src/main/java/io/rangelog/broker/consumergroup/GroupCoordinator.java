@@ -8,11 +8,13 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the group requests of one shard, for one term of its leadership. */
@@ -24,6 +26,7 @@ final class GroupCoordinator {
 
   private final EventLoop loop;
   private final GroupTable table;
+  private final Supplier<FeatureVersion> featureVersion;
   private final AssignmentWatches watches;
   private final GroupProposer proposer;
   private final SessionTracker sessions;
@@ -36,6 +39,7 @@ final class GroupCoordinator {
   GroupCoordinator(ShardContext<List<Outcome>> context, GroupTable table, RequestSender sender) {
     this.loop = context.getLoop();
     this.table = table;
+    this.featureVersion = context::getFeatureVersion;
     this.watches = new AssignmentWatches(loop, table);
     this.proposer = new GroupProposer(context, watches::answerChangedWatches);
     this.sessions = new SessionTracker(loop, proposer, TICK_INTERVAL_NANOS);
@@ -64,6 +68,13 @@ final class GroupCoordinator {
     Optional<String> error = GroupRequestValidator.findError(request);
     if (error.isPresent()) {
       responder.accept(Failures.createResponse(StatusCode.INVALID_ARGUMENT, error.get()));
+      return;
+    }
+    if (!featureVersion.get().isAtLeast(FeatureVersion.V0_3)
+        && GroupRequestValidator.hasHistoryId(request.getGroupRequest())) {
+      responder.accept(
+          Failures.createResponse(
+              StatusCode.UNAVAILABLE, "the cursor needs 'rangelog cluster finalize-upgrade'"));
       return;
     }
     GroupKey key = GroupKey.fromRequest(request);

@@ -5,11 +5,13 @@ import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GroupRequest;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Checks group requests, so that no bad input reaches the Raft log. */
 final class GroupRequestValidator {
@@ -19,6 +21,9 @@ final class GroupRequestValidator {
   /** A step takes at most 19 bytes. */
   private static final int MAX_CURSOR_BYTES = 20 * GroupLimits.MAX_CURSOR_STEPS_PER_GROUP;
 
+  /** Holds the cuts of about 1,900 lost streams, and bounds the time to apply them. */
+  private static final int MAX_TIMELINE_BYTES = 64 << 10;
+
   private GroupRequestValidator() {}
 
   /** Returns the message for INVALID_ARGUMENT, if there is one. */
@@ -27,7 +32,31 @@ final class GroupRequestValidator {
     GroupKey key = GroupKey.fromRequest(request);
     return findNameError("topic", key.topicName())
         .or(() -> body.hasListGroups() ? Optional.empty() : findNameError("group", key.name()))
-        .or(() -> findBodyError(key, body));
+        .or(() -> findBodyError(key, body))
+        .or(() -> findTimelineError(body.getHeartbeat().getCurrentTimeline()));
+  }
+
+  /** Returns whether a valid request has a cursor that release 0.2.0 cannot decode. */
+  static boolean hasHistoryId(GroupRequest request) {
+    return Stream.of(
+            request.getJoin().getStartCursor(),
+            request.getHeartbeat().getCursor(),
+            request.getReset().getCursor())
+        .anyMatch(cursor -> CursorCodec.readHistoryId(cursor) != 0);
+  }
+
+  private static Optional<String> findTimelineError(ByteString bytes) {
+    if (bytes.size() > MAX_TIMELINE_BYTES) {
+      return Optional.of(
+          "timeline has %d bytes; the limit is %d. Reset the group to the cursor that 'group describe' prints"
+              .formatted(bytes.size(), MAX_TIMELINE_BYTES));
+    }
+    try {
+      var _ = Timeline.fromBytes(bytes);
+      return Optional.empty();
+    } catch (MalformedDataException e) {
+      return Optional.of("timeline is damaged: " + e.getMessage());
+    }
   }
 
   private static Optional<String> findBodyError(GroupKey key, GroupRequest body) {

@@ -174,6 +174,10 @@ final class GroupTable {
     if (group == null || worker == null) {
       return Outcome.FENCED;
     }
+    Outcome historyOutcome = matchHistory(group, heartbeat);
+    if (!historyOutcome.isOk()) {
+      return historyOutcome;
+    }
     if (heartbeat.getStoreId() != 0 && heartbeat.getStoreId() != group.storeId) {
       // The progress so far is that of another store, and thus the start of this one.
       group.storeId = heartbeat.getStoreId();
@@ -203,6 +207,32 @@ final class GroupTable {
   boolean needsNewGeneration(GroupRequest.Heartbeat heartbeat, GroupMember worker) {
     return (heartbeat.getJoinKey() != 0 && heartbeat.getEpochId() != generations.getEpochId())
         || (heartbeat.getClaimRefused() && worker.generation() <= heartbeat.getMaxSeenGeneration());
+  }
+
+  /**
+   * Refuses a commit with another history ID than the group's. A stale worker could otherwise move
+   * the group back, so only the result of a lookup moves it, and only to a descendant.
+   */
+  private Outcome matchHistory(Group group, GroupRequest.Heartbeat heartbeat) {
+    if (heartbeat.getCursor().isEmpty()) {
+      return Outcome.OK;
+    }
+    long historyId = CursorCodec.readHistoryId(heartbeat.getCursor());
+    if (historyId == group.timeline.history().id()) {
+      return Outcome.OK;
+    }
+    Timeline current = Timeline.fromBytes(heartbeat.getCurrentTimeline());
+    if (historyId == 0
+        || historyId != current.history().id()
+        || group.timeline.divergesFrom(current)) {
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_HISTORY_MISMATCH, "its cursor has another history ID");
+    }
+    return setLines(
+        group,
+        current.removeCuts(),
+        current.rebaseLine(group.line, group.timeline),
+        group.startLine == null ? null : current.rebaseLine(group.startLine, group.timeline));
   }
 
   private Outcome commitCursor(Group group, GroupMember worker, GroupRequest.Heartbeat heartbeat) {

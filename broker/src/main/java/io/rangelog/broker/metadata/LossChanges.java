@@ -2,8 +2,11 @@ package io.rangelog.broker.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,6 +43,18 @@ final class LossChanges {
     }
     return Math.max(position, editor.getWallClockNanos() + stream.clockLeadNanos)
         + CLOCK_MARGIN_NANOS;
+  }
+
+  /**
+   * Gives the topic a new history ID. Whatever the clocks did, a cursor of an earlier one then
+   * falls into the lost run of {@code keys} that ends at {@code lossEnd}.
+   */
+  void startHistory(Topic topic, IntervalSet keys, long lossEnd) {
+    if (metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+      long historyId =
+          Hashing.xxh3_64().hashLongLongLongToLong(topic.history.id(), metadata.epochId, lossEnd);
+      topic.history = topic.history.addCut(historyId | 1, keys, lossEnd - CLOCK_MARGIN_NANOS);
+    }
   }
 
   /** Positions do not follow a clock that steps back, so each leader may now be that far ahead. */

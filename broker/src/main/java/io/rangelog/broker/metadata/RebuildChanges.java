@@ -8,6 +8,7 @@ import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.TopicHistory;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.SealList.Seal;
 import java.util.ArrayList;
@@ -52,6 +53,10 @@ final class RebuildChanges {
       topic.earlierExpiredPosition = record.getEarlierExpiredPosition();
     }
     topic.producerScopes.restoreChanges(record.getScopeChangesList());
+    TopicHistory history = TopicHistory.fromBytes(record.getHistory());
+    if (history.containsId(topic.history.id())) {
+      topic.history = history;
+    }
     // An earlier coordinator may have adopted streams without reopening the topic.
     IntervalMap<Long> knownEnds = topic.getSealedHistoryEnds();
     for (ClosedStream stream : List.copyOf(topic.getClosedStreams())) {
@@ -102,6 +107,7 @@ final class RebuildChanges {
       addClosedStream(topic, stream, LossChanges.divideRuns(sealedRuns, stream.getEndPosition()));
     }
     long startPosition = computeLossEnd(topic, previousStreams, change.getForgottenPosition());
+    new LossChanges(metadata, editor).startHistory(topic, IntervalSet.ALL, startPosition);
     for (IntervalPosition bound : change.getExpiryBoundsList()) {
       long position = Math.min(bound.getPosition(), startPosition);
       topic.expiryBounds.update(

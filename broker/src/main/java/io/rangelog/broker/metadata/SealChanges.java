@@ -135,6 +135,9 @@ final class SealChanges {
       sealPosition = Math.max(sealPosition, metadata.restorePosition);
     }
     IntervalMap<Reopening> reopenings = computeReopenings(stream, change, sealPosition);
+    if (change.getPossibleLoss()) {
+      losses.startHistory(topic, reopenings.findIntervals(_ -> true), sealPosition);
+    }
     for (PendingOperation operation : List.copyOf(stream.getOperations())) {
       if (Operations.isSealedEnd(operation)) {
         // A log that reaches the end has all records below it. Commands of format versions 1 and 2

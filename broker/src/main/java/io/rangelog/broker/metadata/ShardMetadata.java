@@ -160,11 +160,22 @@ public final class ShardMetadata {
         restorePosition = Math.max(restorePosition, range.segmentStartPosition());
       }
     }
-    timeline = timeline.addFork(new Timeline.Fork(Long.hashCode(epochId), restorePosition));
+    addFork(restorePosition);
+  }
+
+  private void addFork(long position) {
+    if (!getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+      timeline = timeline.addFork(new Timeline.Fork(Long.hashCode(epochId), position));
+    }
   }
 
   public Timeline getTimeline() {
     return timeline;
+  }
+
+  /** Returns the shard's forks with the history of {@code topic}. */
+  public Timeline getTimeline(Topic topic) {
+    return timeline.withHistory(topic.history);
   }
 
   public long getRestorePosition() {
@@ -183,8 +194,7 @@ public final class ShardMetadata {
     // The lost entries may have had forks that cursors still list, and new cursors must not seem to
     // precede those. This fork lowers no position. Entries of commit ab1abc30 have no epoch.
     if (epochId != 0) {
-      timeline =
-          timeline.addFork(new Timeline.Fork(Long.hashCode(epochId), Timeline.Fork.LOSS_POSITION));
+      addFork(Timeline.Fork.LOSS_POSITION);
     }
   }
 

@@ -11,6 +11,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicHistory;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -117,6 +118,7 @@ public final class SnapshotDecoder {
       topic.expiryBounds.put(HashInterval.fromProto(bound.getInterval()), bound.getPosition());
     }
     topic.unprovenTails.addAll(encoded.getUnprovenTailsList());
+    topic.history = TopicHistory.fromBytes(encoded.getHistory());
     topic.lossEpoch = encoded.getLossEpoch();
     topic.producerScopes.changes.addAll(encoded.getScopeChangesList());
     for (IntervalPosition floor : encoded.getFloorsList()) {

@@ -74,6 +74,7 @@ public final class SnapshotEncoder {
             .setEarlierExpiredPosition(topic.earlierExpiredPosition)
             .setRecoveryLog(topic.recoveryLog)
             .addAllUnprovenTails(topic.unprovenTails)
+            .setHistory(topic.history.toBytes())
             .addAllExpiryBounds(encodePositions(topic.expiryBounds))
             .setLossEpoch(topic.lossEpoch)
             .addAllScopeChanges(topic.producerScopes.changes)

@@ -2,6 +2,7 @@ package io.rangelog.broker.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.metadata.proto.RecoveryLog;
@@ -10,6 +11,7 @@ import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.TopicHistory;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -29,6 +31,8 @@ public final class Topic {
   /** Every stream command repeats the scope changes of a {@link TopicRecord}. */
   private static final int MAX_RECORDED_SCOPE_CHANGE_COUNT = 64;
 
+  private static final int MAX_RECORDED_CUT_COUNT = 64;
+
   private final String name;
   private final long topicId;
   private final long createKey;
@@ -40,6 +44,7 @@ public final class Topic {
   long earlierExpiredPosition;
   RecoveryLog recoveryLog = RecoveryLogs.createLog(0);
   long lossEpoch;
+  TopicHistory history = TopicHistory.INITIAL;
   final ProducerScopes producerScopes = new ProducerScopes();
   final TreeMap<Long, Range> rangesByFirst = new TreeMap<>(Long::compareUnsigned);
   final TreeMap<Long, OpenStream> openStreams = new TreeMap<>();
@@ -107,6 +112,8 @@ public final class Topic {
         .setSettingsVersion(settingsVersion)
         .setEarlierExpiredPosition(earlierExpiredPosition)
         .setRecoveryLog(recoveryLog)
+        .setHistory(
+            history.cuts().size() <= MAX_RECORDED_CUT_COUNT ? history.toBytes() : ByteString.EMPTY)
         .setAppliedScopeChangeCount(scopeChanges.size())
         .addAllScopeChanges(
             scopeChanges.size() <= MAX_RECORDED_SCOPE_CHANGE_COUNT ? scopeChanges : List.of())

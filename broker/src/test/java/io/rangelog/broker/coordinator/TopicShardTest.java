@@ -45,6 +45,7 @@ class TopicShardTest {
     IntervalMap<Long> line = new IntervalMap<>();
     line.put(HashInterval.ALL, 200L);
 
+    restoreReleasedSnapshot();
     follower.onEpochStarted(2);
     follower.onEntriesLost(/* term= */ 5);
 
@@ -57,6 +58,7 @@ class TopicShardTest {
   void onlyARestoreThatCoversAllBrokersForksTheTimeline() {
     Watermarks.Builder watermarks = Watermarks.newBuilder().setPosition(100);
 
+    restoreReleasedSnapshot();
     follower.onClusterRestored(watermarks.build());
     assertThat(follower.getMetadata().getTimeline().forks()).isEmpty();
 
@@ -64,6 +66,12 @@ class TopicShardTest {
     assertThat(follower.getMetadata().getTimeline().forks())
         .extracting(Timeline.Fork::position)
         .containsExactly(100L);
+  }
+
+  /** Only a shard of feature version 0.2 forks. */
+  private void restoreReleasedSnapshot() {
+    follower.restoreSnapshot(
+        SnapshotEncoder.encode(new ShardMetadata(cluster.getMetadata().getShard())));
   }
 
   @Test

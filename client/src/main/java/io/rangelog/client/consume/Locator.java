@@ -73,7 +73,8 @@ final class Locator {
   static ControlRequest.Builder createRequest(long topicId, IntervalMap<Long> positions) {
     return ControlRequest.newBuilder()
         .setTopicId(topicId)
-        .setLocate(Locate.newBuilder().addAllPositions(FetchProgress.toProto(positions)));
+        .setLocate(
+            Locate.newBuilder().setHistoryId(0).addAllPositions(FetchProgress.toProto(positions)));
   }
 
   /** Starts a request unless one is pending. Only a repeat without progress backs off. */
@@ -130,7 +131,10 @@ final class Locator {
     IntervalMap<Long> requested = progress.getPositions(intervals);
     requested.getEntries().forEach(entry -> locatedPositions.put(entry.interval(), entry.value()));
     ControlRequest.Builder request = createRequest(start.cursor().topicId(), requested);
-    request.getLocateBuilder().setPositionsOnly(start.positionsOnly());
+    request
+        .getLocateBuilder()
+        .setPositionsOnly(start.positionsOnly())
+        .setHistoryId(progress.getStart().cursor().timeline().history().id());
     control.sendRequest(
         request,
         response -> {
@@ -145,6 +149,10 @@ final class Locator {
 
   private void applyLocations(IntervalMap<Long> requested, Locations locations) {
     Timeline timeline = Timeline.fromBytes(locations.getTimeline());
+    if (progress.getStart().cursor().timeline().divergesFrom(timeline)) {
+      listener.onFailure(StartResolver.createDivergedError(start.topicName()));
+      return;
+    }
     if (!timeline.isPrefixOf(progress.getStart().cursor().timeline())) {
       locatedPositions.put(HashInterval.ALL, null);
       listener.onTimelineForked(timeline);

@@ -51,6 +51,11 @@ public final class StartResolver {
   private final long startNanos;
   private boolean isFutureStartRefused;
 
+  /**
+   * Cached routes may predate the history ID of a cursor, so only the {@link Locator} checks it.
+   */
+  private boolean mayUseCachedRoutes;
+
   public StartResolver(
       ControlClient control,
       BarrierRequester barriers,
@@ -89,6 +94,7 @@ public final class StartResolver {
    */
   public void confirmStart(NameResolver names) {
     if (start instanceof StartPosition.AfterCursor after) {
+      mayUseCachedRoutes = true;
       names.confirmName(
           topicName, decodeCursor(after.cursor()).topicId(), this::resolveCursor, onFailure);
     } else {
@@ -100,6 +106,14 @@ public final class StartResolver {
   public void resolvePastStart() {
     isFutureStartRefused = true;
     resolveStart();
+  }
+
+  public static RangelogException createDivergedError(String topicName) {
+    return new RangelogException(
+        ErrorCode.CURSOR_DIVERGED,
+        "the cursor belongs to a history of topic '"
+            + topicName
+            + "' that a later restore or data loss has erased, so it is unknown which records it has passed; start from a time or from earliest, or reset the group");
   }
 
   private void resolveCursor(Routes routes) {
@@ -135,7 +149,13 @@ public final class StartResolver {
   /** Returns whether {@code cursor} belongs to the topic, and otherwise fails the resolution. */
   private boolean checkTopic(Routes routes, String role, TopicCursor cursor) {
     if (cursor.topicId() == routes.getTopicId()) {
-      return true;
+      boolean diverges =
+          !mayUseCachedRoutes
+              && cursor.timeline().divergesFrom(Timeline.fromBytes(routes.getTimeline()));
+      if (diverges) {
+        onFailure.accept(createDivergedError(topicName));
+      }
+      return !diverges;
     }
     if (cursor.topicNameHash() == TopicCursor.hashTopicName(topicName)) {
       String detail =

@@ -4,6 +4,7 @@ import io.rangelog.client.Checkpoint;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.consume.StartResolver;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -263,6 +264,9 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
           String.format(
               "the checkpoint store has a cursor of topic ID %016x for %s, expected %016x; reset the group, or delete its checkpoints",
               cursor.topicId(), group, group.topicId()));
+    }
+    if (cursor.timeline().divergesFrom(assignment.timeline())) {
+      throw StartResolver.createDivergedError(group.topic());
     }
     return rebaseLine(cursor);
   }

@@ -7,9 +7,12 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
+import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.GroupRequest;
@@ -276,13 +279,39 @@ final class GroupSession implements Ticker.Listener {
         response -> {
           GroupResponse answer = response.getGroupResponse();
           Runnable handler = () -> onResponse.accept(answer);
-          if (answer.hasAssignment() && needsTimelineLookup(answer.getAssignment())) {
-            lookUpTimeline(handler, onFailure);
+          if (answer.getStatus() == GroupStatus.GROUP_STATUS_HISTORY_MISMATCH) {
+            lookUpTimeline(
+                Timeline.INITIAL,
+                current -> repeatHeartbeat(body, current, onResponse, onFailure),
+                onFailure);
+          } else if (answer.hasAssignment() && needsTimelineLookup(answer.getAssignment())) {
+            lookUpTimeline(
+                Timeline.fromBytes(answer.getAssignment().getTimeline()),
+                current -> finishRequest(handler),
+                onFailure);
           } else {
             finishRequest(handler);
           }
         },
         error -> finishRequest(() -> onFailure.accept(error)));
+  }
+
+  /** Sends a refused commit again in the topic's {@code current} timeline, once per timeline. */
+  private void repeatHeartbeat(
+      GroupRequest.Builder body,
+      Timeline current,
+      Consumer<GroupResponse> onResponse,
+      Consumer<RangelogException> onFailure) {
+    GroupRequest.Heartbeat.Builder heartbeat = body.getHeartbeatBuilder();
+    if (current.equals(Timeline.fromBytes(heartbeat.getCurrentTimeline()))) {
+      finishRequest(() -> onFailure.accept(StartResolver.createDivergedError(group.topic())));
+      return;
+    }
+    TopicCursor cursor = CursorCodec.decode(heartbeat.getCursor().toByteArray());
+    heartbeat
+        .setCursor(ByteString.copyFrom(CursorCodec.encode(cursor.rebaseOnto(current))))
+        .setCurrentTimeline(current.toBytes());
+    sendRequest(body, onResponse, onFailure);
   }
 
   /**
@@ -301,16 +330,28 @@ final class GroupSession implements Ticker.Listener {
    * Only the topic's coordinator knows which of the timelines of this worker, the group and the
    * checkpoint store were abandoned.
    */
-  private void lookUpTimeline(Runnable onRebased, Consumer<RangelogException> onFailure) {
+  private void lookUpTimeline(
+      Timeline groupTimeline, Consumer<Timeline> onRebased, Consumer<RangelogException> onFailure) {
+    Timeline ownTimeline = worker.getProgress().timeline();
     Set<Timeline> storedTimelines = worker.getUnknownTimelines();
     control.sendRequest(
         ControlRequest.newBuilder()
             .setTopicId(group.topicId())
-            .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
+            .setGetRoutes(
+                GetRoutes.newBuilder()
+                    .setPurpose(GetRoutes.Purpose.CONSUME)
+                    .setNeedsCurrentTimeline(true)),
         response -> {
-          worker.rebaseOnto(
-              Timeline.fromBytes(response.getRoutes().getTimeline()), storedTimelines);
-          finishRequest(onRebased);
+          Timeline current = Timeline.fromBytes(response.getRoutes().getTimeline());
+          if (!ownTimeline.equals(worker.getProgress().timeline())) {
+            // A poll has rebased the worker meanwhile, perhaps onto a later timeline.
+            lookUpTimeline(groupTimeline, onRebased, onFailure);
+          } else if (groupTimeline.divergesFrom(current) || ownTimeline.divergesFrom(current)) {
+            finishRequest(() -> onFailure.accept(StartResolver.createDivergedError(group.topic())));
+          } else {
+            worker.rebaseOnto(current, storedTimelines);
+            onRebased.accept(current);
+          }
         },
         error -> finishRequest(() -> onFailure.accept(error)));
   }

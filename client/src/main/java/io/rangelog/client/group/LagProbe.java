@@ -153,7 +153,7 @@ final class LagProbe {
       loop.execute(this::readRecords);
       return;
     } catch (RangelogException e) {
-      if (e.getCode() == ErrorCode.CURSOR_EXPIRED) {
+      if (e.getCode() == ErrorCode.CURSOR_EXPIRED || e.getCode() == ErrorCode.CURSOR_DIVERGED) {
         Duration age = createUpperBound().duration();
         result.complete(
             new Lag(age, /* exact= */ false, Optional.of(Duration.ZERO), /* expired= */ true));

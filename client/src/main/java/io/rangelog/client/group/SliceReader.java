@@ -85,7 +85,7 @@ final class SliceReader {
 
   /** Lowers all positions that the topic's timeline, {@code reported}, has abandoned. */
   void rebaseOnto(Timeline reported) {
-    if (!reported.isPrefixOf(timeline)) {
+    if (!reported.isPrefixOf(timeline) && !timeline.divergesFrom(reported)) {
       IntervalMap<Long> polledLine = reported.rebaseLine(computePolledLine(), timeline);
       committedLine = reported.rebaseLine(committedLine, timeline);
       assignment = assignment.rebaseOnto(reported);

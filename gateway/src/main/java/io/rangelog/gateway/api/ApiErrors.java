@@ -24,7 +24,8 @@ final class ApiErrors {
       case TOPIC_NOT_FOUND, GROUP_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
       case TOPIC_ALREADY_EXISTS, STALE_SEQUENCE, GROUP_NOT_EMPTY, GROUP_LIMIT_EXCEEDED ->
           HttpResponseStatus.CONFLICT;
-      case CURSOR_EXPIRED, CURSOR_TOPIC_DELETED, DATA_LOST -> HttpResponseStatus.GONE;
+      case CURSOR_EXPIRED, CURSOR_TOPIC_DELETED, CURSOR_DIVERGED, DATA_LOST ->
+          HttpResponseStatus.GONE;
       case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
       case RECORD_TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;

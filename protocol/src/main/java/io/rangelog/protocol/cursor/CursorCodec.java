@@ -1,5 +1,6 @@
 package io.rangelog.protocol.cursor;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.MalformedDataException;
@@ -17,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * int8   format version
  * int64  topic ID
  * int32  topic name hash
- * from version 2:
+ * in version 2:
  *   varint count of the timeline's forks
  *   the latest 8 forks, each an int32 ID and a varint position
- *   varint latest time position, or 0
+ * in version 3: int64 history ID, not 0
+ * from version 2: varint latest time position, or 0
  * varint highest position
  * steps that cover the hash space in order, each:
  *   int8   bits 0 to 5: trailing zero bits of the step's hash count, or 63 for the last step
@@ -33,10 +35,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Version 1 stands for the initial timeline without a time position, and is written for that.
+ * Version 3 is written only with a history ID.
  */
 public final class CursorCodec {
   private static final int MIN_VERSION = 1;
-  private static final int VERSION = 2;
+  private static final int FORK_VERSION = 2;
+  private static final int VERSION = 3;
   private static final int SHIFT_MASK = 0x3f;
   private static final int LAST_STEP = SHIFT_MASK;
   private static final int MAX_SHIFT = LAST_STEP - 1;
@@ -52,13 +56,14 @@ public final class CursorCodec {
       highestPosition = Math.max(highestPosition, entry.value());
     }
     WireWriter writer = new WireWriter();
-    int version =
-        cursor.timeline().equals(Timeline.INITIAL) && cursor.timePositions().isEmpty()
-            ? MIN_VERSION
-            : VERSION;
+    int version = selectVersion(cursor);
     writer.writeByte(version).writeLong(cursor.topicId()).writeInt(cursor.topicNameHash());
     if (version == VERSION) {
+      writer.writeLong(cursor.timeline().history().id());
+    } else if (version == FORK_VERSION) {
       cursor.timeline().writeTo(writer);
+    }
+    if (version >= FORK_VERSION) {
       writer.writeVarint(cursor.getLatestTimePosition());
     }
     writer.writeVarint(highestPosition);
@@ -94,8 +99,8 @@ public final class CursorCodec {
     }
     long topicId = reader.readLong();
     int topicNameHash = reader.readInt();
-    Timeline timeline = version == VERSION ? Timeline.readFrom(reader) : Timeline.INITIAL;
-    long latestTimePosition = version == VERSION ? reader.readVarint() : 0;
+    Timeline timeline = readTimeline(reader, version);
+    long latestTimePosition = version >= FORK_VERSION ? reader.readVarint() : 0;
     long highestPosition = reader.readVarint();
     IntervalMap<Long> positions = new IntervalMap<>();
     long first = 0;
@@ -122,6 +127,33 @@ public final class CursorCodec {
           "cursor has time positions that are unordered or belong to no key");
     }
     return cursor;
+  }
+
+  /** Returns the history ID of an intact cursor, or 0 if it has none or {@code bytes} is empty. */
+  public static long readHistoryId(ByteString bytes) {
+    return bytes.isEmpty() || bytes.byteAt(0) < VERSION
+        ? 0
+        : decode(bytes.toByteArray()).timeline().history().id();
+  }
+
+  private static int selectVersion(TopicCursor cursor) {
+    if (cursor.timeline().hasHistoryId()) {
+      return VERSION;
+    }
+    return cursor.timeline().equals(Timeline.INITIAL) && cursor.timePositions().isEmpty()
+        ? MIN_VERSION
+        : FORK_VERSION;
+  }
+
+  private static Timeline readTimeline(WireReader reader, int version) {
+    if (version < VERSION) {
+      return version == FORK_VERSION ? Timeline.readFrom(reader) : Timeline.INITIAL;
+    }
+    long historyId = reader.readLong();
+    if (historyId == 0) {
+      throw new MalformedDataException("cursor of version " + version + " has no history ID");
+    }
+    return Timeline.fromHistoryId(historyId);
   }
 
   private static void writeStep(WireWriter writer, HashInterval interval, int flags) {

@@ -10,14 +10,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Identifies the history to which positions belong. A restored cluster may assign the positions of
- * the abandoned history again, so its timeline <i>forks</i> whenever it may have been restored.
+ * Identifies the history to which positions belong, because a cluster that has lost records may
+ * assign their positions again. The {@link TopicHistory} does that from a topic's first loss at
+ * feature version 0.3. Until then, the timeline of its shard <i>forks</i> at each restore, in the
+ * format of release 0.2.0.
  *
  * @param forkCount the count of all forks, which are numbered from 1
  * @param forks the latest of them, the oldest first
  */
-public record Timeline(long forkCount, List<Fork> forks) {
-  public static final Timeline INITIAL = new Timeline(0, List.of());
+public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
+  public static final Timeline INITIAL = fromHistoryId(0);
 
   /** Bounds the size of a cursor. */
   static final int MAX_LISTED_FORK_COUNT = 8;
@@ -40,9 +42,18 @@ public record Timeline(long forkCount, List<Fork> forks) {
     forks = List.copyOf(forks);
   }
 
+  /** Returns the timeline of a cursor that holds only {@code historyId}. */
+  static Timeline fromHistoryId(long historyId) {
+    return new Timeline(0, List.of(), new TopicHistory(historyId, List.of()));
+  }
+
   /** Decodes the result of {@link #toBytes}. */
   public static Timeline fromBytes(ByteString bytes) {
-    return bytes.isEmpty() ? INITIAL : readFrom(new WireReader(bytes.toByteArray()));
+    if (bytes.isEmpty()) {
+      return INITIAL;
+    }
+    WireReader reader = new WireReader(bytes.toByteArray());
+    return readFrom(reader).withHistory(TopicHistory.readFrom(reader));
   }
 
   static Timeline readFrom(WireReader reader) {
@@ -54,17 +65,17 @@ public record Timeline(long forkCount, List<Fork> forks) {
     while (forks.size() < Math.min(forkCount, MAX_LISTED_FORK_COUNT)) {
       forks.add(new Fork(reader.readInt(), reader.readVarint()));
     }
-    return new Timeline(forkCount, forks);
+    return new Timeline(forkCount, forks, TopicHistory.INITIAL);
   }
 
   /** Returns no bytes for {@link #INITIAL}. */
   public ByteString toBytes() {
-    if (forkCount == 0) {
+    if (equals(INITIAL)) {
       return ByteString.EMPTY;
     }
     WireWriter writer = new WireWriter();
     writeTo(writer);
-    return ByteString.copyFrom(writer.toByteArray());
+    return ByteString.copyFrom(writer.toByteArray()).concat(history.toBytes());
   }
 
   void writeTo(WireWriter writer) {
@@ -78,11 +89,45 @@ public record Timeline(long forkCount, List<Fork> forks) {
     if (extended.size() > MAX_LISTED_FORK_COUNT) {
       extended.remove(0);
     }
-    return new Timeline(forkCount + 1, extended);
+    return new Timeline(forkCount + 1, extended, history);
   }
 
-  /** Returns whether the listed forks prove that {@code other} equals or continues this one. */
+  public Timeline withHistory(TopicHistory newHistory) {
+    return new Timeline(forkCount, forks, newHistory);
+  }
+
+  public boolean hasHistoryId() {
+    return history.id() != 0;
+  }
+
+  /** Returns as much of this timeline as an encoded cursor holds. */
+  public Timeline removeCuts() {
+    return hasHistoryId() ? fromHistoryId(history.id()) : this;
+  }
+
+  /** Returns whether this timeline is no part of {@code current}, which a coordinator has sent. */
+  public boolean divergesFrom(Timeline current) {
+    return !current.history.containsId(history.id());
+  }
+
+  /** A history ID identifies a timeline, however much is known of the earlier ones. */
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof Timeline other
+        && history.id() == other.history.id()
+        && (hasHistoryId() || (forkCount == other.forkCount && forks.equals(other.forks)));
+  }
+
+  @Override
+  public int hashCode() {
+    return hasHistoryId() ? Long.hashCode(history.id()) : forks.hashCode();
+  }
+
+  /** Returns whether {@code other} is known to equal or continue this timeline. */
   public boolean isPrefixOf(Timeline other) {
+    if (hasHistoryId() || other.hasHistoryId()) {
+      return !divergesFrom(other);
+    }
     return forkCount == 0 || getLastFork().equals(other.findFork(forkCount));
   }
 
@@ -94,16 +139,24 @@ public record Timeline(long forkCount, List<Fork> forks) {
 
   /** Returns {@code reported}, unless it is only an earlier state of this timeline. */
   public Timeline advanceTo(Timeline reported) {
-    return reported.isPrefixOf(this) ? this : reported;
+    return reported.isPrefixOf(this) && reported.history.cuts().size() <= history.cuts().size()
+        ? this
+        : reported;
   }
 
   /**
    * Returns a line of timeline {@code source} as one of this timeline. Positions that the two do
-   * not share fall to the fork between them.
+   * not share fall to the fork or the cut between them. {@code source} must not diverge.
    */
   public IntervalMap<Long> rebaseLine(IntervalMap<Long> line, Timeline source) {
-    if (isPrefixOf(source)) {
+    if (isPrefixOf(source) || line.isEmpty()) {
       return line;
+    }
+    if (source.hasHistoryId()) {
+      return history.applyCuts(line, source.history.id());
+    }
+    if (hasHistoryId()) {
+      return history.applyCuts(withHistory(TopicHistory.INITIAL).rebaseLine(line, source), 0);
     }
     long forkPosition = findForkFrom(source).position();
     IntervalMap<Long> rebased = new IntervalMap<>(line);

@@ -83,9 +83,13 @@ public record TopicCursor(
     return new TopicCursor(topicId, topicNameHash, newPositions, timeline, timePositions);
   }
 
-  /** Returns the cursor that has consumed the same records of timeline {@code target}. */
+  /**
+   * Returns the cursor that has consumed the same records of timeline {@code target}, or this one
+   * if it is later or diverges.
+   */
   public TopicCursor rebaseOnto(Timeline target) {
-    if (target.isPrefixOf(timeline)) {
+    boolean usesHistoryIds = target.hasHistoryId() || timeline.hasHistoryId();
+    if (usesHistoryIds ? timeline.divergesFrom(target) : target.isPrefixOf(timeline)) {
       return this;
     }
     IntervalMap<Long> rebased = new IntervalMap<>(target.rebaseLine(positions, timeline));
@@ -98,6 +102,9 @@ public record TopicCursor(
 
   /** Returns false if only the cluster can tell which of the two timelines was abandoned. */
   public boolean hasComparableTimeline(TopicCursor other) {
+    if (timeline.hasHistoryId() || other.timeline.hasHistoryId()) {
+      return timeline.equals(other.timeline);
+    }
     return timeline.mayPrecede(other.timeline) || other.timeline.mayPrecede(timeline);
   }
 

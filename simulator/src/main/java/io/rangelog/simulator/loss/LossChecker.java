@@ -32,6 +32,10 @@ record LossChecker(
   /** Checks the topic's {@code records}, and returns how many of them were lost or dropped. */
   int checkRecords(List<SentRecord> records) {
     for (ReadLog read : runningReads) {
+      // One incident gives a topic a history ID, and only a later one can erase that.
+      if (read.hasDiverged() && incidents.size() < 2) {
+        throw new Violation(Property.P3, "%s got CURSOR_DIVERGED after one incident", read);
+      }
       for (ReadLog.Delivery delivery : finalRead.getDeliveries()) {
         if (isSkipped(read, delivery)) {
           boolean matchesOpenBug =

@@ -133,6 +133,7 @@ public final class LossSimulation {
       scheduler.runFor(POLL_INTERVAL_NANOS);
     }
     addCount("records lost or dropped", checker.checkRecords(records));
+    addCount("reads diverged", runningReads.stream().filter(ReadLog::hasDiverged).count());
     addCount("topics lost or dropped", finalRead.isTopicMissing() ? 1 : 0);
     addCount("reports of DATA_LOST", runningReads.stream().mapToInt(ReadLog::getReportCount).sum());
   }

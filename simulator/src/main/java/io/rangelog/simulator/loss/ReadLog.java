@@ -3,6 +3,7 @@ package io.rangelog.simulator.loss;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.simulator.history.History;
@@ -10,6 +11,7 @@ import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.workload.ClientSession;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -53,6 +55,7 @@ final class ReadLog {
   private final Map<String, Long> lastPositionsByKey = new HashMap<>();
   private final List<LossReport> reports = new ArrayList<>();
   private boolean topicMissing;
+  private boolean diverged;
 
   /** An {@code atLeastOnce} application may receive a record again. */
   ReadLog(HistoryTopic topic, String name, boolean atLeastOnce) {
@@ -104,9 +107,28 @@ final class ReadLog {
     return CursorCodec.decode(cursor.toBytes()).positions();
   }
 
-  /** Logs that the application was told that its topic does not exist. */
-  void markTopicMissing() {
-    topicMissing = true;
+  /** Logs the error that has ended the application: its topic or its cursor's history is gone. */
+  void addFinalError(Throwable failure) {
+    ClientSession.requireCode(
+        failure,
+        ErrorCode.TOPIC_NOT_FOUND,
+        ErrorCode.CURSOR_TOPIC_DELETED,
+        ErrorCode.CURSOR_DIVERGED);
+    if (ClientSession.hasCode(failure, ErrorCode.CURSOR_DIVERGED)) {
+      diverged = true;
+    } else {
+      topicMissing = true;
+    }
+  }
+
+  boolean hasDiverged() {
+    return diverged;
+  }
+
+  /** Returns whether {@code CURSOR_DIVERGED} ended the application before it passed the record. */
+  boolean hasDivergedBefore(StoredRecord stored) {
+    return diverged
+        && lastPositionsByKey.getOrDefault(stored.record().getKey(), 0L) < stored.position();
   }
 
   boolean isTopicMissing() {
@@ -116,6 +138,7 @@ final class ReadLog {
   /** Returns whether the application was told that it may have missed {@code stored}. */
   boolean isReportedLost(StoredRecord stored) {
     return topicMissing
+        || hasDivergedBefore(stored)
         || reports.stream()
             .anyMatch(report -> report.covers(stored.record().getKeyHash(), stored.position()));
   }

@@ -37,8 +37,7 @@ record RejoiningWorker(
     if (ClientSession.hasCode(failure, ErrorCode.TIMEOUT, ErrorCode.GROUP_NOT_FOUND)) {
       joinGroup();
     } else {
-      ClientSession.requireCode(failure, ErrorCode.TOPIC_NOT_FOUND, ErrorCode.CURSOR_TOPIC_DELETED);
-      log.markTopicMissing();
+      log.addFinalError(failure);
     }
   }
 

@@ -57,14 +57,9 @@ final class ResumingReader {
           if (ClientSession.hasCode(failure, ErrorCode.TIMEOUT)) {
             openConsumer(start);
           } else {
-            handleMissingTopic(failure);
+            log.addFinalError(failure);
           }
         });
-  }
-
-  private void handleMissingTopic(Throwable failure) {
-    ClientSession.requireCode(failure, ErrorCode.TOPIC_NOT_FOUND, ErrorCode.CURSOR_TOPIC_DELETED);
-    log.markTopicMissing();
   }
 
   private void awaitRecords(Consumer consumer) {
@@ -81,7 +76,7 @@ final class ResumingReader {
       openConsumer(StartPosition.after(e.getResumeCursor()));
       return;
     } catch (RangelogException e) {
-      handleMissingTopic(e);
+      log.addFinalError(e);
       consumer.close();
       return;
     }

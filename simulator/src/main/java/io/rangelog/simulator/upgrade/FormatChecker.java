@@ -10,9 +10,12 @@ import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Locate;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.history.Property;
@@ -32,6 +35,10 @@ final class FormatChecker implements FrameObserver {
   /** The fields that the previous release may discard without an effect on any answer. */
   private static final Set<String> DISCARDABLE_FIELDS =
       Set.of(
+          "rangelog.Locate." + Locate.HISTORY_ID_FIELD_NUMBER,
+          "rangelog.GetRoutes." + GetRoutes.NEEDS_CURRENT_TIMELINE_FIELD_NUMBER,
+          "rangelog.DiskWait." + DiskWait.NEEDS_RESTORE_FIELD_NUMBER,
+          "rangelog.ClusterStatus.Shard." + ClusterStatus.Shard.NEEDS_RESTORE_FIELD_NUMBER,
           "rangelog.cluster.ClusterState." + ClusterState.PREPARED_FEATURE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.LeaderMessage." + LeaderMessage.PREPARED_STATE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.DiscoveryResponse.Founder."

@@ -15,13 +15,21 @@ import io.rangelog.protocol.proto.TopicSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applications keep cursors and generations while the cluster and its clocks are turned back. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class CursorRestoreTest {
   private static final String TOPIC = "topic";
 
-  private final RestorableCluster cluster = new RestorableCluster();
+  private final RestorableCluster cluster;
   private Runnable restore = () -> {};
+
+  CursorRestoreTest(boolean finalized) {
+    cluster = new RestorableCluster(finalized);
+  }
 
   @BeforeEach
   void takeBackup() {
@@ -38,7 +46,7 @@ class CursorRestoreTest {
 
   @Test
   void cursorOfTheAbandonedHistoryYieldsTheNewRecordsOnNewMachines() {
-    cluster.replaceMachinesAtEachStop();
+    cluster.replaceMachinesAtEachRestore();
 
     assertCursorsYieldNewRecords();
   }

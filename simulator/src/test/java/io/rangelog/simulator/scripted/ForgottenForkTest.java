@@ -2,6 +2,7 @@ package io.rangelog.simulator.scripted;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.GroupBatch;
@@ -105,10 +106,7 @@ class ForgottenForkTest {
     GroupConsumer stale = joinGroup(createClient(), LONG_SESSION);
     GroupConsumer current = joinGroup(createClient(), LONG_SESSION);
     runForSeconds(3);
-    assertThat(ResumingConsumer.pollPastLosses(stale)).isEmpty();
-    runForSeconds(1);
-    GroupBatch batch = stale.pollNow();
-    assertThat(batch).isNotEmpty();
+    GroupBatch batch = waitForBatch(stale);
     stale.discardPrefetchedRecords();
     rebuildTopicShard();
     processRecords(current);
@@ -148,12 +146,7 @@ class ForgottenForkTest {
     GroupConsumer current =
         joinGroup(
             host.getSession().client(), GroupOptions.createDefault().withCheckpointStore(store));
-    GroupBatch batch = ResumingConsumer.pollPastLosses(current);
-    for (int pollCount = 0; pollCount < 10 && batch.isEmpty(); pollCount++) {
-      runForSeconds(1);
-      batch = ResumingConsumer.pollPastLosses(current);
-    }
-    assertThat(batch).isNotEmpty();
+    GroupBatch batch = waitForBatch(current);
 
     storeBatch(current, batch);
     host.getProcess().crash();
@@ -164,7 +157,7 @@ class ForgottenForkTest {
   }
 
   @Test
-  void storeRepeatsNoOutputAfterARestoreFromBeforeTheLoss() {
+  void storeIsRefusedAfterARestoreFromBeforeTheLoss() {
     GroupOptions options = GroupOptions.createDefault().withCheckpointStore(store);
     GroupConsumer worker = joinGroup(createClient(), options);
     storeRecords(worker);
@@ -184,8 +177,9 @@ class ForgottenForkTest {
     cluster.getBrokers().forEach(BrokerHost::start);
     awaitResult(createClient().getAdmin().restoreClusterAsync());
     runForSeconds(5);
-    produceRecords();
-    storeRecords(joinGroup(createClient(), options));
+
+    assertThatThrownBy(() -> storeRecords(joinGroup(createClient(), options)))
+        .hasMessageContaining("CURSOR_DIVERGED");
 
     assertThat(output).containsExactlyInAnyOrderElementsOf(producedValues);
   }
@@ -220,6 +214,16 @@ class ForgottenForkTest {
 
   private GroupConsumer joinGroup(RangelogClient client, GroupOptions options) {
     return awaitResult(client.joinGroupAsync(TOPIC, groupName, options));
+  }
+
+  private GroupBatch waitForBatch(GroupConsumer worker) {
+    GroupBatch batch = ResumingConsumer.pollPastLosses(worker);
+    for (int pollCount = 0; pollCount < 10 && batch.isEmpty(); pollCount++) {
+      runForSeconds(1);
+      batch = ResumingConsumer.pollPastLosses(worker);
+    }
+    assertThat(batch).isNotEmpty();
+    return batch;
   }
 
   private void processRecords(GroupConsumer worker) {

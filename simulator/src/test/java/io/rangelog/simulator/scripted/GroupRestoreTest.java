@@ -34,9 +34,9 @@ class GroupRestoreTest {
   private static final GroupOptions DEFAULTS = GroupOptions.createDefault();
   private static final String TOPIC = "topic";
 
-  private final RestorableCluster cluster = new RestorableCluster();
-  private final RangelogClient client = cluster.createClient().getSession().client();
-  private final GroupAdmin admin = client.getGroupAdmin();
+  private RestorableCluster cluster;
+  private RangelogClient client;
+  private GroupAdmin admin;
   private final MemoryCheckpointStore store = new MemoryCheckpointStore();
   private final List<String> produced = new ArrayList<>();
   private final List<String> output = new ArrayList<>();
@@ -48,7 +48,14 @@ class GroupRestoreTest {
   }
 
   @BeforeEach
-  void createTopic() {
+  void startCluster() {
+    startCluster(/* finalized= */ true);
+  }
+
+  private void startCluster(boolean finalized) {
+    cluster = new RestorableCluster(finalized);
+    client = cluster.createClient().getSession().client();
+    admin = client.getGroupAdmin();
     cluster.await(client.getAdmin().createTopicAsync(TOPIC, 1, TopicSettings.getDefaultInstance()));
   }
 
@@ -72,7 +79,7 @@ class GroupRestoreTest {
     GroupOptions latest = DEFAULTS.withStart(StartPosition.latest());
     Runnable restore = cluster.takeBackup();
     if (usesNewMachines) {
-      cluster.replaceMachinesAtEachStop();
+      cluster.replaceMachinesAtEachRestore();
     }
     cluster.await(startWorker(latest).consumer().closeAsync());
     restore.run();
@@ -295,7 +302,7 @@ class GroupRestoreTest {
   @CsvSource({"0,false", "-24,false", "0,true", "-24,true"})
   void resetOverridesTheStoreAfterAClusterRestore(int clockStepHours, boolean usesNewMachines) {
     if (usesNewMachines) {
-      cluster.replaceMachinesAtEachStop();
+      cluster.replaceMachinesAtEachRestore();
     }
     produceAndProcess();
     Runnable restore = cluster.takeBackup();
@@ -344,11 +351,14 @@ class GroupRestoreTest {
 
   @Test
   void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId() {
-    cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
     // On new machines with clocks above the counter's range, both histories issue the same IDs.
-    cluster.replaceMachinesAtEachStop();
+    // With history IDs, the old worker would end with CURSOR_DIVERGED.
+    startCluster(/* finalized= */ false);
+    cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
+    cluster.replaceMachinesAtEachRestore();
     cluster.setClockOffset(Duration.ofDays(100 * 365));
     Runnable restore = cluster.takeBackup();
+    restore.run();
     Worker old = startWorker(DEFAULTS);
     old.process().pause();
     restore.run();
@@ -366,7 +376,7 @@ class GroupRestoreTest {
   void generationOfARunningWorkerRisesAcrossAClusterRestore(
       int clockStepHours, boolean usesNewMachines) {
     if (usesNewMachines) {
-      cluster.replaceMachinesAtEachStop();
+      cluster.replaceMachinesAtEachRestore();
     }
     Worker worker = startWorker(DEFAULTS);
     Runnable restore = cluster.takeBackup();
@@ -385,7 +395,7 @@ class GroupRestoreTest {
   @ValueSource(booleans = {false, true})
   void newWorkerAfterAClusterRestoreHasAHigherGeneration(boolean usesNewMachines) {
     if (usesNewMachines) {
-      cluster.replaceMachinesAtEachStop();
+      cluster.replaceMachinesAtEachRestore();
     }
     Runnable restore = cluster.takeBackup();
     Worker old = startWorker(DEFAULTS);

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cursor is taken while all clocks are ahead, and all copies of its stream are then lost. */
 class LossAfterClockJumpTest {
@@ -50,9 +49,6 @@ class LossAfterClockJumpTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-clock-jump-hides-loss.md",
-      withExceptions = AssertionError.class)
   void cursorIsInTheLossAfterAJumpBetweenTwoCommands() {
     assertCursorIsInTheLoss(Duration.ofSeconds(2));
   }

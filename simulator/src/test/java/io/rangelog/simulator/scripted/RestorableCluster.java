@@ -6,6 +6,7 @@ import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
@@ -39,9 +40,21 @@ final class RestorableCluster {
   private Duration clockOffset = Duration.ZERO;
   private int clientCount;
   private boolean replacesMachines;
+  private boolean runsPreviousRelease;
 
   RestorableCluster() {
+    this(/* finalized= */ true);
+  }
+
+  /** Unless {@code finalized}, brokers of release 0.2.0 form the cluster, and are then upgraded. */
+  RestorableCluster(boolean finalized) {
+    runsPreviousRelease = !finalized;
     startBrokers().forEach(Broker::requestFormation);
+    if (runsPreviousRelease) {
+      runsPreviousRelease = false;
+      runFor(Duration.ofSeconds(2));
+      takeBackup();
+    }
   }
 
   ClientHost createClient() {
@@ -57,10 +70,8 @@ final class RestorableCluster {
     clockOffset = offset;
   }
 
-  /**
-   * From now on, each backup and restore moves the disks to new machines, and needs the command.
-   */
-  void replaceMachinesAtEachStop() {
+  /** From now on, each restore moves the disks to new machines. */
+  void replaceMachinesAtEachRestore() {
     replacesMachines = true;
   }
 
@@ -68,24 +79,15 @@ final class RestorableCluster {
   Runnable takeBackup() {
     runFor(Duration.ofSeconds(1));
     stopBrokers();
-    return copyDisksAndRestart();
-  }
-
-  /** As {@link #takeBackup}, but restarts only the processes. */
-  Runnable takeBackupWithoutReboot() {
-    runFor(Duration.ofSeconds(1));
-    crashProcesses();
-    disks.forEach(SimulatedDisk::crashProcess);
-    return copyDisksAndRestart();
-  }
-
-  private Runnable copyDisksAndRestart() {
     List<SimulatedDisk.Snapshot> backups = disks.stream().map(SimulatedDisk::takeSnapshot).toList();
-    restartBrokers(/* declaresRestore= */ replacesMachines);
+    restartBrokers(/* declaresRestore= */ false);
     return () -> {
       stopBrokers();
       for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
         disks.get(brokerId).restoreSnapshot(backups.get(brokerId));
+      }
+      if (replacesMachines) {
+        disks.forEach(SimulatedDisk::moveToNewMachine);
       }
       restartBrokers(/* declaresRestore= */ true);
     };
@@ -100,14 +102,10 @@ final class RestorableCluster {
     return future.join();
   }
 
-  private void crashProcesses() {
+  private void stopBrokers() {
     processes.forEach(SimulatedProcess::crash);
     processes.clear();
-  }
-
-  private void stopBrokers() {
-    crashProcesses();
-    disks.forEach(replacesMachines ? SimulatedDisk::moveToNewMachine : SimulatedDisk::losePower);
+    disks.forEach(SimulatedDisk::losePower);
   }
 
   private void restartBrokers(boolean declaresRestore) {
@@ -124,6 +122,9 @@ final class RestorableCluster {
     for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
       SimulatedProcess process = scheduler.createProcess(Hosts.formatBrokerHost(brokerId));
       process.setWallClockOffsetNanos(clockOffset.toNanos());
+      if (runsPreviousRelease) {
+        process.setMaxWireVersion(WireVersion.V0_2);
+      }
       processes.add(process);
       BrokerRuntime runtime =
           new BrokerRuntime(

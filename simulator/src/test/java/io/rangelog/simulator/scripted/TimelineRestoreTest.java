@@ -30,36 +30,46 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Each stop moves the disks to new machines, so only cursors remember an abandoned history. */
+/** Each restore moves the disks to new machines, so only cursors remember an abandoned history. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class TimelineRestoreTest {
   private static final String TOPIC = "topic";
   private static final int KEY_COUNT = 8;
 
-  private final RestorableCluster cluster = new RestorableCluster();
-  private final ClientHost host = cluster.createClient();
-  private final RangelogClient client = host.getSession().client();
+  private final boolean finalized;
+  private final RestorableCluster cluster;
+  private final ClientHost host;
+  private final RangelogClient client;
   private final MemoryCheckpointStore store = new MemoryCheckpointStore();
   private final List<String> output = new ArrayList<>();
   private Runnable restoreBackup = () -> {};
+
+  TimelineRestoreTest(boolean finalized) {
+    this.finalized = finalized;
+    cluster = new RestorableCluster(finalized);
+    host = cluster.createClient();
+    client = host.getSession().client();
+  }
 
   @BeforeEach
   void takeBackup() {
     cluster.await(client.getAdmin().createTopicAsync(TOPIC, 6, TopicSettings.getDefaultInstance()));
     produceRecords("saved");
     restoreBackup = cluster.takeBackup();
-    cluster.replaceMachinesAtEachStop();
+    cluster.replaceMachinesAtEachRestore();
   }
 
   @ParameterizedTest
   @CsvSource({"0,0", "0,2", "2,0", "9,0"})
   void abandonedCursorYieldsTheNewRecordsAfterTheClocksHavePassedIt(
       int abandonedRestartCount, int laterRestartCount) {
-    restartCluster(abandonedRestartCount);
+    IntStream.range(0, abandonedRestartCount).forEach(_ -> cluster.takeBackup());
     produceRecords("abandoned");
     Cursor cursor = resolveCursor(StartPosition.latest());
     restoreWithEarlierClocks();
@@ -90,12 +100,14 @@ class TimelineRestoreTest {
     assertThat(readToEnd(cursor))
         .containsExactlyInAnyOrderElementsOf(listValues(restartCount, "new"));
     assertThat(readToEnd(running.getCursor())).isEmpty();
-    assertThat(readToEnd(cursor.merge(running.getCursor()))).isEmpty();
+    assertThat(readToEnd(resolveCursor(StartPosition.after(cursor)).merge(running.getCursor())))
+        .isEmpty();
   }
 
   @Test
   void abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution() {
-    restartCluster(1);
+    // Forks can be compared offline, unless each cursor has one that the other lacks.
+    restartCluster(finalized ? 0 : 1);
     produceRecords("abandoned");
     Cursor abandoned = resolveCursor(StartPosition.latest());
     restoreWithEarlierClocks();
@@ -118,7 +130,7 @@ class TimelineRestoreTest {
     ResumingConsumer consumer =
         createConsumer(StartPosition.earliest(), ConsumerOptions.createDefault().withEnd(end));
 
-    assertThat(consumer.pollValues()).containsExactlyInAnyOrderElementsOf(listValues("saved"));
+    assertThat(consumer.pollValues()).containsExactlyInAnyOrderElementsOf(listValues(1, "saved"));
     assertThat(consumer.isAtEnd()).isTrue();
   }
 
@@ -148,10 +160,7 @@ class TimelineRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-merged-cursor-loses-start-time.md",
-      withExceptions = AssertionError.class)
-  void futureStartOfAnEarlierReleaseOutlivesAFork() {
+  void futureStartOfAnEarlierReleaseFallsIntoTheLoss() {
     TopicCursor marked = CursorCodec.decode(createFutureCursor(Duration.ofHours(1)).toBytes());
     TopicCursor version1 =
         new TopicCursor(
@@ -160,7 +169,7 @@ class TimelineRestoreTest {
     restartCluster(1);
     produceRecords("early");
 
-    assertThat(readToEnd(Cursor.parse(CursorCodec.encode(version1)))).isEmpty();
+    assertThat(readToEnd(Cursor.parse(CursorCodec.encode(version1)))).startsWith(DATA_LOST);
   }
 
   @ParameterizedTest
@@ -195,7 +204,6 @@ class TimelineRestoreTest {
     GroupConsumer worker = joinGroup(/* usesStore= */ false);
     processRecords(worker, /* usesStore= */ false);
     restoreBackup = cluster.takeBackup();
-    processRecords(worker, /* usesStore= */ false);
     produceRecords("abandoned");
     cluster.runFor(Duration.ofSeconds(2));
     GroupBatch batch = worker.pollNow();
@@ -211,22 +219,6 @@ class TimelineRestoreTest {
         .satisfies(
             values ->
                 assertThat(values).containsExactlyInAnyOrderElementsOf(listValues(1, "present")));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-restore-with-earlier-clocks.md",
-      withExceptions = AssertionError.class)
-  void cursorFromBetweenTwoRestoresYieldsTheRecordsOfTheNewerBackup() {
-    Runnable restoreOlderBackup = cluster.takeBackupWithoutReboot();
-    produceRecords("newer");
-    Runnable restoreNewerBackup = cluster.takeBackup();
-    restoreOlderBackup.run();
-    Cursor cursor = resolveCursor(StartPosition.latest());
-
-    restoreNewerBackup.run();
-
-    assertThat(readToEnd(cursor)).containsExactlyInAnyOrderElementsOf(listValues("newer"));
   }
 
   @Test
@@ -246,9 +238,10 @@ class TimelineRestoreTest {
     restoreBackup.run();
   }
 
+  /** Moves the cluster to new machines, which counts as a restore that drops nothing. */
   private void restartCluster(int restartCount) {
     for (int count = 0; count < restartCount; count++) {
-      cluster.takeBackup();
+      cluster.takeBackup().run();
     }
   }
 

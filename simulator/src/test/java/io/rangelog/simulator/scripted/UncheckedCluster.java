@@ -107,6 +107,12 @@ final class UncheckedCluster {
     await(getAdmin().restoreClusterAsync());
   }
 
+  void destroyAndAccept(List<Integer> brokerIds) {
+    getBrokers(brokerIds).forEach(BrokerHost::destroy);
+    runForSeconds(5);
+    brokerIds.forEach(id -> await(getAdmin().declareBrokerLostAsync(id, true)));
+  }
+
   void handOff(String key, List<Integer> brokerIds) {
     ForceOperations handoff =
         ForceOperations.newBuilder()

@@ -164,7 +164,7 @@ public final class RebuildPlanner {
             .allMatch(stream -> stream.getStreamId() > metadata.getLossFloorId());
   }
 
-  /** Combines the latest settings with the latest complete list of scope changes. */
+  /** Combines the latest settings with the latest complete lists of scope changes and cuts. */
   private TopicRecord selectRecord(long topicId) {
     List<TopicRecord> records =
         Stream.of(
@@ -178,6 +178,9 @@ public final class RebuildPlanner {
             .toList();
     return selectLatest(records, Comparator.comparingLong(TopicRecord::getSettingsVersion))
         .toBuilder()
+        .setHistory(
+            selectLatest(records, Comparator.comparingInt(each -> each.getHistory().size()))
+                .getHistory())
         .clearScopeChanges()
         .addAllScopeChanges(
             selectLatest(records, Comparator.comparingInt(TopicRecord::getScopeChangesCount))

@@ -11,6 +11,7 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -29,7 +30,7 @@ import java.util.function.Consumer;
 /**
  * Answers GetRoutes and Locate. Their answers are hints that replicas verify, so they are sent at
  * once. Only the final ones wait for the leadership to be confirmed: the topic ID of a name, a
- * missing topic and an expired position.
+ * missing topic, an unknown history ID and an expired position.
  */
 public final class RouteRequests {
   /** Keeps a response below the frame limit. */
@@ -48,6 +49,8 @@ public final class RouteRequests {
   public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     ControlResponse response = createResponse(request);
     if ((request.hasGetRoutes() && request.hasTopicName())
+        || request.getGetRoutes().getNeedsCurrentTimeline()
+        || hasUnknownHistoryId(request)
         || response.getFailure().getCode() == StatusCode.TOPIC_NOT_FOUND
         || response.getLocations().getLocationsList().stream()
             .anyMatch(Locations.Location::getExpired)) {
@@ -59,6 +62,16 @@ public final class RouteRequests {
 
   public void onTopicDeleted(long topicId) {
     routesByTopicId.remove(topicId);
+  }
+
+  private boolean hasUnknownHistoryId(ControlRequest request) {
+    Topic topic = Responses.findTopic(services.metadata(), request);
+    return topic != null
+        && !services
+            .metadata()
+            .getTimeline(topic)
+            .history()
+            .containsId(request.getLocate().getHistoryId());
   }
 
   private ControlResponse createResponse(ControlRequest request) {
@@ -102,7 +115,7 @@ public final class RouteRequests {
             .setTopicId(topic.getTopicId())
             .setTopicName(topic.getName())
             .setLossEpoch(topic.getLossEpoch())
-            .setTimeline(services.metadata().getTimeline().toBytes());
+            .setTimeline(services.metadata().getTimeline(topic).toBytes());
     for (IntervalMap.Entry<String> run : addresses.getEntries()) {
       routes.addRuns(
           Routes.Run.newBuilder()
@@ -113,8 +126,17 @@ public final class RouteRequests {
   }
 
   private ControlResponse locate(Topic topic, Locate request) {
+    Timeline timeline = services.metadata().getTimeline(topic);
+    if (timeline.hasHistoryId() && !request.hasHistoryId()) {
+      return Responses.createFailure(
+          StatusCode.UNSUPPORTED_VERSION,
+          "topic '%s' has had a restore or an accepted data loss, so its consumers need release 0.3.0 or later"
+              .formatted(topic.getName()));
+    }
+    boolean needsCuts = request.getHistoryId() != timeline.history().id();
     Locations.Builder response =
-        Locations.newBuilder().setTimeline(services.metadata().getTimeline().toBytes());
+        Locations.newBuilder()
+            .setTimeline((needsCuts ? timeline : timeline.removeCuts()).toBytes());
     Map<Long, Integer> streamIndexes = new HashMap<>();
     for (IntervalPosition requested : request.getPositionsList()) {
       HashInterval interval = HashInterval.fromProto(requested.getInterval());

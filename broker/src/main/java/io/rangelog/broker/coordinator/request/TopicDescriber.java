@@ -70,7 +70,7 @@ public final class TopicDescriber {
             .setName(topic.getName())
             .setTopicId(topic.getTopicId())
             .setSettings(topic.getSettings())
-            .setTimeline(services.metadata().getTimeline().toBytes())
+            .setTimeline(services.metadata().getTimeline(topic).toBytes())
             .setRangeCount(topic.getRangeCount())
             .setCreationWallClockNanos(seals.getStartWallClockNanos())
             .setSplitCount(seals.getSplitCount())
