@@ -61,3 +61,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A broker refuses new producer IDs.
+      - alert: RangelogDegraded
+        expr: max by (subject) (rangelog_degraded) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster is degraded, with the subject {{ $labels.subject }}. See cluster status.

@@ -75,3 +75,9 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="RangelogProducersRefused",alertstate="firing"})', eval_time: 1170s}
       - {expr: 'count(ALERTS{alertname="RangelogProducersRefused",alertstate="firing"})', eval_time: 1200s, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'rangelog_degraded', values: 0x19 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="RangelogDegraded",alertstate="firing"})', eval_time: 1470s}
+      - {expr: 'count(ALERTS{alertname="RangelogDegraded",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,10 +40,14 @@ class ConsoleIT {
       CLUSTER.runCommand("topic create deleted --ranges 2 --no-autoscale");
       browser.waitForText("#counters", "Ranges 2");
       assertOldFiguresFadeWhenThePageReturns(browser);
-      assertFiguresFadeInTheDelayAfterASlowResponse(browser);
+      assertFiguresShowTheirTimeInTheDelayAfterASlowResponse(browser);
       assertKeyCannotReverseItsFigure(browser);
       assertPendingRateIsNotShownAsZero(browser);
       assertEmptyListNamesItsTopic(browser);
+      assertEqualFindingsShareOneLine(browser);
+      assertExpiredGroupComesFirstWithoutLagBound(browser);
+      assertOtherConsolesAreLinkedOnlyOnDefaultPorts(browser);
+      assertProxyErrorNamesItsStatus(browser);
       assertFailureIsNotShownAsAnEmptyList(browser);
       CLUSTER.runCommand("topic create parcels --ranges 1 --no-autoscale");
       CLUSTER.tryCommand("produce parcels", createInput(0, 10)).requireSuccess();
@@ -65,13 +70,21 @@ class ConsoleIT {
           .asString()
           .containsPattern("\"firstKnownColumn\":59[89]");
       browser.waitForText("#health", "All data is available");
+      browser.findElement("#group-search").sendKeys("BILLING");
+      browser.waitForText("#group-count", "1 of 1");
+      browser.findElement("#group-search").sendKeys("x");
+      browser.waitForText("#group-count", "0 of 1");
+      assertThat(browser.findElement("#groups").getText()).isEmpty();
 
       CLUSTER.runCommand("topic delete deleted");
+      // The page was reloaded with that topic in its URL.
+      browser.waitForText("#key-space-error", "TOPIC_NOT_FOUND.*deleted");
+      browser.findElement("#topic option[value=parcels]").click();
       browser.waitForText("#counters", "Ranges 1");
       browser.waitForText("#racks", "Leads [0-9]+ records/s");
 
       CLUSTER.getBroker(0).pause();
-      browser.waitForText("#cluster-error", "does not answer .last update at");
+      browser.waitForText("#cluster-error", "broker of this page does not answer .last update at");
       assertThat(browser.findElement("#health").getCssValue("opacity")).isEqualTo("0.35");
       CLUSTER.getBroker(0).resume();
       TestCluster.waitUntil(
@@ -104,7 +117,7 @@ class ConsoleIT {
   }
 
   /** A response that takes 1 s delays the next request by 10 s. */
-  private static void assertFiguresFadeInTheDelayAfterASlowResponse(Browser browser)
+  private static void assertFiguresShowTheirTimeInTheDelayAfterASlowResponse(Browser browser)
       throws Exception {
     browser.driver.executeScript(
         """
@@ -118,11 +131,71 @@ class ConsoleIT {
         });
         """);
     TestCluster.waitUntil(
-        "the figures fade before the second request",
+        "the figures show their time before the second request",
         () ->
             Boolean.TRUE.equals(
                 browser.driver.executeScript(
-                    "return slowRequestCount === 1 && slowPanel.textContent.includes('not current')")));
+                    "return slowRequestCount === 1 && slowPanel.dataset.note?.startsWith('As of') && !slowPanel.textContent")));
+  }
+
+  private static void assertEqualFindingsShareOneLine(Browser browser) {
+    Object lines =
+        evaluateWithPanels(
+            browser,
+            """
+            panels.createFindings({
+              unavailable: [], lowResources: [], degraded: [],
+              underReplicated: [..."abcdefg"].map((topic) =>
+                ({ subject: "keys", topic, missingBrokers: [2], commandsIfLost: [], error: "cause" })),
+            }).map((item) => item.textContent)
+            """);
+    assertThat(lines)
+        .isEqualTo(
+            List.of(
+                "At risk: keys of 7 topics (a, b, c, d, e, …), because of broker 2. Detail: cause."));
+  }
+
+  private static void assertExpiredGroupComesFirstWithoutLagBound(Browser browser) {
+    Object lags =
+        evaluateWithPanels(
+            browser,
+            """
+            panels.createGroupRows([
+              { state: "stable", lagSeconds: 9, lagExact: true },
+              { state: "expired", lagSeconds: 5, lagExact: false },
+            ].map((group) => ({ ...group, expiresInSeconds: 0 })), false).map((row) => row.cells[3].textContent)
+            """);
+    assertThat(lags).isEqualTo(List.of("unknown", "9.0 s"));
+  }
+
+  private static void assertOtherConsolesAreLinkedOnlyOnDefaultPorts(Browser browser) {
+    Object links =
+        evaluateWithPanels(
+            browser,
+            """
+            ["https://a.test:8400/#topic=t", "https://proxy.test/"].map((url) =>
+              panels.createConsoleLinks({ brokers: [{ address: "a.test:7400" }, { address: "b.test:7401" }] }, url)
+                .map((link) => link.href))
+            """);
+    assertThat(links).isEqualTo(List.of(List.of("https://b.test:8401/#topic=t"), List.of()));
+  }
+
+  private static void assertProxyErrorNamesItsStatus(Browser browser) throws Exception {
+    for (Map.Entry<Integer, String> response : Map.of(502, "{}", 504, "<html>").entrySet()) {
+      browser.driver.executeScript(
+          "const [status, body] = arguments; window.fetch = async () => new Response(body, { status })",
+          response.getKey(),
+          response.getValue());
+      browser.waitForText("#cluster-error", "HTTP " + response.getKey() + ": a proxy answered");
+    }
+    browser.driver.navigate().refresh();
+  }
+
+  private static Object evaluateWithPanels(Browser browser, String expression) {
+    return browser.driver.executeScript(
+        "return import(new URL('panels.js', document.scripts[0].src)).then((panels) => "
+            + expression
+            + ")");
   }
 
   private static void assertPendingRateIsNotShownAsZero(Browser browser) {
@@ -137,7 +210,6 @@ class ConsoleIT {
     assertThat(text).isEqualTo("Records/sunknown");
   }
 
-  /** With more than 50 topics, the page starts with this checkbox cleared. */
   private static void assertEmptyListNamesItsTopic(Browser browser) throws Exception {
     String toggle = "document.getElementById('all-topics').click()";
     browser.driver.executeScript(toggle);

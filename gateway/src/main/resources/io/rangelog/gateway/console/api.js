@@ -61,11 +61,13 @@ async function fetchJson(path, signal) {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     signal,
   });
-  const body = await response.json();
-  if (!response.ok) {
-    throw new ApiError(body.code, body.message);
+  if (response.ok) {
+    return response.json();
   }
-  return body;
+  const body = await response.json().catch(() => null);
+  throw typeof body?.code === "string" && typeof body.message === "string"
+    ? new ApiError(body.code, body.message)
+    : new ApiError(`HTTP ${response.status}`, "a proxy answered in place of the broker");
 }
 
 /** @type {(signal: AbortSignal) => Promise<Cluster>} */

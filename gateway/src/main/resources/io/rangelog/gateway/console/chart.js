@@ -187,7 +187,7 @@ export class KeySpaceChart {
       );
     }
     const axisY = this.#plot.top + this.#plot.height + 14;
-    this.#drawLabel("Records/s now,", left, this.#plot.top - 28, "left");
+    this.#drawLabel("Estimated records/s,", left, this.#plot.top - 28, "left");
     this.#drawLabel(`per 1/${rates.length} of view`, left, this.#plot.top - 12, "left");
     this.#drawLabel(formatCount(maxRate), left + width, axisY, "right");
   }

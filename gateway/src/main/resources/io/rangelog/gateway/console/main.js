@@ -1,7 +1,7 @@
 // @ts-check
 // Polls the API and handles input. The URL's fragment holds the view, so a link shows the same one.
 
-/** @import {KeySpace} from "./api.js" */
+/** @import {Group, KeySpace} from "./api.js" */
 import {
   ApiError,
   fetchCluster,
@@ -16,6 +16,7 @@ import {
 import { KeySpaceChart } from "./chart.js";
 import { formatCount } from "./format.js";
 import {
+  createConsoleLinks,
   createCounters,
   createFindings,
   createGroupRows,
@@ -24,8 +25,6 @@ import {
 } from "./panels.js";
 import { addRequestTimeout, formatError, startPolling } from "./polling.js";
 
-/** A list of all groups costs one request per topic and shard. */
-const MAX_TOPIC_COUNT_FOR_ALL_GROUPS = 50;
 const ZOOM_BITS = 3;
 const MAX_DEPTH = 30;
 
@@ -35,11 +34,15 @@ const topicSelect = getElement("topic", HTMLSelectElement);
 const windowSelect = getElement("window", HTMLSelectElement);
 const zoomOutButton = getElement("zoom-out", HTMLButtonElement);
 const allTopicsCheckbox = getElement("all-topics", HTMLInputElement);
+const groupSearch = getElement("group-search", HTMLInputElement);
 const signOutButton = getElement("sign-out", HTMLButtonElement);
 const tokenForm = getElement("token-form", HTMLFormElement);
 
 /** @type {KeySpace | null} */
 let keySpace = null;
+/** @type {Group[]} */
+let groups = [];
+let defaultTopic = "";
 let hotKeysController = new AbortController();
 
 /**
@@ -100,6 +103,9 @@ async function updateCluster(signal) {
   getElement("cluster-summary", HTMLElement).textContent =
     `${cluster.aliveBrokerCount} of ${cluster.brokerCount} brokers up`;
   getElement("racks", HTMLElement).replaceChildren(...createRacks(cluster));
+  getElement("other-consoles", HTMLElement).replaceChildren(
+    ...createConsoleLinks(cluster, location.href),
+  );
 }
 
 /** @param {AbortSignal} signal */
@@ -118,31 +124,43 @@ async function updateHealth(signal) {
 async function updateGroups(signal) {
   const topic = allTopicsCheckbox.checked ? "" : getView().topic;
   const hasScope = Boolean(topic) || allTopicsCheckbox.checked;
-  const { groups } = hasScope ? await fetchGroups(topic, signal) : { groups: [] };
+  groups = hasScope ? (await fetchGroups(topic, signal)).groups : [];
   const note = getElement("no-groups", HTMLElement);
   note.hidden = !hasScope || groups.length > 0;
   getElement("group-scope", HTMLElement).textContent = topic
     ? `The topic ${topic} has no group.`
     : "No topic whose groups this page may list has a group.";
   getElement("group-table", HTMLElement).hidden = groups.length === 0;
-  getElement("groups", HTMLElement).replaceChildren(...createGroupRows(groups, !topic));
+  showMatchingGroups();
+}
+
+function showMatchingGroups() {
+  const text = groupSearch.value.trim().toLowerCase();
+  const matches = groups.filter(({ topic, name }) =>
+    `${topic} / ${name}`.toLowerCase().includes(text),
+  );
+  getElement("group-count", HTMLElement).textContent = text
+    ? `${formatCount(matches.length)} of ${formatCount(groups.length)}`
+    : "";
+  getElement("groups", HTMLElement).replaceChildren(
+    ...createGroupRows(matches, allTopicsCheckbox.checked),
+  );
 }
 
 /** @param {AbortSignal} signal */
 async function updateTopics(signal) {
   const { topics } = await fetchTopics(signal);
   getElement("no-topics", HTMLElement).hidden = topics.length > 0;
-  if (topicSelect.options.length === 0) {
-    allTopicsCheckbox.checked = topics.length <= MAX_TOPIC_COUNT_FOR_ALL_GROUPS;
-  }
   // Replacing the options would close an open list.
   if (topics.join() !== [...topicSelect.options].map((option) => option.value).join()) {
     topicSelect.replaceChildren(...topics.map((topic) => new Option(topic, topic)));
     topicSelect.value = getView().topic;
   }
+  // A topic that the user chose stays, so that the page reports its absence.
   const { topic } = getView();
-  if (topic ? !topics.includes(topic) : topics.length > 0) {
-    changeView({ topic: topics[0] ?? "", depth: "0", index: "0" });
+  if (topic ? topic === defaultTopic && !topics.includes(topic) : topics.length > 0) {
+    defaultTopic = topics[0] ?? "";
+    changeView({ topic: defaultTopic, depth: "0", index: "0" });
   }
 }
 
@@ -226,7 +244,13 @@ const refreshKeySpace = startPolling(
   updateKeySpace,
 );
 const refreshTopics = startPolling(getElement("topics-error", HTMLElement), 2000, updateTopics);
-const refreshGroups = startPolling(getElement("groups-error", HTMLElement), 2000, updateGroups);
+// A list of all groups costs one request per topic and shard, so it may back off for a minute.
+const refreshGroups = startPolling(
+  getElement("groups-error", HTMLElement),
+  2000,
+  updateGroups,
+  60_000,
+);
 startPolling(getElement("cluster-error", HTMLElement), 1000, updateCluster);
 // A health report is slow while it waits for a failed broker, which must not postpone the next one.
 startPolling(getElement("health-error", HTMLElement), 2000, updateHealth, 2000);
@@ -257,6 +281,7 @@ canvas.addEventListener("keydown", (event) => {
   }
 });
 allTopicsCheckbox.addEventListener("change", refreshGroups);
+groupSearch.addEventListener("input", showMatchingGroups);
 signOutButton.addEventListener("click", () => {
   saveToken("");
   location.reload();

@@ -10,6 +10,9 @@ const MIN_FULL_METER_SECONDS = 10;
 /** Groups with less lag stay in name order, so that their rows do not change places. */
 const MIN_RANKED_LAG_SECONDS = 3;
 
+const MAX_NAMED_TOPIC_COUNT = 5;
+const HTTP_PORT_OFFSET = 1000;
+
 const CAUSE_NAMES = {
   pause: "Process paused",
   cpu: "CPU saturated",
@@ -52,31 +55,59 @@ export function createCounters(keySpace, isZoomed) {
 }
 
 /**
- * Returns one list item per distinct finding.
+ * Returns one list item per problem, with the topics that have it.
  * @param {Health} health
  */
 export function createFindings(health) {
-  const lines = [
-    ...health.unavailable.map((finding) => formatFinding("Unavailable", finding)),
-    ...health.underReplicated.map((finding) => formatFinding("At risk", finding)),
-    ...health.lowResources.map((finding) => formatFinding("Low", finding)),
-    ...health.degraded.map((finding) => formatFinding("Degraded", finding)),
-  ];
-  return [...new Set(lines)].map((line) => createElement("li", line));
+  const findingsByState = {
+    Unavailable: health.unavailable,
+    "At risk": health.underReplicated,
+    Low: health.lowResources,
+    Degraded: health.degraded,
+  };
+  return Object.entries(findingsByState).flatMap(([state, findings]) =>
+    [...Map.groupBy(findings, (finding) => finding.subject)].flatMap(([subject, subjectFindings]) =>
+      [...Map.groupBy(subjectFindings, formatCause)].map(([cause, causeFindings]) =>
+        createElement("li", `${state}: ${subject}${formatTopics(causeFindings)}${cause}`),
+      ),
+    ),
+  );
 }
 
-/**
- * @param {string} state
- * @param {Finding} finding
- */
-function formatFinding(state, { subject, topic, missingBrokers, commandsIfLost, error }) {
+/** @param {Finding[]} findings */
+function formatTopics(findings) {
+  const topics = [...new Set(findings.flatMap((finding) => finding.topic || []))].sort();
+  if (topics.length < 2) {
+    return topics.length === 0 ? "" : ` of topic ${topics[0]}`;
+  }
+  const ellipsis = topics.length > MAX_NAMED_TOPIC_COUNT ? ", …" : "";
+  return ` of ${topics.length} topics (${topics.slice(0, MAX_NAMED_TOPIC_COUNT).join(", ")}${ellipsis})`;
+}
+
+/** @param {Finding} finding */
+function formatCause({ missingBrokers, commandsIfLost, error }) {
   return [
-    `${state}: ${subject}`,
-    topic ? ` of topic ${topic}` : "",
     missingBrokers.length > 0 ? `, because of broker ${missingBrokers.join(", ")}.` : ".",
     error ? ` Detail: ${error}.` : "",
     commandsIfLost.length > 0 ? ` If a disk will not return: ${commandsIfLost.join("; ")}` : "",
   ].join("");
+}
+
+/**
+ * Brokers do not know each other's HTTP ports. If this page is on its broker's default port, the
+ * others are assumed to be on theirs. Otherwise, there are no links.
+ * @param {Cluster} cluster
+ * @param {string} pageUrl
+ */
+export function createConsoleLinks({ brokers }, pageUrl) {
+  const { protocol, origin, hash } = new URL(pageUrl);
+  const links = brokers.map(({ id, address }) => {
+    const host = address.replace(/\d+$/, (port) => String(Number(port) + HTTP_PORT_OFFSET));
+    const href = `${protocol}//${host}/${hash}`;
+    return Object.assign(createElement("a", `Broker ${id}`), { href });
+  });
+  const otherLinks = links.filter((link) => link.origin !== origin);
+  return otherLinks.length < links.length ? otherLinks : [];
 }
 
 /** @param {string} text */
@@ -156,7 +187,9 @@ export function createGroupRows(groups, includeTopic) {
     ...groups.map((group) => group.lagSeconds),
   );
   const getRank = (/** @type {Group} */ group) =>
-    Math.max(MIN_RANKED_LAG_SECONDS, group.lagSeconds);
+    group.state === "expired"
+      ? Number.MAX_VALUE
+      : Math.max(MIN_RANKED_LAG_SECONDS, group.lagSeconds);
   return groups
     .toSorted((left, right) => getRank(right) - getRank(left))
     .map((group) =>
@@ -174,13 +207,21 @@ export function createGroupRows(groups, includeTopic) {
             max: maxLagSeconds,
             low: MIN_RANKED_LAG_SECONDS,
             optimum: 0,
-            value: group.lagSeconds,
+            value: group.state === "expired" ? maxLagSeconds : group.lagSeconds,
           }),
         ),
-        createElement("td", `${group.lagExact ? "" : "≤ "}${formatSeconds(group.lagSeconds)}`),
+        createElement("td", formatLag(group)),
         createExpiryCell(group),
       ),
     );
+}
+
+/**
+ * The oldest unread record of an expired group is deleted, so nothing bounds its age.
+ * @param {Group} group
+ */
+function formatLag({ state, lagExact, lagSeconds }) {
+  return state === "expired" ? "unknown" : `${lagExact ? "" : "≤ "}${formatSeconds(lagSeconds)}`;
 }
 
 /** @param {Group} group */

@@ -38,15 +38,14 @@ export function startPolling(
 ) {
   let controller = new AbortController();
   let updateTime = "";
-  let updateMillis = Date.now();
+  let nextRequestMillis = Date.now();
   /** @param {string} message */
   function showError(message) {
     errorElement.textContent = updateTime ? `${message} (last update at ${updateTime})` : message;
   }
-  /** Covers the delay after a slow response, and the time for which the page was hidden. */
+  /** Covers the time for which the page was hidden. */
   function markOldFigures() {
-    const ageMillis = Date.now() - updateMillis;
-    if (!errorElement.textContent && ageMillis > minDelayMillis + STALE_TIMEOUT_MILLIS) {
+    if (!errorElement.textContent && Date.now() - nextRequestMillis > STALE_TIMEOUT_MILLIS) {
       showError("These figures are not current");
     }
   }
@@ -57,7 +56,7 @@ export function startPolling(
     const { signal } = controller;
     const startMillis = performance.now();
     const staleTimer = setTimeout(
-      () => showError("The cluster does not answer"),
+      () => showError("The broker of this page does not answer"),
       STALE_TIMEOUT_MILLIS,
     );
     let delayMillis = 0;
@@ -65,12 +64,15 @@ export function startPolling(
       if (!document.hidden) {
         await update(addRequestTimeout(signal));
         errorElement.textContent = "";
-        updateMillis = Date.now();
         updateTime = new Date().toLocaleTimeString("sv");
         delayMillis = Math.min(
           maxDelayMillis,
           DELAY_PER_RESPONSE_TIME * (performance.now() - startMillis),
         );
+        nextRequestMillis = Date.now() + Math.max(minDelayMillis, delayMillis);
+        // The style sheet shows the age of figures that a long delay keeps on the page.
+        errorElement.dataset.note =
+          delayMillis > minDelayMillis + STALE_TIMEOUT_MILLIS ? `As of ${updateTime}` : "";
       }
     } catch (error) {
       if (!signal.aborted) {
