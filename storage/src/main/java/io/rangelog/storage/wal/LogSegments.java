@@ -1,5 +1,6 @@
 package io.rangelog.storage.wal;
 
+import java.util.HashMap;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
@@ -17,20 +18,34 @@ import java.util.Map;
  * The pool of segment files. A segment is live from its first write until a checkpoint covers its
  * last group, and free otherwise. Free segments are preallocated ahead of demand, because an fsync
  * of a growing file also has to commit the file system's journal.
+ *
+ * <p>A reused segment may keep parts of its earlier contents, including records that have since been
+ * deleted. Each segment therefore expires some sweeps after its first write, and is then deleted as
+ * soon as it is free.
  */
 final class LogSegments {
   static final String NAME_PREFIX = "wal-";
   private static final int MAX_SPARE_COUNT = 8;
   private static final int MAX_ZERO_FILL_BYTES = 256 << 10;
 
+  /** The lifetimes differ, so that few segments have to be preallocated again at a time. */
+  private static final int MIN_LIFETIME_SWEEP_COUNT = 50;
+
+  private static final int LIFETIME_SPREAD_SWEEP_COUNT = 60;
+
+  /** For the segments of earlier processes, whose age is unknown. */
+  private static final int RECOVERED_SPREAD_SWEEP_COUNT = 8;
+
   private final StorageConfig config;
   private final Disk disk;
   private final DiskQueue queue;
   private final ArrayDeque<String> freeNames = new ArrayDeque<>();
   private final Map<String, Long> lastGroupByLiveName = new LinkedHashMap<>();
+  private final Map<String, Long> expirySweepsByName = new HashMap<>();
   private final ByteBuffer zeros;
   private String currentName = "";
   private long nextNumber;
+  private long sweepCount;
   private boolean preallocating;
   private int recentDemand;
   private int minFreeCount;
@@ -46,7 +61,8 @@ final class LogSegments {
     this.zeros = disk.allocateBuffer(Math.min(config.writeBufferBytes(), MAX_ZERO_FILL_BYTES));
     lastGroupByLiveName.putAll(recovered.getLastGroupBySegment());
     for (String name : recovered.getSegmentNames()) {
-      nextNumber = Math.max(nextNumber, Long.parseLong(name.substring(NAME_PREFIX.length())) + 1);
+      nextNumber = Math.max(nextNumber, parseNumber(name) + 1);
+      expirySweepsByName.put(name, 1 + parseNumber(name) % RECOVERED_SPREAD_SWEEP_COUNT);
       if (!lastGroupByLiveName.containsKey(name)) {
         freeNames.add(name);
       }
@@ -59,10 +75,15 @@ final class LogSegments {
     boolean created = freeNames.isEmpty();
     currentName = created ? NAME_PREFIX + nextNumber++ : freeNames.remove();
     lastGroupByLiveName.put(currentName, Long.MAX_VALUE);
+    expirySweepsByName.putIfAbsent(currentName, sweepCount + MIN_LIFETIME_SWEEP_COUNT + parseNumber(currentName) % LIFETIME_SPREAD_SWEEP_COUNT);
     minFreeCount = Math.min(minFreeCount, freeNames.size());
     recentDemand++;
     preallocateSpares();
     return new Segment(currentName, created);
+  }
+
+  synchronized boolean isExpired(String name) {
+    return expirySweepsByName.getOrDefault(name, Long.MAX_VALUE) <= sweepCount;
   }
 
   /** Deletes the current segment, which must be unwritten, and returns another. */
@@ -81,6 +102,7 @@ final class LogSegments {
           }
         });
     lastGroupByLiveName.values().removeIf(lastGroup -> lastGroup <= groupNumber);
+ deleteExpiredSegments();
   }
 
   /** Returns the size of the live segments other than the current one. */
@@ -110,12 +132,28 @@ final class LogSegments {
     recentDemand /= 2;
   }
 
-  /** Deletes all but one of the segments that have stayed free since the previous call. */
+  /** One sweep. Also deletes all but one of the segments that have stayed free since the last. */
   synchronized void deleteUnusedSegments() {
+    sweepCount++;
+    deleteExpiredSegments();
     for (; minFreeCount > 1; minFreeCount--) {
       deleteSegment(freeNames.removeLast());
     }
     minFreeCount = freeNames.size();
+  }
+
+  private void deleteExpiredSegments() {
+    for (String name : freeNames.stream().filter(this::isExpired).toList()) {
+      freeNames.remove(name);
+      deleteSegment(name);
+      recentDemand = Math.max(recentDemand, 1);
+      preallocateSpares();
+    }
+    minFreeCount = Math.min(minFreeCount, freeNames.size());
+  }
+
+  private static long parseNumber(String name) {
+    return Long.parseLong(name.substring(NAME_PREFIX.length()));
   }
 
   private long getMaxFreeCount() {
@@ -123,6 +161,7 @@ final class LogSegments {
   }
 
   private void deleteSegment(String name) {
+    expirySweepsByName.remove(name);
     queue.submit(() -> disk.delete(name), () -> {});
   }
 

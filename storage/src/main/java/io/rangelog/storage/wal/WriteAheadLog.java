@@ -196,7 +196,7 @@ public final class WriteAheadLog {
     segments.decayDemand();
   }
 
-  /** Deletes the spare segments that were not needed since the previous call. */
+  /** Deletes the spare segments that have expired, or were not needed since the previous call. */
   public void deleteUnusedSegments() {
     segments.deleteUnusedSegments();
   }
