@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import RANGELOG, log_step, start_brokers, wait_until
@@ -14,10 +15,17 @@ def require_success(cluster, *arguments):
     assert cluster.run_command(*arguments).returncode == 0, f"{arguments} failed"
 
 
+def change_modes(cluster, brokers, verb, *options):
+    def change_mode(broker):
+        require_success(cluster, "broker", verb, broker.id, *options)
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(change_mode, brokers))
+
+
 def replace_release(cluster, brokers, launcher):
     """Follows the runbook's rolling upgrade, for brokers of one rack."""
-    for broker in brokers:
-        require_success(cluster, "broker", "drain", broker.id, "--wait", "2m")
+    change_modes(cluster, brokers, "drain", "--wait", "2m")
     broker_ids = [broker.id for broker in brokers]
     require_success(cluster, "broker", "safe-to-stop", *broker_ids, "--wait", "2m")
     for broker in brokers:
@@ -26,8 +34,7 @@ def replace_release(cluster, brokers, launcher):
         log_step(f"broker {broker.id} exited with {broker.process.wait(timeout=60)}")
         broker.launcher = launcher
     start_brokers(*brokers)
-    for broker in brokers:
-        require_success(cluster, "broker", "activate", broker.id)
+    change_modes(cluster, brokers, "activate")
     wait_until("brokers are ready", lambda: all(broker.is_ready() for broker in brokers))
 
 
