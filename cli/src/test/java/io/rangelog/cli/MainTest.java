@@ -42,6 +42,9 @@ class MainTest {
         "consume t --max-records -1; at least 0",
         "broker run; --data-dir",
         "broker run --data-dir=; must name a directory",
+        "broker run --data-dir=a,b; looks like a list",
+        "broker run --data-dir=missing/a:/missing/b; looks like a list",
+        "cluster up --dir=a,b; looks like a list",
         "broker run --data-dir=~/data; must name a directory",
         "broker run --listen 0.0.0.0:7400; --advertise",
       })

@@ -1,5 +1,6 @@
 package io.rangelog.cli.admin;
 
+import io.rangelog.cli.common.DirectoryConverter;
 import static java.util.Objects.requireNonNullElse;
 
 import io.rangelog.localcluster.LocalCluster;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
 final class LaunchOptions {
   private static final int DEFAULT_BROKER_COUNT = 3;
 
-  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Cluster directory.")
+  @Option(names = "--dir", required = true, paramLabel = "DIR", converter = DirectoryConverter.class, description = "Cluster directory.")
   private Path directory = Path.of("");
 
   @Option(

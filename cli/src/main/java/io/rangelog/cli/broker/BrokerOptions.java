@@ -1,5 +1,6 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.cli.common.DirectoryConverter;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.protocol.ClusterIds;
@@ -70,7 +71,7 @@ final class BrokerOptions {
           "Belong only to this cluster (default: that of the data directory or the seeds).")
   private @Nullable String clusterId;
 
-  @Option(names = "--data-dir", paramLabel = "DIR", description = "Required. Created if missing.")
+  @Option(names = "--data-dir", paramLabel = "DIR", converter = DirectoryConverter.class, description = "Required. Created if missing.")
   private @Nullable Path dataDirectory;
 
   @Option(
