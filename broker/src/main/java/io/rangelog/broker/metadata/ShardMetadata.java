@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import java.util.Optional;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.CheckedLineage;
 import io.rangelog.broker.metadata.proto.Command;
@@ -255,6 +256,13 @@ public final class ShardMetadata {
   }
 
   /** Returns the latest deleted topics, the oldest first. */
+  /** Returns the IDs of the deleted topics of {@code name}, unless some may be forgotten. */
+  public Optional<List<Long>> findPredecessorIds(String name) {
+    return lossFloor != 0 || restoreStreamNumber != 0 || deletedTopics.size() == TopicChanges.MAX_DELETED_TOPIC_COUNT
+        ? Optional.empty()
+        : Optional.of(deletedTopics.stream().filter(topic -> topic.getName().equals(name)).map(DeletedTopic::getTopicId).toList());
+  }
+
   public List<DeletedTopic> getDeletedTopics() {
     return List.copyOf(deletedTopics);
   }

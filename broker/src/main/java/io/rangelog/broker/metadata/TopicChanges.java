@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Applies the changes that administrators request. */
 final class TopicChanges {
-  private static final int MAX_DELETED_TOPIC_COUNT = 1024;
+  static final int MAX_DELETED_TOPIC_COUNT = 1024;
   private static final int MAX_FORCED_REQUEST_COUNT = 256;
   private static final int MAX_APPLIED_CALL_COUNT = 4096;
 

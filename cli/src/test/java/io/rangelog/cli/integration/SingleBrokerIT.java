@@ -1,5 +1,9 @@
 package io.rangelog.cli.integration;
 
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.cursor.CursorCodec;
+import java.nio.ByteBuffer;
+import io.rangelog.client.Cursor;
 import static io.rangelog.cli.integration.NumberedRecords.assertExactRecords;
 import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static io.rangelog.cli.integration.NumberedRecords.formatLine;
@@ -225,6 +229,13 @@ class SingleBrokerIT {
     assertExactRecords(output + CLUSTER.runCommand(command + " --until-end").output(), 0, 1000);
   }
 
+  /** Topic IDs are random, so the result is like the cursor of another cluster. */
+  private static String changeTopicId(String cursor) {
+    TopicCursor old = CursorCodec.decode(Cursor.parse(cursor.strip()).toBytes());
+    TopicCursor changed = new TopicCursor(old.topicId() ^ 1, old.topicNameHash(), old.positions(), old.timeline(), old.timePositions());
+    return Cursor.parse(CursorCodec.encode(changed)).toString();
+  }
+
   @Test
   void refusesDamagedAndForeignCursors() throws IOException {
     createTopicWithRecords("own", 10);
@@ -239,6 +250,9 @@ class SingleBrokerIT {
     createTopicWithRecords("own", 10);
     CLUSTER.tryCommand("consume own" + options, "").requireFailure("CURSOR_TOPIC_DELETED", "own");
     assertThat(cursorFile).hasContent(cursor);
+
+    Files.writeString(cursorFile, changeTopicId(cursor));
+    CLUSTER.tryCommand("consume own" + options, "").requireFailure("CURSOR_WRONG_TOPIC", "another cluster's topic");
 
     Files.writeString(cursorFile, cursor.substring(4));
     CLUSTER.tryCommand("consume own" + options, "").requireFailure("CURSOR_DAMAGED", "cursor");

@@ -157,18 +157,7 @@ public final class StartResolver {
       }
       return !diverges;
     }
-    if (cursor.topicNameHash() == TopicCursor.hashTopicName(topicName)) {
-      String detail =
-          String.format(
-              "the %s belongs to an earlier topic named '%s': its topic ID is %016x, expected %016x",
-              role, topicName, cursor.topicId(), routes.getTopicId());
-      onFailure.accept(new RangelogException(ErrorCode.CURSOR_TOPIC_DELETED, detail));
-    } else {
-      onFailure.accept(
-          new RangelogException(
-              ErrorCode.CURSOR_WRONG_TOPIC,
-              "the " + role + " belongs to a topic other than '" + topicName + "'"));
-    }
+    onFailure.accept(CursorMismatch.createException("the " + role, cursor, topicName, routes));
     return false;
   }
 

@@ -79,10 +79,10 @@ public final class RouteRequests {
     if (topic == null) {
       return Responses.createTopicNotFound(request);
     }
-    return request.hasLocate() ? locate(topic, request.getLocate()) : getRoutes(topic);
+    return request.hasLocate() ? locate(topic, request.getLocate()) : getRoutes(topic, request.hasTopicName());
   }
 
-  private ControlResponse getRoutes(Topic topic) {
+  private ControlResponse getRoutes(Topic topic, boolean isLookupByName) {
     long endpointChangeCount = services.brokers().getEndpointChangeCount();
     CachedRoutes cached = routesByTopicId.get(topic.getTopicId());
     if (cached == null
@@ -96,6 +96,9 @@ public final class RouteRequests {
     }
     ControlResponse.Builder response = cached.response.toBuilder();
     response.getRoutesBuilder().setClockNanos(services.loop().getWallClockNanos());
+    if (isLookupByName) {
+      services.metadata().findPredecessorIds(topic.getName()).ifPresent(ids -> response.getRoutesBuilder().getPredecessorsBuilder().addAllTopicIds(ids));
+    }
     return response.build();
   }
 
