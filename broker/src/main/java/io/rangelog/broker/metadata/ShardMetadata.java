@@ -1,6 +1,5 @@
 package io.rangelog.broker.metadata;
 
-import java.util.Optional;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.CheckedLineage;
 import io.rangelog.broker.metadata.proto.Command;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -258,9 +258,15 @@ public final class ShardMetadata {
   /** Returns the latest deleted topics, the oldest first. */
   /** Returns the IDs of the deleted topics of {@code name}, unless some may be forgotten. */
   public Optional<List<Long>> findPredecessorIds(String name) {
-    return lossFloor != 0 || restoreStreamNumber != 0 || deletedTopics.size() == TopicChanges.MAX_DELETED_TOPIC_COUNT
+    return lossFloor != 0
+            || restoreStreamNumber != 0
+            || deletedTopics.size() == TopicChanges.MAX_DELETED_TOPIC_COUNT
         ? Optional.empty()
-        : Optional.of(deletedTopics.stream().filter(topic -> topic.getName().equals(name)).map(DeletedTopic::getTopicId).toList());
+        : Optional.of(
+            deletedTopics.stream()
+                .filter(topic -> topic.getName().equals(name))
+                .map(DeletedTopic::getTopicId)
+                .toList());
   }
 
   public List<DeletedTopic> getDeletedTopics() {

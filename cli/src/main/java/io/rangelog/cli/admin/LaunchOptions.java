@@ -1,8 +1,8 @@
 package io.rangelog.cli.admin;
 
-import io.rangelog.cli.common.DirectoryConverter;
 import static java.util.Objects.requireNonNullElse;
 
+import io.rangelog.cli.common.DirectoryConverter;
 import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.localcluster.LocalClusterSettings;
 import java.io.IOException;
@@ -17,7 +17,12 @@ import picocli.CommandLine.Option;
 final class LaunchOptions {
   private static final int DEFAULT_BROKER_COUNT = 3;
 
-  @Option(names = "--dir", required = true, paramLabel = "DIR", converter = DirectoryConverter.class, description = "Cluster directory.")
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      converter = DirectoryConverter.class,
+      description = "Cluster directory.")
   private Path directory = Path.of("");
 
   @Option(

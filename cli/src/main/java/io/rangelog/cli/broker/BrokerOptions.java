@@ -1,8 +1,8 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.cli.common.DirectoryConverter;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.ClusterConfig;
+import io.rangelog.cli.common.DirectoryConverter;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.file.TextFiles;
@@ -71,7 +71,11 @@ final class BrokerOptions {
           "Belong only to this cluster (default: that of the data directory or the seeds).")
   private @Nullable String clusterId;
 
-  @Option(names = "--data-dir", paramLabel = "DIR", converter = DirectoryConverter.class, description = "Required. Created if missing.")
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      converter = DirectoryConverter.class,
+      description = "Required. Created if missing.")
   private @Nullable Path dataDirectory;
 
   @Option(

@@ -1,7 +1,7 @@
 package io.rangelog.cli.common;
 
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.regex.Pattern;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -22,7 +22,8 @@ public final class DirectoryConverter implements ITypeConverter<Path> {
     }
     if (LIST_SEPARATOR.matcher(missingPart).find()) {
       throw new TypeConversionException(
-          "'%s' looks like a list, but must be one directory. Combine several disks with RAID or LVM. If this is the name of one directory, create it first".formatted(value));
+          "'%s' looks like a list, but must be one directory. Combine several disks with RAID or LVM. If this is the name of one directory, create it first"
+              .formatted(value));
     }
     return directory;
   }

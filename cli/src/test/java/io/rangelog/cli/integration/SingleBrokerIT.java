@@ -1,9 +1,5 @@
 package io.rangelog.cli.integration;
 
-import io.rangelog.protocol.cursor.TopicCursor;
-import io.rangelog.protocol.cursor.CursorCodec;
-import java.nio.ByteBuffer;
-import io.rangelog.client.Cursor;
 import static io.rangelog.cli.integration.NumberedRecords.assertExactRecords;
 import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static io.rangelog.cli.integration.NumberedRecords.formatLine;
@@ -13,7 +9,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.cli.CommandResult;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -232,7 +231,13 @@ class SingleBrokerIT {
   /** Topic IDs are random, so the result is like the cursor of another cluster. */
   private static String changeTopicId(String cursor) {
     TopicCursor old = CursorCodec.decode(Cursor.parse(cursor.strip()).toBytes());
-    TopicCursor changed = new TopicCursor(old.topicId() ^ 1, old.topicNameHash(), old.positions(), old.timeline(), old.timePositions());
+    TopicCursor changed =
+        new TopicCursor(
+            old.topicId() ^ 1,
+            old.topicNameHash(),
+            old.positions(),
+            old.timeline(),
+            old.timePositions());
     return Cursor.parse(CursorCodec.encode(changed)).toString();
   }
 
@@ -252,7 +257,9 @@ class SingleBrokerIT {
     assertThat(cursorFile).hasContent(cursor);
 
     Files.writeString(cursorFile, changeTopicId(cursor));
-    CLUSTER.tryCommand("consume own" + options, "").requireFailure("CURSOR_WRONG_TOPIC", "another cluster's topic");
+    CLUSTER
+        .tryCommand("consume own" + options, "")
+        .requireFailure("CURSOR_WRONG_TOPIC", "another cluster's topic");
 
     Files.writeString(cursorFile, cursor.substring(4));
     CLUSTER.tryCommand("consume own" + options, "").requireFailure("CURSOR_DAMAGED", "cursor");

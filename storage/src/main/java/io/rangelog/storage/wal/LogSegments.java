@@ -1,6 +1,5 @@
 package io.rangelog.storage.wal;
 
-import java.util.HashMap;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +19,9 @@ import java.util.Map;
  * last group, and free otherwise. Free segments are preallocated ahead of demand, because an fsync
  * of a growing file also has to commit the file system's journal.
  *
- * <p>A reused segment may keep parts of its earlier contents, including records that have since been
- * deleted. Each segment therefore expires some sweeps after its first write, and is then deleted as
- * soon as it is free.
+ * <p>A reused segment may keep parts of its earlier contents, including records that have since
+ * been deleted. Each segment therefore expires some sweeps after its first write, and is then
+ * deleted as soon as it is free.
  */
 final class LogSegments {
   static final String NAME_PREFIX = "wal-";
@@ -75,7 +75,11 @@ final class LogSegments {
     boolean created = freeNames.isEmpty();
     currentName = created ? NAME_PREFIX + nextNumber++ : freeNames.remove();
     lastGroupByLiveName.put(currentName, Long.MAX_VALUE);
-    expirySweepsByName.putIfAbsent(currentName, sweepCount + MIN_LIFETIME_SWEEP_COUNT + parseNumber(currentName) % LIFETIME_SPREAD_SWEEP_COUNT);
+    expirySweepsByName.putIfAbsent(
+        currentName,
+        sweepCount
+            + MIN_LIFETIME_SWEEP_COUNT
+            + parseNumber(currentName) % LIFETIME_SPREAD_SWEEP_COUNT);
     minFreeCount = Math.min(minFreeCount, freeNames.size());
     recentDemand++;
     preallocateSpares();
@@ -102,7 +106,7 @@ final class LogSegments {
           }
         });
     lastGroupByLiveName.values().removeIf(lastGroup -> lastGroup <= groupNumber);
- deleteExpiredSegments();
+    deleteExpiredSegments();
   }
 
   /** Returns the size of the live segments other than the current one. */

@@ -101,7 +101,9 @@ final class LogWriter {
     while (hasUnwrittenFrames()) {
       if (unwrittenFrameBytes == 0) {
         // A copy of the data directory that shares the segment would replay this group.
-        if (segmentOffset == config.logSegmentBytes() || segments.isExpired(segmentName) || disk.isShared(segmentName)) {
+        if (segmentOffset == config.logSegmentBytes()
+            || segments.isExpired(segmentName)
+            || disk.isShared(segmentName)) {
           LogSegments.Segment segment = segments.rotateSegment(groupNumber);
           while (disk.isShared(segment.name())) {
             segment = segments.replaceCurrentSegment(groupNumber);

@@ -79,7 +79,9 @@ public final class RouteRequests {
     if (topic == null) {
       return Responses.createTopicNotFound(request);
     }
-    return request.hasLocate() ? locate(topic, request.getLocate()) : getRoutes(topic, request.hasTopicName());
+    return request.hasLocate()
+        ? locate(topic, request.getLocate())
+        : getRoutes(topic, request.hasTopicName());
   }
 
   private ControlResponse getRoutes(Topic topic, boolean isLookupByName) {
@@ -97,7 +99,11 @@ public final class RouteRequests {
     ControlResponse.Builder response = cached.response.toBuilder();
     response.getRoutesBuilder().setClockNanos(services.loop().getWallClockNanos());
     if (isLookupByName) {
-      services.metadata().findPredecessorIds(topic.getName()).ifPresent(ids -> response.getRoutesBuilder().getPredecessorsBuilder().addAllTopicIds(ids));
+      services
+          .metadata()
+          .findPredecessorIds(topic.getName())
+          .ifPresent(
+              ids -> response.getRoutesBuilder().getPredecessorsBuilder().addAllTopicIds(ids));
     }
     return response.build();
   }

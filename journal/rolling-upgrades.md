@@ -1,0 +1,57 @@
+# Rolling upgrades
+
+## Problem
+
+Each of the first three releases spoke one wire version, so an upgrade stopped all brokers and all Java clients
+together. The first write after it made a return impossible. Nobody can do that with 90 brokers and 600 services.
+
+Release 0.2.0 was not written with a successor in mind, and cannot be changed. Three of its properties shaped the design:
+
+- It discards unknown fields, also from the registry that it stores, proposes and passes on.
+- It halts on a Raft command of an unknown version.
+- It refuses to start on a membership file of an unknown version.
+
+## Who decides the format
+
+| Option | Outcome |
+|---|---|
+| Each broker's cached registry decides everything | Rejected for state machines. Members learn of a finalization at different log indexes, and would diverge. |
+| A command that raises each shard's version | Rejected. It needs a driver, and a state between the registry's version and the shard's. |
+| The proposer stamps its commands, and the state remembers the highest stamp | Chosen. The commands already had a version. A shard without commands stays at the old version, which is harmless. |
+
+## Finalization
+
+| Option | Outcome |
+|---|---|
+| Each broker registers its release, and one command checks the registry | Rejected. A broker that rolls back does not register again, so its entry would lie. A majority that rolled back just after the commit would erase the feature version while shards held new formats. |
+| Two steps, with confirmations in the registry | Rejected. Each confirmation would make every broker fetch and write the registry again. |
+| Two steps, with confirmations in the leader's memory | Chosen. |
+
+A confirmation means that the broker has stored a membership on which 0.2.0 refuses to start. It holds for exactly one version of
+the registry, and only that version's successor can finalize. A broker therefore needs no other rule than "my latest registry
+is prepared". Any other change during an attempt costs another round of confirmations, about 0.5 s.
+
+The price is that a broker which stops during an attempt that fails must run once more on the new release before it can roll back.
+
+After the finalization, brokers close their links to old peers. A decommissioned broker of 0.2.0 would otherwise pass on the
+finalized registry without its feature version, under the same version number.
+
+## Requests
+
+A hand-written list of new request fields would be forgotten, so the fields carry a Protobuf option. Finding it takes
+reflection. A client searches only on a connection to an old broker, and a broker only before the finalization.
+
+## Tests
+
+A simulated old broker is the new code with the old version numbers, and would read anything. The simulator therefore parses what is stored and
+sent with the released schema. It does not see a change of behavior that keeps the format, the storage's own files, or new
+fields of responses. Only `RollingUpgradeIT` and the audit run the real old code.
+
+The first 40 seeds found one error (seed 25,000,033): a broker confirmed any preparation, also that of a release newer than its own.
+Release 0.2.0 ignores the field, so this would have mattered only in the next upgrade.
+
+## What remains
+
+- No run with real processes combines an accepted data loss with mixed releases, and the loss seeds do not mix them either.
+- A client's channel through a forwarder does not learn its leader's wire version, so it cannot send new produce frames.
+- A request that needs a new broker fails on an old one, although another broker of the cluster may be new.
