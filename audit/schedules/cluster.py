@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 RANGELOG = os.environ.get("AUDIT_RANGELOG", str(Path(__file__).parents[2] / "bin/rangelog"))
+OLD_BROKER_IDS = os.environ.get("AUDIT_OLD_BROKERS", "").split(",")
 MOUNT_BOOT_MEMORY = "mount -t tmpfs tmpfs /dev/shm"
 PAGE_SIZE = 4096
 START_TIME = time.monotonic()
@@ -29,6 +30,12 @@ def wait_until(description, condition, timeout_seconds=90):
         time.sleep(0.2)
     log_step(f"{description} after {time.monotonic() - start_time:.1f} s")
     return result
+
+
+def build_previous_release():
+    """Returns its launcher. The first build needs the network, so it must precede the schedule."""
+    script = Path(__file__).parents[2] / "bin/build-previous-release"
+    return subprocess.check_output([script], text=True).strip()
 
 
 def run_shell(script, prefix=()):
@@ -77,7 +84,7 @@ class Broker:
         self.data_directory = directory / "data"
         self.log_path = directory / "broker.log"
         self.environment = {"XDG_STATE_HOME": directory.parent / f"state-{host.ip}"}
-        self.launcher = RANGELOG
+        self.launcher = build_previous_release() if str(broker_id) in OLD_BROKER_IDS else RANGELOG
         self.process = None
         self.is_paused = False
         self.backups = []

@@ -1,14 +1,11 @@
 """Runs the previous release together with this one, under the Java workload and its checker."""
 
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import RANGELOG, log_step, start_brokers, wait_until
+from cluster import RANGELOG, build_previous_release, log_step, start_brokers, wait_until
 from workload_schedules import AUDIT, end_phase, record_history
-
-BUILD_PREVIOUS_RELEASE = Path(__file__).parents[2] / "bin/build-previous-release"
 
 
 def require_success(cluster, *arguments):
@@ -44,7 +41,7 @@ def require_refused_finalization(cluster):
 
 def run_rolling_upgrade(cluster, clients="old", records_per_second="1000", duration_seconds="420"):
     """old|new RECORDS_PER_SECOND SECONDS An upgrade, a rollback and a finalization under faults."""
-    old_launcher = subprocess.check_output([BUILD_PREVIOUS_RELEASE], text=True).strip()
+    old_launcher = build_previous_release()
     audit = {"old": Path(old_launcher).with_name("audit"), "new": AUDIT}[clients]
     brokers = cluster.add_brokers(9, lambda broker: setattr(broker, "launcher", old_launcher))
     racks = [brokers[index::3] for index in range(3)]

@@ -255,7 +255,6 @@ public final class ShardMetadata {
     return topicsById.get(topicId);
   }
 
-  /** Returns the latest deleted topics, the oldest first. */
   /** Returns the IDs of the deleted topics of {@code name}, unless some may be forgotten. */
   public Optional<List<Long>> findPredecessorIds(String name) {
     return lossFloor != 0
@@ -269,6 +268,7 @@ public final class ShardMetadata {
                 .toList());
   }
 
+  /** Returns the latest deleted topics, the oldest first. */
   public List<DeletedTopic> getDeletedTopics() {
     return List.copyOf(deletedTopics);
   }
