@@ -74,6 +74,12 @@ public final class ReceiptMonitor {
     missingSerial = -1;
   }
 
+  /** Restarts the timeout even if it has passed, because the heartbeats so far were outdated. */
+  public void cancelTimeout() {
+    restartTimeout();
+    timedOut = false;
+  }
+
   public boolean isTimedOut() {
     return timedOut;
   }

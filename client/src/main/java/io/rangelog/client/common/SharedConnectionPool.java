@@ -1,5 +1,10 @@
 package io.rangelog.client.common;
 
+import java.util.Optional;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.Connection;
+import java.util.HashSet;
+import java.util.Set;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
@@ -7,9 +12,61 @@ import io.rangelog.runtime.SharedConnection;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The connections that the consumers of one loop share. Each closes with its last session. */
+/**
+ * The connections that the consumers of one loop share. Each closes with its last session. Lagging
+ * sessions have connections of their own, because a live one would wait behind their backlog.
+ */
 public final class SharedConnectionPool {
-  private record Entry(String address, Hello hello, SharedConnection connection) {}
+  /** One connection, whose sessions are either all lagging or all live. */
+  public final class Entry {
+    private final String address;
+    private final Hello hello;
+    private final SharedConnection connection;
+    private final Set<Connection> sessions = new HashSet<>();
+    private boolean lagging;
+    private long backlogBytes;
+
+    private Entry(String address, Hello hello, boolean lagging) {
+      this.address = address;
+      this.hello = hello;
+      this.lagging = lagging;
+      this.connection = new SharedConnection(loop, network, address, hello);
+    }
+
+    public SharedConnection getConnection() {
+      return connection;
+    }
+
+    public Connection openSession(ConnectionHandler handler) {
+      Connection session = connection.openSession(handler);
+      sessions.add(session);
+      return session;
+    }
+
+    public void closeSession(Connection session) {
+      sessions.remove(session);
+      session.close();
+    }
+
+    /** Returns whether a session may stay. A lone one does unless another connection has room. */
+    public boolean tryKeepSession(boolean isSessionLagging) {
+      if (lagging != isSessionLagging
+          && sessions.size() == 1
+          && findEntry(address, hello, isSessionLagging).isEmpty()) {
+        lagging = isSessionLagging;
+      }
+      return lagging == isSessionLagging;
+    }
+
+    public void addBacklogBytes(int sizeBytes) {
+      backlogBytes += sizeBytes;
+    }
+
+    /** Returns the size of all deliveries that were already old when they arrived. */
+    public long getBacklogBytes() {
+      return backlogBytes;
+    }
+  }
 
   private static final long BACKOFF_MEMORY_NANOS = 60_000_000_000L;
 
@@ -43,17 +100,21 @@ public final class SharedConnectionPool {
   }
 
   /** Returns a connection on which the caller must open a session at once. */
-  public SharedConnection getOrConnect(String address, Hello hello) {
-    entries.removeIf(entry -> entry.connection().isClosed());
-    for (Entry entry : entries) {
-      if (entry.address().equals(address)
-          && entry.hello().equals(hello)
-          && entry.connection().canOpenSession()) {
-        return entry.connection();
-      }
-    }
-    SharedConnection connection = new SharedConnection(loop, network, address, hello);
-    entries.add(new Entry(address, hello, connection));
-    return connection;
+  public Entry getOrConnect(String address, Hello hello, boolean lagging) {
+    entries.removeIf(entry -> entry.connection.isClosed());
+    return findEntry(address, hello, lagging)
+        .orElseGet(
+            () -> {
+              Entry entry = new Entry(address, hello, lagging);
+              entries.add(entry);
+              return entry;
+            });
+  }
+
+  private Optional<Entry> findEntry(String address, Hello hello, boolean lagging) {
+    return entries.stream()
+        .filter(entry -> entry.lagging == lagging && entry.connection.canOpenSession())
+        .filter(entry -> entry.address.equals(address) && entry.hello.equals(hello))
+        .findFirst();
   }
 }

@@ -1,5 +1,10 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.client.consume.SourceTable.Source;
+import io.rangelog.protocol.cursor.PositionLines;
+import java.util.Objects;
+import java.util.HashSet;
+import java.util.Set;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.LoopContext;
@@ -47,14 +52,8 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   /** Each interval takes two of a broker's steps, and as many are left for the streams' borders. */
   private static final int MAX_KEY_INTERVAL_COUNT = Limits.MAX_SUBSCRIPTION_STEP_COUNT / 4;
 
-  /**
-   * Where an interval is read.
-   *
-   * @param connection null while the interval is being located; {@code route} is then the last one
-   * @param triedAddresses the replicas of {@code route} that were used, the current one included
-   */
-  private record Source(
-      @Nullable ReplicaConnection connection, StreamRoute route, List<String> triedAddresses) {}
+  /** The time between two returns to the preferred replicas is up to three times this. */
+  private static final long MIN_RETURN_INTERVAL_NANOS = 10_000_000_000L;
 
   private final LoopContext context;
   private final PrefetchQueue queue;
@@ -62,11 +61,20 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final boolean compression;
   private final boolean positionsOnly;
   private final FetchProgress progress;
+  private final LagMeter lagMeter;
   private final Locator locator;
   private final Function<ResolvedStart, CompletableFuture<IntervalMap<Long>>> endResolver;
   private final Map<String, ReplicaConnection> connections = new LinkedHashMap<>();
   private final ReadReplicaSelector selector;
-  private final IntervalMap<Source> sources = new IntervalMap<>();
+  private final SourceTable sources = new SourceTable();
+
+  /** The sessions that a return has opened. Intervals move to one only once it is open. */
+  private final Set<ReplicaConnection> probes = new HashSet<>();
+
+  /** The sources that the latest return has created. */
+  private final Set<Source> returnedSources = new HashSet<>();
+
+  private long nextReturnNanos;
   private LossTracker losses;
   private long tickCount;
   private int refusalCount;
@@ -90,9 +98,10 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     this.positionsOnly = start.positionsOnly();
     this.progress = new FetchProgress(start, queue);
     this.losses = new LossTracker(start, progress);
+    this.lagMeter = new LagMeter(context.loop(), /* startPosition= */ 0);
     this.selector =
         new ReadReplicaSelector(
-            context, progress.getUnfinishedIntervals(), connections::containsKey);
+            context, progress.getUnfinishedIntervals(), lagMeter, address -> connections.containsKey(address) && !probes.contains(connections.get(address)));
     this.locator = new Locator(context.loop(), control, start, progress, this);
   }
 
@@ -109,6 +118,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     stopIfFinished();
     if (!stopped) {
       context.ticker().addListener(this);
+      scheduleReturn();
       locator.scheduleLocate();
     }
   }
@@ -136,7 +146,18 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
 
   @Override
   public void onTick() {
-    List.copyOf(connections.values()).forEach(ReplicaConnection::checkSilence);
+    List.copyOf(connections.values()).forEach(ReplicaConnection::onTick);
+    connections.values().stream()
+        .filter(connection -> !connection.tryKeepSocket())
+        .toList()
+        .forEach(this::replaceSession);
+    boolean wasReplaying = lagMeter.isReplaying();
+    lagMeter.onTick();
+    if (lagMeter.isReplaying() != wasReplaying || context.loop().getMonotonicNanos() - nextReturnNanos >= 0) {
+      scheduleReturn();
+      returnedSources.clear();
+      returnToPreferredReplicas(address -> true);
+    }
     locator.onTick(context.network().getMaxUsualHandshakeNanos());
     if (++tickCount % IDLE_CHECK_TICK_COUNT == 0) {
       closeUnusedConnections();
@@ -159,7 +180,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
 
   @Override
   public void onLost(IntervalSet intervals, List<TopicState.Run> lostRuns) {
-    sources.put(intervals, null);
+    sources.setSource(intervals, null);
     losses.stopIntervals(intervals.intersect(progress.getUnfinishedIntervals()), lostRuns);
     stopIfFinished();
   }
@@ -172,7 +193,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     }
     // A subscription could continue from an abandoned position into the new timeline's streams.
     closeConnections();
-    sources.put(HashInterval.ALL, null);
+    sources.setSource(IntervalSet.ALL, null);
     progress.rebaseOnto(timeline);
     losses = new LossTracker(progress.getStart(), progress);
     stopIfFinished();
@@ -181,7 +202,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   @Override
   public void onLocateStalled() {
     // Reading continues without metadata if a replica of the last known stream is back.
-    groupSources(IntervalSet.ALL, source -> source.connection() == null)
+    sources.groupSources(IntervalSet.ALL, source -> source.connection() == null)
         .forEach((source, intervals) -> assignSource(intervals, source.route(), List.of()));
   }
 
@@ -195,19 +216,23 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   public void onOpen(ReplicaConnection connection) {
     hasConnected = true;
     context.brokers().markReachable(connection.getAddress());
-    groupSources(IntervalSet.ALL, source -> source.connection() == connection)
+    sources.groupSources(connection)
         .forEach(
             (source, intervals) ->
                 connection.sendSubscription(
                     source.route().getStreamId(), progress.getPositions(intervals), positionsOnly));
     grantCredit(connection, Math.max(MIN_INITIAL_SHARE_COUNT, connections.size()));
+    if (probes.remove(connection)) {
+      returnToPreferredReplicas(connection.getAddress()::equals);
+    }
   }
 
   @Override
   public void onDelivery(ReplicaConnection connection, Delivery delivery, int payloadBytes) {
     for (HashInterval interval : delivery.getIntervals()) {
-      checkSubscribed(connection, interval);
+      sources.checkSubscribed(connection, interval);
     }
+    lagMeter.addDelivery(delivery);
     progress.addDelivery(delivery, payloadBytes);
     grantCredit(connection);
     stopIfFinished();
@@ -215,7 +240,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
 
   @Override
   public void onRedirect(ReplicaConnection connection, Redirect redirect) {
-    groupSources(
+    sources.groupSources(
             IntervalSet.fromProto(redirect.getIntervalsList()),
             source ->
                 source.connection() == connection
@@ -227,6 +252,9 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
               } else if (redirect.getOwnershipEnded()) {
                 unassignSource(intervals, source.route());
               } else {
+                if (returnedSources.contains(source)) {
+                  selector.avoidAddress(connection.getAddress());
+                }
                 assignSource(intervals, source.route(), source.triedAddresses());
               }
             });
@@ -243,12 +271,14 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     LOG.debug("Consume connection to {} closed: {}", connection.getAddress(), reason);
     connections.remove(connection.getAddress());
     moveToOtherReplicas(connection);
+    probes.remove(connection);
   }
 
   @Override
   public void onResourceExhausted(ReplicaConnection connection, String reason) {
     // The broker is not suspected, which would make the client replace its control connection.
     connections.remove(connection.getAddress());
+    probes.remove(connection);
     reassignSources(connection);
     // A consumer that was once admitted waits for a free connection instead.
     if (!hasConnected && ++refusalCount == MAX_REFUSAL_COUNT) {
@@ -258,43 +288,84 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     }
   }
 
-  /** Replaces each session that has any of {@code intervals} with one for its other intervals. */
-  private void unsubscribeIntervals(IntervalSet intervals) {
-    List<ReplicaConnection> affected =
-        groupSources(intervals, source -> true).keySet().stream()
-            .flatMap(source -> Stream.ofNullable(source.connection()))
-            .filter(ReplicaConnection::isOpen)
-            .distinct()
-            .toList();
-    sources.put(intervals, null);
-    for (ReplicaConnection replaced : affected) {
-      connections.remove(replaced.getAddress());
-      groupSources(IntervalSet.ALL, source -> source.connection() == replaced)
-          .forEach(
-              (source, kept) ->
-                  sources.put(
-                      kept,
-                      new Source(
-                          getOrConnect(replaced.getAddress()),
-                          source.route(),
-                          source.triedAddresses())));
-      // Closing it last keeps the socket open.
-      replaced.close();
-    }
+  private void scheduleReturn() {
+    nextReturnNanos =
+        context.loop().getMonotonicNanos()
+            + context.loop().getRandom().nextLong(MIN_RETURN_INTERVAL_NANOS, 3 * MIN_RETURN_INTERVAL_NANOS);
   }
 
-  private ReplicaConnection getOrConnect(String address) {
+  /** Undoes failovers, which would otherwise leave a restarted broker without consumers. */
+  private void returnToPreferredReplicas(Predicate<String> isTarget) {
+    Map<Source, IntervalSet> moves = new LinkedHashMap<>();
+    sources
+        .groupSources(progress.getUnfinishedIntervals(), source -> source.connection() != null)
+        .forEach(
+            (source, intervals) ->
+                selector
+                    .findPreferredAddress(source.route())
+                    .filter(isTarget)
+                    .map(address -> getOrProbe(address, intervals))
+                    .filter(target -> target.isOpen() && target != source.connection())
+                    .map(target -> new Source(target, source.route(), List.of()))
+                    .ifPresent(moved -> moves.merge(moved, intervals, IntervalSet::union)));
+    unsubscribeIntervals(moves.values().stream().reduce(IntervalSet.EMPTY, IntervalSet::union));
+    moves.forEach(
+        (moved, intervals) -> {
+          String address = Objects.requireNonNull(moved.connection()).getAddress();
+          returnedSources.add(subscribeAt(address, intervals, moved.route(), List.of()));
+        });
+  }
+
+  private ReplicaConnection getOrProbe(String address, IntervalSet intervals) {
+    if (!connections.containsKey(address)) {
+      probes.add(getOrConnect(address, intervals));
+    }
+    return getOrConnect(address, intervals);
+  }
+
+  private void unsubscribeIntervals(IntervalSet intervals) {
+    List<ReplicaConnection> affected = sources.listConnections(intervals);
+    sources.setSource(intervals, null);
+    affected.stream().filter(ReplicaConnection::isOpen).forEach(this::replaceSession);
+  }
+
+  /** Ends all subscriptions of a session, and repeats those that are still in the table. */
+  private void replaceSession(ReplicaConnection replaced) {
+    ReplicaConnection successor = openSession(replaced.getAddress(), replaced.getLagMeter());
+    connections.put(replaced.getAddress(), successor);
+    sources
+        .groupSources(replaced)
+        .forEach(
+            (source, intervals) ->
+                sources.setSource(
+                    intervals, new Source(successor, source.route(), source.triedAddresses())));
+    // Closing it last keeps the socket open.
+    replaced.close();
+  }
+
+  private ReplicaConnection getOrConnect(String address, IntervalSet intervals) {
     return connections.computeIfAbsent(
-        address, unused -> new ReplicaConnection(context, address, compression, this));
+        address,
+        unused -> {
+          long position = PositionLines.findMinPosition(progress.getPositions(intervals));
+          return openSession(address, new LagMeter(context.loop(), position));
+        });
+  }
+
+  private ReplicaConnection openSession(String address, LagMeter lagMeter) {
+    return new ReplicaConnection(context, address, compression, lagMeter, this);
   }
 
   private void moveToOtherReplicas(ReplicaConnection connection) {
-    context.brokers().markSuspected(connection.getAddress());
+    // A suspicion replaces the control connection, which a broker that is still down is not worth.
+    if (!probes.contains(connection) || !sources.groupSources(connection).isEmpty()) {
+      context.brokers().markSuspected(connection.getAddress());
+    }
     reassignSources(connection);
   }
 
   private void reassignSources(ReplicaConnection connection) {
-    groupSources(IntervalSet.ALL, source -> source.connection() == connection)
+    sources.groupSources(connection)
         .forEach(
             (source, intervals) ->
                 assignSource(intervals, source.route(), source.triedAddresses()));
@@ -302,59 +373,34 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
 
   /** Subscribes at a replica of {@code route} that was not tried, or locates the intervals. */
   private void assignSource(IntervalSet intervals, StreamRoute route, List<String> triedAddresses) {
-    sources.put(intervals, null);
+    sources.setSource(intervals, null);
     IntervalSet unfinished = intervals.intersect(progress.getUnfinishedIntervals());
-    if (stopped || unfinished.isEmpty()) {
-      return;
+    if (!stopped && !unfinished.isEmpty()) {
+      selector
+          .selectAddress(route, triedAddresses)
+          .ifPresentOrElse(
+              address -> subscribeAt(address, unfinished, route, triedAddresses),
+              () -> unassignSource(unfinished, route));
     }
-    Optional<String> selected = selector.selectAddress(route, triedAddresses);
-    if (selected.isEmpty()) {
-      unassignSource(unfinished, route);
-      return;
-    }
-    ReplicaConnection connection = getOrConnect(selected.get());
+  }
+
+  private Source subscribeAt(
+      String address, IntervalSet intervals, StreamRoute route, List<String> triedAddresses) {
+    ReplicaConnection connection = getOrConnect(address, intervals);
     List<String> nowTriedAddresses = new ArrayList<>(triedAddresses);
-    nowTriedAddresses.add(selected.get());
-    sources.put(unfinished, new Source(connection, route, nowTriedAddresses));
+    nowTriedAddresses.add(address);
+    Source source = new Source(connection, route, nowTriedAddresses);
+    sources.setSource(intervals, source);
     if (connection.isOpen()) {
       connection.sendSubscription(
-          route.getStreamId(), progress.getPositions(unfinished), positionsOnly);
+          route.getStreamId(), progress.getPositions(intervals), positionsOnly);
     }
+    return source;
   }
 
   private void unassignSource(IntervalSet intervals, StreamRoute lastRoute) {
-    sources.put(intervals, new Source(null, lastRoute, List.of()));
+    sources.setSource(intervals, new Source(null, lastRoute, List.of()));
     locator.scheduleLocate();
-  }
-
-  private Map<Source, IntervalSet> groupSources(IntervalSet intervals, Predicate<Source> filter) {
-    Map<Source, List<HashInterval>> lists = new LinkedHashMap<>();
-    for (HashInterval interval : intervals) {
-      for (IntervalMap.Entry<Source> entry : sources.getEntries(interval)) {
-        if (filter.test(entry.value())) {
-          lists.computeIfAbsent(entry.value(), source -> new ArrayList<>()).add(entry.interval());
-        }
-      }
-    }
-    Map<Source, IntervalSet> groups = new LinkedHashMap<>();
-    lists.forEach((source, list) -> groups.put(source, IntervalSet.copyOf(list)));
-    return groups;
-  }
-
-  /** Records from a second source would repeat or reorder records. */
-  private void checkSubscribed(ReplicaConnection connection, HashInterval interval) {
-    long hash = interval.first();
-    while (true) {
-      Source source = sources.get(hash);
-      if (source == null || source.connection() != connection) {
-        throw new MalformedDataException("delivery for " + interval + ", which is not subscribed");
-      }
-      HashInterval sourceInterval = sources.getIntervalAt(hash);
-      if (sourceInterval.contains(interval.last())) {
-        return;
-      }
-      hash = sourceInterval.last() + 1;
-    }
   }
 
   private void grantCredit(ReplicaConnection connection) {
@@ -372,19 +418,17 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private void closeConnections() {
     connections.values().forEach(ReplicaConnection::close);
     connections.clear();
+    probes.clear();
   }
 
   private void closeUnusedConnections() {
-    Map<String, ReplicaConnection> unused = new LinkedHashMap<>(connections);
-    for (Source source : groupSources(progress.getUnfinishedIntervals(), source -> true).keySet()) {
-      if (source.connection() != null) {
-        unused.remove(source.connection().getAddress());
-      }
-    }
-    for (ReplicaConnection connection : unused.values()) {
+    List<ReplicaConnection> unused = new ArrayList<>(connections.values());
+    unused.removeAll(sources.listConnections(progress.getUnfinishedIntervals()));
+    unused.removeAll(probes);
+    for (ReplicaConnection connection : unused) {
       connection.close();
       connections.remove(connection.getAddress());
-      sources.put(sources.findIntervals(source -> source.connection() == connection), null);
+      sources.setSource(sources.findIntervals(source -> source.connection() == connection), null);
     }
   }
 

@@ -17,18 +17,27 @@ import java.util.function.Predicate;
  * differs between consumers, which spreads them over the replicas.
  *
  * <p>Within the rack preference, a narrow slice of a widely spread topic is read from its leaders.
- * A follower's failure then delays none of its keys (journal/overload.md).
+ * A follower's failure then delays none of its keys (journal/overload.md). A replay also reads from
+ * each stream's first replica, so that all replays share one cache.
  */
 final class ReadReplicaSelector {
   /** A wider slice would need more connections for its leaders than for shared followers. */
   private static final int MAX_LEADER_READ_STREAM_COUNT = 2;
 
+  private static final long MIN_AVOIDANCE_NANOS = 30_000_000_000L;
+  private static final long MAX_AVOIDANCE_NANOS = 600_000_000_000L;
+
+  private record Avoidance(long startNanos, long durationNanos) {}
+
   private final LoopContext context;
+  private final LagMeter lagMeter;
   private final Predicate<String> isConnected;
   private final Map<Integer, Long> ranksByBrokerId = new HashMap<>();
+  private final Map<String, Avoidance> avoidancesByAddress = new HashMap<>();
   private double sliceFraction;
 
-  ReadReplicaSelector(LoopContext context, IntervalSet slice, Predicate<String> isConnected) {
+  ReadReplicaSelector(LoopContext context, IntervalSet slice, LagMeter lagMeter, Predicate<String> isConnected) {
+    this.lagMeter = lagMeter;
     this.context = context;
     this.isConnected = isConnected;
     setSlice(slice);
@@ -42,11 +51,36 @@ final class ReadReplicaSelector {
             .sum();
   }
 
+  /** Ranks a broker last for a while, and for twice as long if that is soon needed again. */
+  void avoidAddress(String address) {
+    long nowNanos = context.loop().getMonotonicNanos();
+    avoidancesByAddress
+        .values()
+        .removeIf(each -> nowNanos - each.startNanos() > 3 * each.durationNanos());
+    if (!isAvoided(address)) {
+      Avoidance last = avoidancesByAddress.get(address);
+      long durationNanos = last == null ? MIN_AVOIDANCE_NANOS : 2 * last.durationNanos();
+      avoidancesByAddress.put(
+          address, new Avoidance(nowNanos, Math.min(durationNanos, MAX_AVOIDANCE_NANOS)));
+    }
+  }
+
+  /** Returns the replica to which the consumer should return, if any is worth a move. */
+  Optional<String> findPreferredAddress(StreamRoute route) {
+    return selectAddress(route, List.of(), address -> false)
+        .filter(address -> !isAvoided(address) && !context.brokers().isSuspected(address));
+  }
+
   /**
    * Returns the best replica that was not tried. A suspected one is chosen only if all are
    * suspected: locating the stream's successor is faster than waiting for a silent broker.
    */
   Optional<String> selectAddress(StreamRoute route, List<String> triedAddresses) {
+    return selectAddress(route, triedAddresses, isConnected);
+  }
+
+  private Optional<String> selectAddress(
+      StreamRoute route, List<String> triedAddresses, Predicate<String> isFavored) {
     List<BrokerEndpoint> replicas =
         route.getReplicasList().stream()
             .filter(replica -> !replica.getAddress().isEmpty())
@@ -55,20 +89,26 @@ final class ReadReplicaSelector {
     return replicas.stream()
         .filter(replica -> !triedAddresses.contains(replica.getAddress()))
         .filter(replica -> allSuspected || !isSuspected(replica))
-        .max(createPreference(route))
+        .max(createPreference(route, isFavored))
         .map(BrokerEndpoint::getAddress);
   }
 
-  private Comparator<BrokerEndpoint> createPreference(StreamRoute route) {
+  private Comparator<BrokerEndpoint> createPreference(StreamRoute route, Predicate<String> isFavored) {
     String rack = context.config().rack();
     int streamCount = route.getSpreadStreamCount();
     boolean prefersLeader =
-        streamCount > 0 && streamCount * sliceFraction <= MAX_LEADER_READ_STREAM_COUNT;
+        lagMeter.isReplaying() || (streamCount > 0 && streamCount * sliceFraction <= MAX_LEADER_READ_STREAM_COUNT);
     return Comparator.<BrokerEndpoint, Boolean>comparing(
-            replica -> !rack.isEmpty() && replica.getRack().equals(rack))
+            replica -> !isAvoided(replica.getAddress())).thenComparing(replica -> !rack.isEmpty() && replica.getRack().equals(rack))
         .thenComparing(replica -> prefersLeader && replica.equals(route.getReplicas(0)))
-        .thenComparing(replica -> isConnected.test(replica.getAddress()))
+        .thenComparing(replica -> isFavored.test(replica.getAddress()))
         .thenComparingLong(this::getRank);
+  }
+
+  private boolean isAvoided(String address) {
+    Avoidance avoidance = avoidancesByAddress.get(address);
+    return avoidance != null
+        && context.loop().getMonotonicNanos() - avoidance.startNanos() < avoidance.durationNanos();
   }
 
   private boolean isSuspected(BrokerEndpoint replica) {

@@ -1,5 +1,6 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.client.common.SharedConnectionPool;
 import com.google.protobuf.MessageLite;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
@@ -26,6 +27,9 @@ final class ReplicaConnection implements ConnectionHandler {
   /** After this many ticks without a handshake, another replica is likely to answer sooner. */
   private static final int SLOW_HANDSHAKE_TICK_COUNT = 3;
 
+  /** A connection that receives this much of a backlog in a tick may hold seconds of it. */
+  private static final int MIN_BACKLOG_BYTES_PER_TICK = 16 << 10;
+
   interface Listener {
     void onOpen(ReplicaConnection connection);
 
@@ -44,6 +48,8 @@ final class ReplicaConnection implements ConnectionHandler {
   private final LoopContext context;
   private final String address;
   private final Listener listener;
+  private final LagMeter lagMeter;
+  private final SharedConnectionPool.Entry poolEntry;
   private final SharedConnection sharedConnection;
   private final Connection connection;
   private final ReceiptMonitor receipts;
@@ -54,12 +60,14 @@ final class ReplicaConnection implements ConnectionHandler {
 
   private long checkedFrameCount;
   private long checkedPartialReadCount;
+  private long checkedBacklogBytes;
   private int silentTickCount;
   private boolean open;
   private boolean hasDelivery;
   private boolean slowHandshakeReported;
 
-  ReplicaConnection(LoopContext context, String address, boolean compression, Listener listener) {
+  ReplicaConnection(LoopContext context, String address, boolean compression, LagMeter lagMeter, Listener listener) {
+    this.lagMeter = lagMeter;
     this.context = context;
     this.address = address;
     this.listener = listener;
@@ -70,8 +78,18 @@ final class ReplicaConnection implements ConnectionHandler {
             .setKind(ConnectionKind.CLIENT_CONSUME)
             .setAcceptsCompression(compression)
             .build();
-    this.sharedConnection = context.consumeConnections().getOrConnect(address, hello);
-    this.connection = sharedConnection.openSession(this);
+    this.poolEntry = context.consumeConnections().getOrConnect(address, hello, lagMeter.isLagging());
+    this.sharedConnection = poolEntry.getConnection();
+    this.connection = poolEntry.openSession(this);
+  }
+
+  LagMeter getLagMeter() {
+    return lagMeter;
+  }
+
+  /** Returns false if the session's lag now differs from that of the others on its socket. */
+  boolean tryKeepSocket() {
+    return poolEntry.tryKeepSession(lagMeter.isLagging());
   }
 
   String getAddress() {
@@ -102,7 +120,17 @@ final class ReplicaConnection implements ConnectionHandler {
     creditBytes = targetBytes;
   }
 
-  void checkSilence() {
+  void onTick() {
+    lagMeter.onTick();
+    // Heartbeats wait behind a backlog, which ends with the credit if requests are really lost.
+    if (poolEntry.getBacklogBytes() - checkedBacklogBytes >= MIN_BACKLOG_BYTES_PER_TICK) {
+      receipts.cancelTimeout();
+    }
+    checkedBacklogBytes = poolEntry.getBacklogBytes();
+    checkSilence();
+  }
+
+  private void checkSilence() {
     if (checkedFrameCount != sharedConnection.getReceivedFrameCount()) {
       silentTickCount = 0;
     } else if (checkedPartialReadCount != sharedConnection.getPartialReadCount()) {
@@ -139,6 +167,7 @@ final class ReplicaConnection implements ConnectionHandler {
     return Math.max(
             context.config().silenceTimeout().toNanos(),
             context.network().getMaxUsualHandshakeNanos())
+        + context.loop().getTimeoutExtensionNanos()
         + computeTimeoutExtensionNanos();
   }
 
@@ -151,7 +180,7 @@ final class ReplicaConnection implements ConnectionHandler {
 
   void close() {
     open = false;
-    connection.close();
+    poolEntry.closeSession(connection);
   }
 
   @Override
@@ -191,6 +220,10 @@ final class ReplicaConnection implements ConnectionHandler {
   private void onDelivery(byte[] payload) {
     hasDelivery = true;
     creditBytes -= payload.length;
-    listener.onDelivery(this, new Delivery(payload), payload.length);
+    Delivery delivery = new Delivery(payload);
+    if (lagMeter.addDelivery(delivery)) {
+      poolEntry.addBacklogBytes(payload.length);
+    }
+    listener.onDelivery(this, delivery, payload.length);
   }
 }
