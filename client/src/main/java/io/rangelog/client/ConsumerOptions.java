@@ -1,5 +1,7 @@
 package io.rangelog.client;
 
+import io.rangelog.protocol.HeaderFilter;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Limits;
 import java.time.Instant;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     consumer's cursors cover this key alone.
  * @param end stop as with {@code stopAtEnd}, and not after this cursor, such as the {@link
  *     Consumer#getEnd} of an earlier consumer of the topic
+ * @param filter return only the records whose headers match. Cursors also advance over the others,
+ *     and are valid with any filter or none.
  */
 public record ConsumerOptions(
     boolean stopAtEnd,
@@ -29,8 +33,10 @@ public record ConsumerOptions(
     boolean compression,
     @Nullable Instant until,
     @Nullable ByteString key,
-    @Nullable Cursor end) {
+    @Nullable Cursor end,
+    HeaderFilter filter) {
   public ConsumerOptions {
+    Objects.requireNonNull(filter, "filter");
     if (key != null && key.size() > Limits.MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
           "key has " + key.size() + " bytes; the limit is " + Limits.MAX_KEY_BYTES);
@@ -38,6 +44,10 @@ public record ConsumerOptions(
     if (prefetchBytes < 1) {
       throw new IllegalArgumentException("prefetchBytes must be positive, but is " + prefetchBytes);
     }
+  }
+
+  public ConsumerOptions(boolean stopAtEnd, long prefetchBytes, boolean compression, @Nullable Instant until, @Nullable ByteString key, @Nullable Cursor end) {
+    this(stopAtEnd, prefetchBytes, compression, until, key, end, HeaderFilter.MATCH_ALL);
   }
 
   public ConsumerOptions(boolean stopAtEnd, long prefetchBytes, boolean compression) {
@@ -50,19 +60,19 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions withStopAtEnd(boolean newStopAtEnd) {
-    return new ConsumerOptions(newStopAtEnd, prefetchBytes, compression, until, key, end);
+    return new ConsumerOptions(newStopAtEnd, prefetchBytes, compression, until, key, end, filter);
   }
 
   public ConsumerOptions withPrefetchBytes(long newPrefetchBytes) {
-    return new ConsumerOptions(stopAtEnd, newPrefetchBytes, compression, until, key, end);
+    return new ConsumerOptions(stopAtEnd, newPrefetchBytes, compression, until, key, end, filter);
   }
 
   public ConsumerOptions withCompression(boolean newCompression) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, newCompression, until, key, end);
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, newCompression, until, key, end, filter);
   }
 
   public ConsumerOptions withUntil(@Nullable Instant newUntil) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, newUntil, key, end);
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, newUntil, key, end, filter);
   }
 
   public ConsumerOptions withKey(byte @Nullable [] newKey) {
@@ -72,11 +82,15 @@ public record ConsumerOptions(
         compression,
         until,
         newKey == null ? null : ByteString.copyFrom(newKey),
-        end);
+        end, filter);
   }
 
   public ConsumerOptions withEnd(@Nullable Cursor newEnd) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, until, key, newEnd);
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, until, key, newEnd, filter);
+  }
+
+  public ConsumerOptions withFilter(HeaderFilter newFilter) {
+    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, until, key, end, newFilter);
   }
 
   /** Returns whether {@code stopAtEnd}, {@code until} or {@code end} is set. */

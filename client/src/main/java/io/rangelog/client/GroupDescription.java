@@ -1,5 +1,6 @@
 package io.rangelog.client;
 
+import io.rangelog.protocol.HeaderFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +19,8 @@ public record GroupDescription(
     boolean usesCheckpointStore,
     boolean rebalancing,
     List<Worker> workers,
-    Lag lag) {
+    Lag lag,
+    HeaderFilter filter) {
   public GroupDescription {
     workers = List.copyOf(workers);
   }

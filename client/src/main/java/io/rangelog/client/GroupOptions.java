@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     second to 5 minutes. An I/O thread sends the heartbeats.
  * @param processingTimeout how long the application may go without a poll, or delay a move of keys
  *     by not committing, before the worker is replaced
+ * @param consumerOptions its filter must be the one with which the group was created
  * @param checkpointStore holds the group's cursor instead of the cluster; all workers of a group
  *     must use the same store, or none
  */

@@ -1,5 +1,6 @@
 package io.rangelog.client;
 
+import io.rangelog.protocol.HeaderFilter;
 import static io.rangelog.client.ClientSimulation.LOWER_HALF;
 import static io.rangelog.client.ClientSimulation.LOWER_KEY;
 import static io.rangelog.client.ClientSimulation.TOPIC;
@@ -76,6 +77,26 @@ class ConsumerTest {
     assertThat(remaining).isEmpty();
     assertThatThrownBy(() -> batches.get(0).getCursorAfter(batches.get(1).iterator().next()))
         .hasMessageContaining("not from this batch");
+  }
+
+  @Test
+  void filterHoldsOnABrokerThatIgnoresItAndLeavesTheCursorValidWithoutIt() {
+    Producer producer = simulation.createProducer();
+    for (String value : List.of("early", "late", "lost")) {
+      List<Header> headers = List.of(new Header("type", toBytes(value)));
+      simulation.awaitResult(producer.send(toBytes("key"), toBytes(value), headers));
+    }
+    Consumer consumer =
+        simulation.createConsumer(
+            StartPosition.earliest(),
+            ConsumerOptions.createDefault().withFilter(HeaderFilter.parse("type=late")));
+    simulation.runForMillis(200);
+
+    RecordBatch batch = consumer.pollNow();
+
+    assertThat(batch).extracting(record -> toText(record.getValue())).containsExactly("late");
+    assertThat(readAfter(batch.getCursorAfter(batch.iterator().next()))).containsExactly("lost");
+    assertThat(readAfter(batch.getCursor())).isEmpty();
   }
 
   @Test

@@ -99,6 +99,7 @@ record Convergence(
 
   private boolean isUnread(Read read, SentRecord record) {
     if (read.hasReceived(record)
+        || !read.getFilter().matchesRecord(record)
         || !record.isAcknowledged()
         || !record.getTopic().equals(read.getTopic())) {
       return false;

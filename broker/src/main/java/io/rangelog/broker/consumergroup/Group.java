@@ -1,5 +1,8 @@
 package io.rangelog.broker.consumergroup;
 
+import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.protocol.proto.Filter;
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.protocol.IntervalMap;
@@ -46,6 +49,9 @@ final class Group {
 
   boolean usesCheckpointStore;
 
+  /** Null until the first worker joins. */
+  @Nullable HeaderFilter filter;
+
   // Both describe a reset that no checkpoint store is known to have applied, or are 0.
   long resetGeneration;
   long resetId;
@@ -74,6 +80,7 @@ final class Group {
     GroupKey key = new GroupKey(snapshot.getTopicName(), cursor.topicId(), snapshot.getName());
     Group group = new Group(key, cursor, generations);
     group.usesCheckpointStore = snapshot.getUsesCheckpointStore();
+    group.filter = snapshot.getAwaitsFilter() ? null : HeaderFilter.fromProto(snapshot.getFilter());
     group.resetGeneration = snapshot.getResetGeneration();
     group.resetId = snapshot.getResetId();
     group.replacedResetIds.addAll(snapshot.getReplacedResetIdsList());
@@ -91,7 +98,9 @@ final class Group {
   }
 
   GroupSnapshot.Group toSnapshot() {
-    return GroupSnapshot.Group.newBuilder()
+    GroupSnapshot.Group.Builder snapshot = GroupSnapshot.Group.newBuilder();
+    encodeFilter().ifPresent(snapshot::setFilter);
+    return snapshot.setAwaitsFilter(filter == null)
         .setTopicName(key.topicName())
         .setName(key.name())
         .setCursor(encodeLine(line))
@@ -277,6 +286,7 @@ final class Group {
             .setCursor(encodeLine(line))
             .setUsesCheckpointStore(usesCheckpointStore)
             .setRebalancing(isRebalancing());
+    encodeFilter().ifPresent(summary::setFilter);
     for (GroupMember worker : workers.values()) {
       summary
           .addWorkersBuilder()
@@ -312,6 +322,10 @@ final class Group {
 
   private IntervalSet uniteKeys(Function<GroupMember, IntervalSet> getKeys) {
     return GroupMember.uniteKeys(workers.values(), getKeys);
+  }
+
+  private Optional<Filter> encodeFilter() {
+    return filter == null || filter.matchesAll() ? Optional.empty() : Optional.of(filter.toProto());
   }
 
   private ByteString encodeLine(IntervalMap<Long> positions) {

@@ -1,5 +1,6 @@
 package io.rangelog.broker.consumergroup;
 
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
@@ -24,6 +25,7 @@ final class GroupCoordinator {
   /** Stores keep the ID as a generation, and may hold those in a double. */
   private static final long MAX_RESET_ID = 1L << 53;
 
+  private final ShardContext<List<Outcome>> context;
   private final EventLoop loop;
   private final GroupTable table;
   private final Supplier<FeatureVersion> featureVersion;
@@ -37,6 +39,7 @@ final class GroupCoordinator {
   private EventLoop.@Nullable Timer tickTimer;
 
   GroupCoordinator(ShardContext<List<Outcome>> context, GroupTable table, RequestSender sender) {
+    this.context = context;
     this.loop = context.getLoop();
     this.table = table;
     this.featureVersion = context::getFeatureVersion;
@@ -133,6 +136,7 @@ final class GroupCoordinator {
               change
                   .setReset(body.getReset())
                   .setCreatesGroup(mayBeErased(key))
+.setAwaitsFilter(context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3))
                   .setResetId(loop.getRandom().nextLong(1, MAX_RESET_ID)),
               outcome -> {
                 // The planner drops a group with its topic.

@@ -1,5 +1,6 @@
 package io.rangelog.broker.consumergroup;
 
+import io.rangelog.protocol.HeaderFilter;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.IntervalSet;
@@ -98,6 +99,11 @@ final class GroupRequestValidator {
       return Optional.of(
           "worker name must have at most %d characters, and no control character"
               .formatted(GroupLimits.MAX_WORKER_NAME_LENGTH));
+    }
+    try {
+      var _ = HeaderFilter.fromProto(join.getFilter());
+    } catch (MalformedDataException e) {
+      return Optional.ofNullable(e.getMessage());
     }
     return join.getStartCursor().isEmpty()
         ? Optional.empty()

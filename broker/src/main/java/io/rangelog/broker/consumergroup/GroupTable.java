@@ -1,5 +1,6 @@
 package io.rangelog.broker.consumergroup;
 
+import io.rangelog.protocol.HeaderFilter;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.broker.consumergroup.proto.GroupCommand;
@@ -97,7 +98,7 @@ final class GroupTable {
           case HEARTBEAT -> applyHeartbeat(group, change.getHeartbeat());
           case RESET ->
               group == null && change.getCreatesGroup()
-                  ? createResetGroup(key, change.getReset(), change.getResetId())
+                  ? createResetGroup(key, change)
                   : resetGroup(group, change.getReset(), change.getResetId());
           case DELETE -> deleteGroup(group);
           case DROP -> dropGroup(group);
@@ -135,6 +136,7 @@ final class GroupTable {
       addGroup(group);
     }
     group.usesCheckpointStore = join.getUsesCheckpointStore();
+    group.filter = HeaderFilter.fromProto(join.getFilter());
     workerCount++;
     return Outcome.createJoined(
         group.addWorker(joinKey, join.getWorkerName(), join.getSessionTimeoutMillis()));
@@ -153,10 +155,18 @@ final class GroupTable {
     if (!group.getWorkers().isEmpty()
         && group.usesCheckpointStore != join.getUsesCheckpointStore()) {
       return Outcome.createRefusal(
-          GroupStatus.GROUP_STATUS_STORE_MISMATCH,
+          GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH,
           group.usesCheckpointStore
               ? "its workers use a checkpoint store, and this one has none"
               : "its workers use no checkpoint store, and this one has one");
+    }
+    HeaderFilter filter = HeaderFilter.fromProto(join.getFilter());
+    if (group.filter != null && !group.filter.equals(filter)) {
+      // The worker would skip records that the others need, or get records that they skip.
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH,
+          "its filter is '%s', and this worker's is '%s'; another filter needs another group"
+              .formatted(group.filter, filter));
     }
     return Outcome.OK;
   }
@@ -284,14 +294,16 @@ final class GroupTable {
     return outcome;
   }
 
-  private Outcome createResetGroup(GroupKey key, GroupRequest.Reset reset, long resetId) {
+  private Outcome createResetGroup(GroupKey key, GroupChange change) {
+    GroupRequest.Reset reset = change.getReset();
     Group group = new Group(key, decodeCursor(reset.getCursor()), generations::createGeneration);
     Outcome admission = checkNewGroup(group);
     if (!admission.isOk()) {
       return admission;
     }
     addGroup(group);
-    return resetGroup(group, reset, resetId);
+    group.filter = change.getAwaitsFilter() ? null : HeaderFilter.MATCH_ALL;
+    return resetGroup(group, reset, change.getResetId());
   }
 
   private Outcome deleteGroup(@Nullable Group group) {

@@ -1,5 +1,6 @@
 package io.rangelog.broker.consumergroup;
 
+import io.rangelog.protocol.proto.Filter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -288,6 +289,7 @@ class GroupShardTest {
     for (GroupRequest.Join.Builder join :
         List.of(
             valid.toBuilder().setSessionTimeoutMillis(0),
+ valid.toBuilder().setFilter(Filter.newBuilder().addConditions(Filter.Condition.getDefaultInstance())),
             valid.toBuilder().setWorkerName("line\nbreak"),
             valid.toBuilder().setStartCursor(encodeLine(slice)),
             valid.toBuilder().setStartCursor(ByteString.copyFromUtf8("damaged")))) {

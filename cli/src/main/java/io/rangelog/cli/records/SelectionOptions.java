@@ -1,5 +1,8 @@
 package io.rangelog.cli.records;
 
+import io.rangelog.protocol.HeaderFilter;
+import java.util.ArrayList;
+import java.util.List;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
@@ -10,7 +13,7 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code consume} that select records by time or key. */
+/** The options of {@code consume} that select records by time, key or headers. */
 final class SelectionOptions {
   @Option(
       names = "--until",
@@ -25,6 +28,12 @@ final class SelectionOptions {
   @Option(names = "--key-base64", paramLabel = "BASE64", description = "The same for a binary key.")
   private @Nullable String keyBase64;
 
+  @Option(
+      names = "--filter",
+      paramLabel = "NAME=VALUE[,VALUE...]",
+      description = "Read only the records with such a header. VALUE* is a prefix. Repeated filters must all match.")
+  private List<String> filters = new ArrayList<>();
+
   ConsumerOptions applySelection(ConsumerOptions options, StandardStreams streams) {
     Instant untilTime = Selections.parseTime("--until", until);
     if (untilTime != null && untilTime.isAfter(Instant.now())) {
@@ -33,6 +42,7 @@ final class SelectionOptions {
           .println("--until is in the future, so the output ends with the present records.");
     }
     return options
+        .withFilter(HeaderFilter.parseConditions(filters))
         .withUntil(untilTime)
         .withKey(Selections.parseKey("--key", key, "--key-base64", keyBase64));
   }

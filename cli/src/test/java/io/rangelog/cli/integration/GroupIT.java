@@ -75,6 +75,30 @@ class GroupIT {
   }
 
   @Test
+  void filterSelectsRecordsAndBelongsToItsGroup() throws IOException {
+    CLUSTER.runCommand("topic create alerts --ranges 1");
+    String line =
+        """
+        {"key":"k","value":"v","headers":[{"name":"type","value":"%s"},{"name":"hub","value":"%s"}]}
+        """;
+    String expected = line.formatted("late", "ams") + line.formatted("lost", "ath");
+    String input = line.formatted("late", "ber") + expected + line.formatted("scan", "ams");
+    assertThat(CLUSTER.tryCommand("produce alerts", input).exitCode()).isZero();
+    String consume = "consume alerts --until-end --filter type=late,lost --filter hub=a*";
+
+    assertThat(CLUSTER.runCommand(consume).output()).isEqualTo(expected);
+    assertThat(CLUSTER.runCommand(consume + " --group paging").output()).isEqualTo(expected);
+
+    assertThat(describeGroup("alerts paging").get("expiresInSeconds").isNull()).isTrue();
+    CLUSTER
+        .tryCommand("consume alerts --group paging", "")
+        .requireFailure("INVALID_ARGUMENT", "its filter is 'hub=a* and type=late,lost'");
+    CLUSTER
+        .tryCommand("consume alerts --filter late", "")
+        .requireFailure("INVALID_ARGUMENT", "expected NAME=VALUE");
+  }
+
+  @Test
   void survivorTakesOverTheKeysOfAKilledWorkerProcess() throws Exception {
     CLUSTER.runCommand("topic create parcels --ranges 1");
     Process process = CLUSTER.startProcess("consume parcels --group tracking");

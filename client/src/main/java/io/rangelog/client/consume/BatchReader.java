@@ -1,5 +1,7 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.client.ConsumerOptions;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
@@ -35,6 +37,9 @@ final class BatchReader {
   /** Null to return all keys. The cursor selects a hash, which other keys may share. */
   private final byte @Nullable [] key;
 
+  /** Brokers of release 0.2 deliver all records. */
+  private final HeaderFilter filter;
+
   private ArrayDeque<Item> takenItems = new ArrayDeque<>();
 
   /** The records already read from the first taken item. */
@@ -46,7 +51,9 @@ final class BatchReader {
   private CursorHistory cursor;
   private @Nullable RangelogException failure;
 
-  BatchReader(PrefetchQueue queue, ResolvedStart start, @Nullable ByteString key) {
+  BatchReader(PrefetchQueue queue, ResolvedStart start, ConsumerOptions options) {
+    ByteString key = options.key();
+    this.filter = options.filter();
     this.key = key == null ? null : key.toByteArray();
     this.queue = queue;
     this.endLine = findComparableEndLine(start);
@@ -150,7 +157,7 @@ final class BatchReader {
       }
       readRecordCount++;
       if ((!item.crossesEnd() || !isAboveEnd(delivery))
-          && matchesKey(delivery.getRecord())
+          && matchesKey(delivery.getRecord()) && filter.matchesRecord(delivery.getRecord())
           && (!hasMovedKeys || intervals.contains(delivery.getRecord().computeKeyHash()))) {
         records.add(new PolledRecord(origin, delivery.getPosition(), delivery.getRecord()));
       }

@@ -39,9 +39,9 @@ public final class ConsumerHandle implements MovableConsumer {
     this.loop = context.loop();
     this.queue = new PrefetchQueue(loop, halfBytes);
     this.start = start;
-    this.reader = new BatchReader(queue, start, options.key());
+    this.reader = new BatchReader(queue, start, options);
     this.fetcher =
-        new Fetcher(context, control, start, endResolver, queue, halfBytes, options.compression());
+        new Fetcher(context, control, start, endResolver, queue, halfBytes, options);
     this.onClose = onClose;
   }
 

@@ -1,5 +1,6 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.consume.SourceTable.Source;
 import io.rangelog.protocol.cursor.PositionLines;
 import java.util.Objects;
@@ -58,7 +59,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final LoopContext context;
   private final PrefetchQueue queue;
   private final long totalCreditBytes;
-  private final boolean compression;
+  private final ConsumerOptions options;
   private final boolean positionsOnly;
   private final FetchProgress progress;
   private final LagMeter lagMeter;
@@ -89,12 +90,12 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
       Function<ResolvedStart, CompletableFuture<IntervalMap<Long>>> endResolver,
       PrefetchQueue queue,
       long totalCreditBytes,
-      boolean compression) {
+      ConsumerOptions options) {
     this.context = context;
     this.endResolver = endResolver;
     this.queue = queue;
     this.totalCreditBytes = Math.min(totalCreditBytes, Limits.MAX_CREDIT_BYTES / 2);
-    this.compression = compression;
+    this.options = options;
     this.positionsOnly = start.positionsOnly();
     this.progress = new FetchProgress(start, queue);
     this.losses = new LossTracker(start, progress);
@@ -252,7 +253,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
               } else if (redirect.getOwnershipEnded()) {
                 unassignSource(intervals, source.route());
               } else {
-                if (returnedSources.contains(source)) {
+                if (redirect.getSaturated() || returnedSources.contains(source)) {
                   selector.avoidAddress(connection.getAddress());
                 }
                 assignSource(intervals, source.route(), source.triedAddresses());
@@ -353,7 +354,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   private ReplicaConnection openSession(String address, LagMeter lagMeter) {
-    return new ReplicaConnection(context, address, compression, lagMeter, this);
+    return new ReplicaConnection(context, address, options, lagMeter, this);
   }
 
   private void moveToOtherReplicas(ReplicaConnection connection) {

@@ -1,5 +1,8 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.protocol.WireVersion;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.common.SharedConnectionPool;
 import com.google.protobuf.MessageLite;
 import io.rangelog.client.common.LoopContext;
@@ -58,6 +61,7 @@ final class ReplicaConnection implements ConnectionHandler {
   /** What the broker may still send. Negative after a frame that exceeded it. */
   private long creditBytes;
 
+  private HeaderFilter unsentFilter;
   private long checkedFrameCount;
   private long checkedPartialReadCount;
   private long checkedBacklogBytes;
@@ -66,8 +70,9 @@ final class ReplicaConnection implements ConnectionHandler {
   private boolean hasDelivery;
   private boolean slowHandshakeReported;
 
-  ReplicaConnection(LoopContext context, String address, boolean compression, LagMeter lagMeter, Listener listener) {
+  ReplicaConnection(LoopContext context, String address, ConsumerOptions options, LagMeter lagMeter, Listener listener) {
     this.lagMeter = lagMeter;
+    this.unsentFilter = options.filter();
     this.context = context;
     this.address = address;
     this.listener = listener;
@@ -76,7 +81,7 @@ final class ReplicaConnection implements ConnectionHandler {
     Hello hello =
         Hello.newBuilder()
             .setKind(ConnectionKind.CLIENT_CONSUME)
-            .setAcceptsCompression(compression)
+            .setAcceptsCompression(options.compression())
             .build();
     this.poolEntry = context.consumeConnections().getOrConnect(address, hello, lagMeter.isLagging());
     this.sharedConnection = poolEntry.getConnection();
@@ -101,13 +106,16 @@ final class ReplicaConnection implements ConnectionHandler {
   }
 
   void sendSubscription(long streamId, IntervalMap<Long> positions, boolean positionsOnly) {
-    sendRequest(
-        FrameType.SUBSCRIBE,
+    Subscribe.Builder request =
         Subscribe.newBuilder()
             .setStreamId(streamId)
             .addAllPositions(FetchProgress.toProto(positions))
-            .setPositionsOnly(positionsOnly)
-            .build());
+            .setPositionsOnly(positionsOnly);
+    if (!unsentFilter.matchesAll() && connection.getWireVersion() >= WireVersion.V0_3) {
+      request.setFilter(unsentFilter.toProto());
+      unsentFilter = HeaderFilter.MATCH_ALL;
+    }
+    sendRequest(FrameType.SUBSCRIBE, request.build());
   }
 
   boolean needsCredit(long targetBytes) {

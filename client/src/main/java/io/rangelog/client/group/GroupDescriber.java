@@ -1,5 +1,8 @@
 package io.rangelog.client.group;
 
+import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.client.GroupDescription.Lag;
+import java.util.function.Function;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupDescription;
@@ -85,17 +88,41 @@ final class GroupDescriber {
                 end ->
                     end.isEmpty()
                         ? upperBound
-                        : new LagProbe(
-                                context,
-                                group,
-                                cursor,
-                                end.get(),
-                                slices,
-                                nowNanos,
-                                topic.getSettings())
-                            .measureLag());
+                        : probeLag(
+                            HeaderFilter.fromProto(summary.getFilter()),
+                            end.get(),
+                            filter -> new LagProbe(context, group, cursor, end.get(), filter, slices, nowNanos, topic.getSettings())));
     lanes.set(lane, lag);
     return lag;
+  }
+
+  /** A cursor expires with any record after it, but only the matching records are a lag. */
+  private static CompletableFuture<Measurement> probeLag(
+      HeaderFilter filter, TopicEnd end, Function<HeaderFilter, LagProbe> startProbe) {
+    return startProbe
+        .apply(HeaderFilter.MATCH_ALL)
+        .measureLag()
+        .thenCompose(
+            unfiltered -> {
+              Lag bound = unfiltered.lag();
+              if (filter.matchesAll() || bound.expired() || bound.timeUntilExpiry().isEmpty()) {
+                return CompletableFuture.completedFuture(unfiltered);
+              }
+              // A filter would reveal headers to a token without the consume right.
+              return end.positionsOnly()
+                  ? CompletableFuture.completedFuture(combineLags(unfiltered, /* exact= */ false, bound))
+                  : startProbe
+                      .apply(filter)
+                      .measureLag()
+                      .thenApply(filtered -> combineLags(filtered, filtered.lag().exact(), bound));
+            });
+  }
+
+  private static Measurement combineLags(Measurement measured, boolean exact, Lag unfiltered) {
+    Lag lag = measured.lag();
+    return new Measurement(
+        new Lag(lag.duration(), exact, unfiltered.timeUntilExpiry(), lag.expired()),
+        measured.unreadLine());
   }
 
   /** The line is empty if some keys are unavailable, which must not hide the groups. */
@@ -152,7 +179,8 @@ final class GroupDescriber {
                         worker.getKeyShare(),
                         computeCursorAge(worker, measurement.unreadLine(), nowNanos)))
             .toList(),
-        measurement.lag());
+        measurement.lag(),
+        HeaderFilter.fromProto(summary.getFilter()));
   }
 
   private Duration computeCursorAge(

@@ -55,7 +55,7 @@ record GroupId(String topic, long topicId, String name) {
           case GROUP_STATUS_NOT_FOUND -> ErrorCode.GROUP_NOT_FOUND;
           case GROUP_STATUS_NOT_EMPTY -> ErrorCode.GROUP_NOT_EMPTY;
           case GROUP_STATUS_LIMIT_EXCEEDED -> ErrorCode.GROUP_LIMIT_EXCEEDED;
-          case GROUP_STATUS_STORE_MISMATCH -> ErrorCode.INVALID_ARGUMENT;
+          case GROUP_STATUS_OPTIONS_MISMATCH -> ErrorCode.INVALID_ARGUMENT;
           case GROUP_STATUS_HISTORY_MISMATCH -> ErrorCode.CURSOR_DIVERGED;
           case GROUP_STATUS_OK, GROUP_STATUS_FENCED, UNRECOGNIZED -> ErrorCode.INTERNAL;
         };

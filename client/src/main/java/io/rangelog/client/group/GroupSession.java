@@ -96,6 +96,9 @@ final class GroupSession implements Ticker.Listener {
                     && (options.start() instanceof StartPosition.Latest
                         || options.start() instanceof StartPosition.AtTime))
             .setStartCursor(startCursor);
+    if (!options.consumerOptions().filter().matchesAll()) {
+      join.setFilter(options.consumerOptions().filter().toProto());
+    }
     Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(
         GroupRequest.newBuilder().setJoin(join),

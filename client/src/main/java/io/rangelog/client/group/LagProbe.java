@@ -1,5 +1,6 @@
 package io.rangelog.client.group;
 
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
@@ -78,6 +79,7 @@ final class LagProbe {
       GroupId group,
       TopicCursor cursor,
       TopicEnd topicEnd,
+      HeaderFilter filter,
       List<IntervalSet> workerSlices,
       long nowNanos,
       TopicSettings settings) {
@@ -101,7 +103,7 @@ final class LagProbe {
                         PositionLines.raiseLine(startLine, endLine),
                         positionsOnly,
                         /* stopsAtFork= */ false),
-                    OPTIONS);
+                    OPTIONS.withFilter(filter));
     this.consumer = consumerFactory.apply(line);
   }
 

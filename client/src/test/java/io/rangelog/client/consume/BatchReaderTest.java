@@ -1,5 +1,6 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.client.ConsumerOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +32,7 @@ class BatchReaderTest {
         new BatchReader(
                 queue,
                 new ResolvedStart("parcels", createCursor(0), null),
-                ByteString.copyFromUtf8("parcel-1"))
+                ConsumerOptions.createDefault().withKey("parcel-1".getBytes(UTF_8)))
             .readBatch(10);
 
     assertThat(batch).map(ConsumerRecord::getAppendTimeNanos).containsExactly(1L, 4L);
@@ -44,7 +45,7 @@ class BatchReaderTest {
     PrefetchQueue queue = createQueue(List.of("parcel-1", "parcel-2"));
     queue.markEnded(null);
     BatchReader reader =
-        new BatchReader(queue, new ResolvedStart("parcels", createCursor(0), null), null);
+        new BatchReader(queue, new ResolvedStart("parcels", createCursor(0), null), ConsumerOptions.createDefault());
     assertThat(reader.readBatch(1)).hasSize(1);
 
     reader.close(new RangelogException(ErrorCode.CLOSED, "the consumer is closed"));

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.checker;
 
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.KeyLogs;
@@ -19,7 +20,7 @@ final class DurabilityChecker {
   static void checkHistory(History history, KeyLogs logs, long endNanos) {
     Map<HistoryTopic, Set<SentRecord>> finalRecords = new HashMap<>();
     for (Read read : history.getReads()) {
-      if (read.getStart() instanceof Read.Earliest && !read.getEnds().isEmpty()) {
+      if (read.getStart() instanceof Read.Earliest && read.getFilter() == ReadFilter.ALL && !read.getEnds().isEmpty()) {
         // The last such read of a topic is the one after the faults.
         finalRecords.put(
             read.getTopic(),

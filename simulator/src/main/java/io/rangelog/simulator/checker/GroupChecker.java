@@ -64,7 +64,7 @@ final class GroupChecker {
   /** With short retention, the group may have polled records that no other reader has. */
   private void collectLogs(KeyLogs logs) {
     for (List<SentRecord> log : logs.getLogs(group.getRead().getTopic())) {
-      log.forEach(record -> getKey(record).log.put(logs.getPosition(record), record));
+      log.stream().filter(group.getRead().getFilter()::matchesRecord).forEach(record -> getKey(record).log.put(logs.getPosition(record), record));
     }
     for (GroupHistory.Event event : group.getEvents()) {
       if (event instanceof GroupHistory.Poll poll) {
@@ -79,7 +79,9 @@ final class GroupChecker {
     batchesByWorker.computeIfAbsent(batch.worker(), _ -> new ArrayList<>()).add(batch);
     for (Delivery delivery : batch.deliveries()) {
       KeyState key = getKey(delivery.record());
-
+      if (!group.getRead().getFilter().matchesRecord(delivery.record())) {
+        throw createViolation(batch, "returned " + delivery + ", which its filter excludes");
+      }
       if (batch.generation() < key.generation) {
         throw createViolation(
             batch, "returned " + delivery + " after generation " + key.generation + " had its key");

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * I7: a delivery advances only through positions that the stream owns and the replica holds, and
- * carries exactly the stream's records of those positions.
+ * carries exactly the stream's matching records of those positions.
  */
 final class SubscriptionChecker implements ClusterListener {
   private final ClusterModel model;
@@ -55,7 +55,7 @@ final class SubscriptionChecker implements ClusterListener {
       }
       for (Occurrence occurrence :
           stream.findOccurrences(subscription.interval(), afterPosition, lastBlockPosition)) {
-        expected.add(new DeliveredRecord(occurrence.record(), occurrence.position()));
+        if (subscription.filter().matchesRecord(occurrence.record())) {expected.add(new DeliveredRecord(occurrence.record(), occurrence.position()));}
       }
     }
     expected.sort(Comparator.comparingLong(DeliveredRecord::position));

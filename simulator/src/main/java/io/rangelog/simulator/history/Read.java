@@ -43,6 +43,7 @@ public final class Read {
   private final List<Step> steps = new ArrayList<>();
   private final List<End> ends = new ArrayList<>();
   private final BitSet receivedIds = new BitSet();
+  private ReadFilter filter = ReadFilter.ALL;
   private long resolvedNanos = History.NEVER;
   private long expiredNanos = History.NEVER;
 
@@ -56,6 +57,15 @@ public final class Read {
   /** Records that the start has become a cursor. Only the first call counts. */
   public void markResolved(long nowNanos) {
     resolvedNanos = Math.min(resolvedNanos, nowNanos);
+  }
+
+  /** Must precede the first step. */
+  public void setFilter(ReadFilter filter) {
+    this.filter = filter;
+  }
+
+  public ReadFilter getFilter() {
+    return filter;
   }
 
   public void addStep(Step step) {
@@ -114,6 +124,6 @@ public final class Read {
 
   @Override
   public String toString() {
-    return "read %s (%s at %d ns)".formatted(name, start, startedNanos);
+    return "read %s (%s at %d ns, filter %s)".formatted(name, start, startedNanos, filter);
   }
 }

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.history;
 
+import io.rangelog.client.Header;
 import io.rangelog.protocol.Hashes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -40,6 +41,7 @@ public final class SentRecord {
   private final int valueBytes;
   private final List<Send> sends = new ArrayList<>(1);
   private long acknowledgedNanos = History.NEVER;
+  private boolean hasHeaders;
   private boolean refusedForSpace;
   private boolean refusedForSpans;
   private boolean refusedForLostState;
@@ -69,6 +71,18 @@ public final class SentRecord {
     }
     ByteBuffer.wrap(value).putInt(id);
     return value;
+  }
+
+  /** Returns headers that depend on the ID. Either all sends of a record have them, or none. */
+  public List<Header> attachHeaders() {
+    hasHeaders = true;
+    return List.of(
+        new Header("a", Integer.toString(id % 20).getBytes(StandardCharsets.UTF_8)),
+        new Header("b", Integer.toString(id % 3).getBytes(StandardCharsets.UTF_8)));
+  }
+
+  public boolean hasHeaders() {
+    return hasHeaders;
   }
 
   /** Records the start of a send call, and returns its index for {@link #finishSend}. */

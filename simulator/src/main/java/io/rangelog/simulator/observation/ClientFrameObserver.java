@@ -1,5 +1,7 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.simulator.history.ReadFilter;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
@@ -46,6 +48,7 @@ public final class ClientFrameObserver implements FrameObserver {
     final Map<Long, IntervalMap<StreamPosition>> subscriptionsBySessionId = new HashMap<>();
     final Map<Long, Barrier> barriersByRequestId = new HashMap<>();
     final Map<Long, Set<Long>> streamIdsBySessionId = new HashMap<>();
+    final Map<Long, ReadFilter> filtersBySessionId = new HashMap<>();
     long requestSessionId;
     long responseSessionId;
 
@@ -156,6 +159,7 @@ public final class ClientFrameObserver implements FrameObserver {
 
   private void recordSubscribe(Frame frame) {
     Subscribe subscribe = Messages.parse(Subscribe.parser(), frame.payload());
+    getState(frame).filtersBySessionId.computeIfAbsent(getSessionId(frame), _ -> ReadFilter.fromHeaderFilter(HeaderFilter.fromProto(subscribe.getFilter())));
     getSubscribedStreamIds(frame).add(subscribe.getStreamId());
     for (IntervalPosition entry : subscribe.getPositionsList()) {
       getSubscriptions(frame)
@@ -194,11 +198,12 @@ public final class ClientFrameObserver implements FrameObserver {
           delivery.getIntervals(),
           state);
     }
+    ReadFilter filter = getState(frame).filtersBySessionId.getOrDefault(getSessionId(frame), ReadFilter.ALL);
     List<Subscription> subscriptions = new ArrayList<>();
     for (HashInterval interval : delivery.getIntervals()) {
       for (IntervalMap.Entry<StreamPosition> entry : state.getEntries(interval)) {
         long streamId = entry.value().streamId();
-        subscriptions.add(new Subscription(entry.interval(), streamId, entry.value().position()));
+        subscriptions.add(new Subscription(entry.interval(), streamId, entry.value().position(), filter));
         state.put(entry.interval(), new StreamPosition(streamId, throughPosition));
       }
     }

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.HashInterval;
@@ -13,7 +14,7 @@ import java.util.List;
 /** Receives cluster events. The {@link ClusterModel} includes each event before it is published. */
 public interface ClusterListener {
   /** The part of a delivery that one subscription asked for. */
-  record Subscription(HashInterval interval, long streamId, long afterPosition) {}
+  record Subscription(HashInterval interval, long streamId, long afterPosition, ReadFilter filter) {}
 
   /** A record in a delivery. */
   record DeliveredRecord(SentRecord record, long position) {}

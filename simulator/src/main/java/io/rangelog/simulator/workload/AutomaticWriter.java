@@ -25,7 +25,7 @@ final class AutomaticWriter extends Writer {
         producer ->
             sendBurst(
                 session,
-                registerSender(WorkloadSender.createAutomatic(session, producer)),
+                registerSender(new WorkloadSender(session, record -> producer.trySend(record.encodeKey(), record.encodeValue(), record.attachHeaders()))),
                 name + "#" + ++producerCount));
   }
 

@@ -45,6 +45,7 @@ final class GroupApplication {
     Read.Start start = Draws.drawChance(random, 0.7) ? new Read.Earliest() : new Read.Latest();
     this.group = history.createGroup(topic, name, random.nextBoolean(), start, nowNanos);
     this.style = ReaderStyle.draw(random);
+    group.getRead().setFilter(style.filter());
     this.irregularityProbability = random.nextDouble(0.1);
     this.maxLifetimeNanos = Draws.drawNanos(random, 3_000, 200_000);
   }
@@ -91,6 +92,7 @@ final class GroupApplication {
     return history.getRecords().stream()
         .filter(record -> !isExpired() && !group.hasProcessed(record) && record.isAcknowledged())
         .filter(record -> record.getTopic().equals(read.getTopic()))
+        .filter(read.getFilter()::matchesRecord)
         .filter(record -> !read.mayStartAfter(record, 0, nowNanos))
         .findFirst()
         .map(record -> group + " lacks " + record);
@@ -190,7 +192,7 @@ final class GroupApplication {
             .withSessionTimeout(Duration.ofMillis(random.nextLong(1_000, 5_000)))
             .withProcessingTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 10_000)))
             .withConsumerOptions(
-                ConsumerOptions.createDefault().withPrefetchBytes(style.prefetchBytes()));
+                style.createOptions());
     return group.usesStore() ? options.withCheckpointStore(new FailingStore()) : options;
   }
 

@@ -57,7 +57,7 @@ final class OutboxWriter extends Writer {
 
   private CompletableFuture<SendResult> sendRow(SequencedProducer producer, SentRecord row) {
     long sequence = Objects.requireNonNull(sequences.get(row));
-    return producer.trySend(sequence, row.encodeKey(), row.encodeValue());
+    return producer.trySend(sequence, row.encodeKey(), row.encodeValue(), row.attachHeaders());
   }
 
   private void sendBurst(ClientSession session, WorkloadSender sender) {

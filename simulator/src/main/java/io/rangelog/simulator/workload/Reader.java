@@ -96,6 +96,7 @@ final class Reader implements Application {
   /** Returns whether {@code record}, the last of its key, was processed or can no longer be. */
   boolean hasReceived(SentRecord record) {
     return stage == Stage.FINISHED
+        || !style.filter().matchesRecord(record)
         || workers.stream()
             .anyMatch(worker -> record.equals(worker.findLastRecord(record.getKey())));
   }
@@ -142,6 +143,7 @@ final class Reader implements Application {
   private void startRead(ClientSession session) {
     Read.Start start = drawStart(session);
     Read read = history.createRead(topic, name + "#" + reads.size(), start, session.getNowNanos());
+    read.setFilter(style.filter());
     reads.add(read);
     resolveStart(session, read, start);
   }
@@ -204,7 +206,7 @@ final class Reader implements Application {
       workers.add(new SliceWorker(current, index));
       workers
           .getLast()
-          .start(new ConsumerOptions(stopAtEnd, style.prefetchBytes(), /* compression= */ false));
+          .start(style.createOptions().withStopAtEnd(stopAtEnd));
     }
     if (style.maxLifetimeNanos() > 0) {
       scheduleInGeneration(

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.checker;
 
+import io.rangelog.simulator.history.ReadFilter;
 import static io.rangelog.simulator.checker.Violations.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,7 +103,7 @@ class InvariantCheckerTest {
   }
 
   private void deliverThrough(int brokerId, long position, DeliveredRecord... records) {
-    List<Subscription> subscriptions = List.of(new Subscription(HashInterval.ALL, 1, 0));
+    List<Subscription> subscriptions = List.of(new Subscription(HashInterval.ALL, 1, 0, ReadFilter.ALL));
     model.publish(
         listener -> listener.onDelivery(brokerId, subscriptions, position, List.of(records)));
   }

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.observation.Hosts;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,6 +97,27 @@ class GroupSessionTest {
     assertThat(describeGroup().workers())
         .map(worker -> worker.name() + " " + worker.cursorAge().plusMillis(500).toSeconds())
         .containsExactly("blocked 12", "idle 0");
+  }
+
+  /** One connection would get only 256 answers per round trip between the brokers. */
+  @Test
+  void thousandWorkersOfOneClientKeepTheirSessionsWhileAnswersAreSlow() {
+    RangelogClient client = run.createClient(config -> config).getSession().client();
+    for (int index = 0; index < 1000; index++) {
+      var _ = client.joinGroupAsync(topic, GROUP + index / 20, DEFAULTS);
+      run.runFor(Duration.ofMillis(2));
+    }
+    run.runFor(Duration.ofSeconds(2));
+    FrameRules.Rule joins =
+        run.getFrameRules().record(frame -> Frames.parseRequest(frame).getGroupRequest().hasJoin());
+
+    for (int brokerId = 0; brokerId < 3; brokerId++) {
+      run.getNetwork().setExtraLatency(Hosts.formatBrokerHost(brokerId), 70_000_000);
+    }
+    run.runFor(Duration.ofSeconds(10));
+
+    assertThat(joins.hasMatched()).isFalse();
+    assertThat(run.await(admin.listGroupsAsync(topic))).flatMap(GroupDescription::workers).hasSize(1000);
   }
 
   private GroupDescription describeGroup() {

@@ -94,11 +94,11 @@ class ReplicaSelectionTest {
     producer.sendBacklog(60);
     run.runFor(Duration.ofSeconds(5));
     ClientHost host = run.createClient(config -> config.setRack(run.getScenario().getRack(0)));
-    run.getNetwork().setIncomingBandwidth(host.getHost(), 256 << 10);
+    run.getNetwork().setIncomingBandwidth(host.getHost(), 160 << 10);
     FrameRules.Rule subscriptions = run.getFrameRules().record(Frames.hasType(FrameType.SUBSCRIBE));
 
     List<TestConsumer> consumers =
-        Stream.of(1L, 1L << 24, 1L << 24, 1L << 24)
+        Stream.of(1L, 160_000L, 160_000L, 160_000L)
             .map(bytes -> new TestConsumer(run, host, StartPosition.earliest(), DEFAULTS.withPrefetchBytes(bytes)))
             .toList();
     run.waitUntil("the backlog", () -> consumers.getLast().hasReceived(producer.getRecords().getLast()));
