@@ -69,12 +69,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final ReadReplicaSelector selector;
   private final SourceTable sources = new SourceTable();
 
-  /** The sessions that a return has opened. Intervals move to one only once it is open. */
-  private final Set<ReplicaConnection> probes = new HashSet<>();
-
-  /** The sources that the latest return has created. */
-  private final Set<Source> returnedSources = new HashSet<>();
-
+  private final List<ReplicaProbe> probes = new ArrayList<>();
   private long nextReturnNanos;
   private LossTracker losses;
   private long tickCount;
@@ -102,7 +97,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     this.lagMeter = new LagMeter(context.loop(), /* startPosition= */ 0);
     this.selector =
         new ReadReplicaSelector(
-            context, progress.getUnfinishedIntervals(), lagMeter, address -> connections.containsKey(address) && !probes.contains(connections.get(address)));
+            context, progress.getUnfinishedIntervals(), lagMeter, connections::containsKey);
     this.locator = new Locator(context.loop(), control, start, progress, this);
   }
 
@@ -156,9 +151,10 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     lagMeter.onTick();
     if (lagMeter.isReplaying() != wasReplaying || context.loop().getMonotonicNanos() - nextReturnNanos >= 0) {
       scheduleReturn();
-      returnedSources.clear();
-      returnToPreferredReplicas(address -> true);
+      probePreferredReplicas();
     }
+    probes.forEach(ReplicaProbe::onTick);
+    probes.stream().filter(ReplicaProbe::isFinished).toList().forEach(this::finishProbe);
     locator.onTick(context.network().getMaxUsualHandshakeNanos());
     if (++tickCount % IDLE_CHECK_TICK_COUNT == 0) {
       closeUnusedConnections();
@@ -223,9 +219,6 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
                 connection.sendSubscription(
                     source.route().getStreamId(), progress.getPositions(intervals), positionsOnly));
     grantCredit(connection, Math.max(MIN_INITIAL_SHARE_COUNT, connections.size()));
-    if (probes.remove(connection)) {
-      returnToPreferredReplicas(connection.getAddress()::equals);
-    }
   }
 
   @Override
@@ -253,7 +246,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
               } else if (redirect.getOwnershipEnded()) {
                 unassignSource(intervals, source.route());
               } else {
-                if (redirect.getSaturated() || returnedSources.contains(source)) {
+                if (redirect.getSaturated()) {
                   selector.avoidAddress(connection.getAddress());
                 }
                 assignSource(intervals, source.route(), source.triedAddresses());
@@ -272,14 +265,12 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     LOG.debug("Consume connection to {} closed: {}", connection.getAddress(), reason);
     connections.remove(connection.getAddress());
     moveToOtherReplicas(connection);
-    probes.remove(connection);
   }
 
   @Override
   public void onResourceExhausted(ReplicaConnection connection, String reason) {
     // The broker is not suspected, which would make the client replace its control connection.
     connections.remove(connection.getAddress());
-    probes.remove(connection);
     reassignSources(connection);
     // A consumer that was once admitted waits for a free connection instead.
     if (!hasConnected && ++refusalCount == MAX_REFUSAL_COUNT) {
@@ -296,32 +287,39 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   /** Undoes failovers, which would otherwise leave a restarted broker without consumers. */
-  private void returnToPreferredReplicas(Predicate<String> isTarget) {
-    Map<Source, IntervalSet> moves = new LinkedHashMap<>();
+  private void probePreferredReplicas() {
+    Map<String, Map<Source, IntervalSet>> sourcesByTarget = new LinkedHashMap<>();
     sources
         .groupSources(progress.getUnfinishedIntervals(), source -> source.connection() != null)
         .forEach(
             (source, intervals) ->
                 selector
                     .findPreferredAddress(source.route())
-                    .filter(isTarget)
-                    .map(address -> getOrProbe(address, intervals))
-                    .filter(target -> target.isOpen() && target != source.connection())
-                    .map(target -> new Source(target, source.route(), List.of()))
-                    .ifPresent(moved -> moves.merge(moved, intervals, IntervalSet::union)));
-    unsubscribeIntervals(moves.values().stream().reduce(IntervalSet.EMPTY, IntervalSet::union));
-    moves.forEach(
-        (moved, intervals) -> {
-          String address = Objects.requireNonNull(moved.connection()).getAddress();
-          returnedSources.add(subscribeAt(address, intervals, moved.route(), List.of()));
-        });
+                    .filter(source::isReadElsewhere)
+                    .map(target -> sourcesByTarget.computeIfAbsent(target, unused -> new LinkedHashMap<>()))
+                    .ifPresent(moved -> moved.put(source, intervals)));
+    sourcesByTarget.forEach(
+        (target, moved) ->
+            probes.add(
+                new ReplicaProbe(
+                    progress,
+                    moved,
+                    /* needsDelivery= */ !lagMeter.isReplaying(),
+                    listener -> new ReplicaConnection(context, target, options, lagMeter.copy(), listener))));
   }
 
-  private ReplicaConnection getOrProbe(String address, IntervalSet intervals) {
-    if (!connections.containsKey(address)) {
-      probes.add(getOrConnect(address, intervals));
-    }
-    return getOrConnect(address, intervals);
+  private void finishProbe(ReplicaProbe probe) {
+    Map<Source, IntervalSet> moved =
+        sources.groupSources(
+            progress.getUnfinishedIntervals(),
+            source ->
+                source.isReadElsewhere(probe.getAddress())
+                    && probe.servesStream(source.route().getStreamId()));
+    unsubscribeIntervals(moved.values().stream().reduce(IntervalSet.EMPTY, IntervalSet::union));
+    moved.forEach(
+        (source, intervals) -> subscribeAt(probe.getAddress(), intervals, source.route(), List.of()));
+    probes.remove(probe);
+    probe.close();
   }
 
   private void unsubscribeIntervals(IntervalSet intervals) {
@@ -358,10 +356,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   private void moveToOtherReplicas(ReplicaConnection connection) {
-    // A suspicion replaces the control connection, which a broker that is still down is not worth.
-    if (!probes.contains(connection) || !sources.groupSources(connection).isEmpty()) {
-      context.brokers().markSuspected(connection.getAddress());
-    }
+    context.brokers().markSuspected(connection.getAddress());
     reassignSources(connection);
   }
 
@@ -385,18 +380,16 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     }
   }
 
-  private Source subscribeAt(
+  private void subscribeAt(
       String address, IntervalSet intervals, StreamRoute route, List<String> triedAddresses) {
     ReplicaConnection connection = getOrConnect(address, intervals);
     List<String> nowTriedAddresses = new ArrayList<>(triedAddresses);
     nowTriedAddresses.add(address);
-    Source source = new Source(connection, route, nowTriedAddresses);
-    sources.setSource(intervals, source);
+    sources.setSource(intervals, new Source(connection, route, nowTriedAddresses));
     if (connection.isOpen()) {
       connection.sendSubscription(
           route.getStreamId(), progress.getPositions(intervals), positionsOnly);
     }
-    return source;
   }
 
   private void unassignSource(IntervalSet intervals, StreamRoute lastRoute) {
@@ -419,13 +412,13 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private void closeConnections() {
     connections.values().forEach(ReplicaConnection::close);
     connections.clear();
+    probes.forEach(ReplicaProbe::close);
     probes.clear();
   }
 
   private void closeUnusedConnections() {
     List<ReplicaConnection> unused = new ArrayList<>(connections.values());
     unused.removeAll(sources.listConnections(progress.getUnfinishedIntervals()));
-    unused.removeAll(probes);
     for (ReplicaConnection connection : unused) {
       connection.close();
       connections.remove(connection.getAddress());

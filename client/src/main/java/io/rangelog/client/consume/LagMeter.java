@@ -28,6 +28,10 @@ final class LagMeter {
     this.lagging = loop.getWallClockNanos() - startPosition > MIN_LAGGING_LAG_NANOS;
   }
 
+  LagMeter copy() {
+    return new LagMeter(loop, lagging ? 0 : loop.getWallClockNanos());
+  }
+
   /** Returns whether {@code delivery} belongs to a backlog. */
   boolean addDelivery(Delivery delivery) {
     long lagNanos = Math.max(0, loop.getWallClockNanos() - delivery.getThroughPosition());

@@ -22,7 +22,11 @@ final class SourceTable {
    * @param triedAddresses the replicas of {@code route} that were used, the current one included
    */
   record Source(
-      @Nullable ReplicaConnection connection, StreamRoute route, List<String> triedAddresses) {}
+      @Nullable ReplicaConnection connection, StreamRoute route, List<String> triedAddresses) {
+    boolean isReadElsewhere(String address) {
+      return connection != null && !connection.getAddress().equals(address);
+    }
+  }
 
   private final IntervalMap<Source> sources = new IntervalMap<>();
 
