@@ -82,7 +82,7 @@ public final class ConsumerHandle implements MovableConsumer {
 
   @Override
   public boolean tryMoveTo(IntervalMap<Long> line) {
-    if (start.endLine() != null) {
+    if (start.endLine() != null || queue.hasEnded()) {
       return false;
     }
     IntervalSet keptKeys = reader.moveTo(line);

@@ -39,7 +39,7 @@ final class PrefetchQueue {
   /** Counts deliveries until a poll has returned all of their records. */
   private long bufferedBytes;
 
-  private boolean ended;
+  private volatile boolean ended;
   private @Nullable RangelogException failure;
   private @Nullable Runnable readinessCallback;
   private @Nullable Runnable spaceCallback;
@@ -149,6 +149,10 @@ final class PrefetchQueue {
     } finally {
       lock.unlock();
     }
+  }
+
+  boolean hasEnded() {
+    return ended;
   }
 
   /** Returns whether the end was reached without an error, and all items were taken. */
