@@ -51,6 +51,7 @@ final class ReplicaConnection implements ConnectionHandler {
   private final LoopContext context;
   private final String address;
   private final Listener listener;
+  private final HeaderFilter filter;
   private final LagMeter lagMeter;
   private final SharedConnectionPool.Entry poolEntry;
   private final SharedConnection sharedConnection;
@@ -61,7 +62,6 @@ final class ReplicaConnection implements ConnectionHandler {
   /** What the broker may still send. Negative after a frame that exceeded it. */
   private long creditBytes;
 
-  private HeaderFilter unsentFilter;
   private long checkedFrameCount;
   private long checkedPartialReadCount;
   private long checkedBacklogBytes;
@@ -72,7 +72,7 @@ final class ReplicaConnection implements ConnectionHandler {
 
   ReplicaConnection(LoopContext context, String address, ConsumerOptions options, LagMeter lagMeter, Listener listener) {
     this.lagMeter = lagMeter;
-    this.unsentFilter = options.filter();
+    this.filter = options.filter();
     this.context = context;
     this.address = address;
     this.listener = listener;
@@ -111,9 +111,8 @@ final class ReplicaConnection implements ConnectionHandler {
             .setStreamId(streamId)
             .addAllPositions(FetchProgress.toProto(positions))
             .setPositionsOnly(positionsOnly);
-    if (!unsentFilter.matchesAll() && connection.getWireVersion() >= WireVersion.V0_3) {
-      request.setFilter(unsentFilter.toProto());
-      unsentFilter = HeaderFilter.MATCH_ALL;
+    if (!filter.matchesAll() && connection.getWireVersion() >= WireVersion.V0_3) {
+      request.setFilter(filter.toProto());
     }
     sendRequest(FrameType.SUBSCRIBE, request.build());
   }

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.workload;
 
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.CheckpointStore;
 import io.rangelog.client.ConsumerOptions;
@@ -39,13 +40,13 @@ final class GroupApplication {
   private @Nullable GroupDescription finalDescription;
 
   GroupApplication(
-      RandomGenerator random, History history, HistoryTopic topic, String name, long nowNanos) {
+      RandomGenerator random, History history, HistoryTopic topic, String name, boolean mayFilter, long nowNanos) {
     this.random = random;
     this.history = history;
     Read.Start start = Draws.drawChance(random, 0.7) ? new Read.Earliest() : new Read.Latest();
     this.group = history.createGroup(topic, name, random.nextBoolean(), start, nowNanos);
     this.style = ReaderStyle.draw(random);
-    group.getRead().setFilter(style.filter());
+    group.getRead().setFilter(mayFilter ? style.filter() : ReadFilter.ALL);
     this.irregularityProbability = random.nextDouble(0.1);
     this.maxLifetimeNanos = Draws.drawNanos(random, 3_000, 200_000);
   }
@@ -192,7 +193,7 @@ final class GroupApplication {
             .withSessionTimeout(Duration.ofMillis(random.nextLong(1_000, 5_000)))
             .withProcessingTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 10_000)))
             .withConsumerOptions(
-                style.createOptions());
+                style.createOptions().withFilter(group.getRead().getFilter().toHeaderFilter()));
     return group.usesStore() ? options.withCheckpointStore(new FailingStore()) : options;
   }
 
