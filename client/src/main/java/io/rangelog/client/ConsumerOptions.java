@@ -1,10 +1,10 @@
 package io.rangelog.client;
 
-import io.rangelog.protocol.HeaderFilter;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.Limits;
 import java.time.Instant;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,13 @@ public record ConsumerOptions(
     }
   }
 
-  public ConsumerOptions(boolean stopAtEnd, long prefetchBytes, boolean compression, @Nullable Instant until, @Nullable ByteString key, @Nullable Cursor end) {
+  public ConsumerOptions(
+      boolean stopAtEnd,
+      long prefetchBytes,
+      boolean compression,
+      @Nullable Instant until,
+      @Nullable ByteString key,
+      @Nullable Cursor end) {
     this(stopAtEnd, prefetchBytes, compression, until, key, end, HeaderFilter.MATCH_ALL);
   }
 
@@ -82,7 +88,8 @@ public record ConsumerOptions(
         compression,
         until,
         newKey == null ? null : ByteString.copyFrom(newKey),
-        end, filter);
+        end,
+        filter);
   }
 
   public ConsumerOptions withEnd(@Nullable Cursor newEnd) {

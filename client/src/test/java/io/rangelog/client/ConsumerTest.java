@@ -1,6 +1,5 @@
 package io.rangelog.client;
 
-import io.rangelog.protocol.HeaderFilter;
 import static io.rangelog.client.ClientSimulation.LOWER_HALF;
 import static io.rangelog.client.ClientSimulation.LOWER_KEY;
 import static io.rangelog.client.ClientSimulation.TOPIC;
@@ -14,6 +13,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.RecordView;

@@ -1,16 +1,15 @@
 package io.rangelog.broker.consumergroup;
 
-import io.rangelog.protocol.HeaderFilter;
-import io.rangelog.protocol.proto.Filter;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.StoreRewind;
@@ -21,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -100,7 +100,8 @@ final class Group {
   GroupSnapshot.Group toSnapshot() {
     GroupSnapshot.Group.Builder snapshot = GroupSnapshot.Group.newBuilder();
     encodeFilter().ifPresent(snapshot::setFilter);
-    return snapshot.setAwaitsFilter(filter == null)
+    return snapshot
+        .setAwaitsFilter(filter == null)
         .setTopicName(key.topicName())
         .setName(key.name())
         .setCursor(encodeLine(line))

@@ -1,6 +1,5 @@
 package io.rangelog.broker.consumergroup;
 
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
@@ -136,7 +135,7 @@ final class GroupCoordinator {
               change
                   .setReset(body.getReset())
                   .setCreatesGroup(mayBeErased(key))
-.setAwaitsFilter(context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3))
+                  .setAwaitsFilter(context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3))
                   .setResetId(loop.getRandom().nextLong(1, MAX_RESET_ID)),
               outcome -> {
                 // The planner drops a group with its topic.

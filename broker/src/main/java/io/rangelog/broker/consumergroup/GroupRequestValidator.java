@@ -1,8 +1,8 @@
 package io.rangelog.broker.consumergroup;
 
-import io.rangelog.protocol.HeaderFilter;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;

@@ -1,11 +1,11 @@
 package io.rangelog.broker.consumergroup;
 
-import io.rangelog.protocol.HeaderFilter;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.broker.consumergroup.proto.GroupCommand;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.WaitAdvice;
+import io.rangelog.broker.cluster.link.ClusterClock;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
@@ -37,6 +38,7 @@ public final class BrokerTracker {
     long diskId;
     long incarnation;
     long deadSinceNanos;
+    long startingUntilNanos;
     long suspectedUntilNanos = Long.MIN_VALUE;
 
     /** It left a command unanswered, and has sent nothing since. */
@@ -168,6 +170,12 @@ public final class BrokerTracker {
     return getLosses().isLossAccepted(replica.diskId());
   }
 
+  /** Returns whether the broker may still be waiting for its peers' clocks, and so cannot lead. */
+  public boolean isStarting(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    return entry != null && loop.getMonotonicNanos() - entry.startingUntilNanos < 0;
+  }
+
   public boolean isDownFor(int brokerId, long durationNanos) {
     Entry entry = entries.get(brokerId);
     return entry != null
@@ -279,6 +287,7 @@ public final class BrokerTracker {
   private void setIdentity(Entry entry, long diskId, long incarnation) {
     if (entry.incarnation != incarnation) {
       entry.suspectedUntilNanos = Long.MIN_VALUE;
+      entry.startingUntilNanos = loop.getMonotonicNanos() + ClusterClock.START_TIMEOUT_NANOS;
     }
     entry.diskId = diskId;
     entry.incarnation = incarnation;

@@ -1,6 +1,5 @@
 package io.rangelog.broker.consumergroup;
 
-import io.rangelog.protocol.proto.Filter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -26,6 +25,7 @@ import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
@@ -289,7 +289,9 @@ class GroupShardTest {
     for (GroupRequest.Join.Builder join :
         List.of(
             valid.toBuilder().setSessionTimeoutMillis(0),
- valid.toBuilder().setFilter(Filter.newBuilder().addConditions(Filter.Condition.getDefaultInstance())),
+            valid.toBuilder()
+                .setFilter(
+                    Filter.newBuilder().addConditions(Filter.Condition.getDefaultInstance())),
             valid.toBuilder().setWorkerName("line\nbreak"),
             valid.toBuilder().setStartCursor(encodeLine(slice)),
             valid.toBuilder().setStartCursor(ByteString.copyFromUtf8("damaged")))) {

@@ -1,15 +1,15 @@
 package io.rangelog.cli.records;
 
-import io.rangelog.protocol.HeaderFilter;
-import java.util.ArrayList;
-import java.util.List;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.json.Selections;
+import io.rangelog.protocol.HeaderFilter;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -31,7 +31,8 @@ final class SelectionOptions {
   @Option(
       names = "--filter",
       paramLabel = "NAME=VALUE[,VALUE...]",
-      description = "Read only the records with such a header. VALUE* is a prefix. Repeated filters must all match.")
+      description =
+          "Read only the records with such a header. VALUE* is a prefix. Repeated filters must all match.")
   private List<String> filters = new ArrayList<>();
 
   ConsumerOptions applySelection(ConsumerOptions options, StandardStreams streams) {

@@ -1,16 +1,16 @@
 package io.rangelog.client.common;
 
-import java.util.Optional;
-import io.rangelog.runtime.ConnectionHandler;
-import io.rangelog.runtime.Connection;
-import java.util.HashSet;
-import java.util.Set;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.SharedConnection;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The connections that the consumers of one loop share. Each closes with its last session. Lagging

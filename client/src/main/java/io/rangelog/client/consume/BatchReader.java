@@ -1,8 +1,7 @@
 package io.rangelog.client.consume;
 
-import io.rangelog.protocol.HeaderFilter;
-import io.rangelog.client.ConsumerOptions;
 import com.google.protobuf.ByteString;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
@@ -14,6 +13,7 @@ import io.rangelog.client.consume.PrefetchQueue.Move;
 import io.rangelog.client.consume.PrefetchQueue.Rebase;
 import io.rangelog.client.consume.PrefetchQueue.Records;
 import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
@@ -157,7 +157,8 @@ final class BatchReader {
       }
       readRecordCount++;
       if ((!item.crossesEnd() || !isAboveEnd(delivery))
-          && matchesKey(delivery.getRecord()) && filter.matchesRecord(delivery.getRecord())
+          && matchesKey(delivery.getRecord())
+          && filter.matchesRecord(delivery.getRecord())
           && (!hasMovedKeys || intervals.contains(delivery.getRecord().computeKeyHash()))) {
         records.add(new PolledRecord(origin, delivery.getPosition(), delivery.getRecord()));
       }

@@ -40,8 +40,7 @@ public final class ConsumerHandle implements MovableConsumer {
     this.queue = new PrefetchQueue(loop, halfBytes);
     this.start = start;
     this.reader = new BatchReader(queue, start, options);
-    this.fetcher =
-        new Fetcher(context, control, start, endResolver, queue, halfBytes, options);
+    this.fetcher = new Fetcher(context, control, start, endResolver, queue, halfBytes, options);
     this.onClose = onClose;
   }
 

@@ -1,22 +1,18 @@
 package io.rangelog.client.consume;
 
 import io.rangelog.client.ConsumerOptions;
-import io.rangelog.client.consume.SourceTable.Source;
-import io.rangelog.protocol.cursor.PositionLines;
-import java.util.Objects;
-import java.util.HashSet;
-import java.util.Set;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.Ticker;
+import io.rangelog.client.consume.SourceTable.Source;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Limits;
-import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.StreamRoute;
@@ -25,11 +21,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,7 +142,8 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
         .forEach(this::replaceSession);
     boolean wasReplaying = lagMeter.isReplaying();
     lagMeter.onTick();
-    if (lagMeter.isReplaying() != wasReplaying || context.loop().getMonotonicNanos() - nextReturnNanos >= 0) {
+    if (lagMeter.isReplaying() != wasReplaying
+        || context.loop().getMonotonicNanos() - nextReturnNanos >= 0) {
       scheduleReturn();
       probePreferredReplicas();
     }
@@ -199,7 +193,8 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   @Override
   public void onLocateStalled() {
     // Reading continues without metadata if a replica of the last known stream is back.
-    sources.groupSources(IntervalSet.ALL, source -> source.connection() == null)
+    sources
+        .groupSources(IntervalSet.ALL, source -> source.connection() == null)
         .forEach((source, intervals) -> assignSource(intervals, source.route(), List.of()));
   }
 
@@ -213,7 +208,8 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   public void onOpen(ReplicaConnection connection) {
     hasConnected = true;
     context.brokers().markReachable(connection.getAddress());
-    sources.groupSources(connection)
+    sources
+        .groupSources(connection)
         .forEach(
             (source, intervals) ->
                 connection.sendSubscription(
@@ -234,7 +230,8 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
 
   @Override
   public void onRedirect(ReplicaConnection connection, Redirect redirect) {
-    sources.groupSources(
+    sources
+        .groupSources(
             IntervalSet.fromProto(redirect.getIntervalsList()),
             source ->
                 source.connection() == connection
@@ -283,7 +280,10 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private void scheduleReturn() {
     nextReturnNanos =
         context.loop().getMonotonicNanos()
-            + context.loop().getRandom().nextLong(MIN_RETURN_INTERVAL_NANOS, 3 * MIN_RETURN_INTERVAL_NANOS);
+            + context
+                .loop()
+                .getRandom()
+                .nextLong(MIN_RETURN_INTERVAL_NANOS, 3 * MIN_RETURN_INTERVAL_NANOS);
   }
 
   /** Undoes failovers, which would otherwise leave a restarted broker without consumers. */
@@ -296,7 +296,10 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
                 selector
                     .findPreferredAddress(source.route())
                     .filter(source::isReadElsewhere)
-                    .map(target -> sourcesByTarget.computeIfAbsent(target, unused -> new LinkedHashMap<>()))
+                    .map(
+                        target ->
+                            sourcesByTarget.computeIfAbsent(
+                                target, unused -> new LinkedHashMap<>()))
                     .ifPresent(moved -> moved.put(source, intervals)));
     sourcesByTarget.forEach(
         (target, moved) ->
@@ -305,7 +308,9 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
                     progress,
                     moved,
                     /* needsDelivery= */ !lagMeter.isReplaying(),
-                    listener -> new ReplicaConnection(context, target, options, lagMeter.copy(), listener))));
+                    listener ->
+                        new ReplicaConnection(
+                            context, target, options, lagMeter.copy(), listener))));
   }
 
   private void finishProbe(ReplicaProbe probe) {
@@ -317,7 +322,8 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
                     && probe.servesStream(source.route().getStreamId()));
     unsubscribeIntervals(moved.values().stream().reduce(IntervalSet.EMPTY, IntervalSet::union));
     moved.forEach(
-        (source, intervals) -> subscribeAt(probe.getAddress(), intervals, source.route(), List.of()));
+        (source, intervals) ->
+            subscribeAt(probe.getAddress(), intervals, source.route(), List.of()));
     probes.remove(probe);
     probe.close();
   }
@@ -361,7 +367,8 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   private void reassignSources(ReplicaConnection connection) {
-    sources.groupSources(connection)
+    sources
+        .groupSources(connection)
         .forEach(
             (source, intervals) ->
                 assignSource(intervals, source.route(), source.triedAddresses()));

@@ -4,8 +4,8 @@ import io.rangelog.protocol.Delivery;
 import io.rangelog.runtime.EventLoop;
 
 /**
- * Estimates how far a consumer or one of its sessions is behind, from the client's wall clock. The estimate only selects
- * a socket and a replica, so a wrong clock costs no more than latency.
+ * Estimates how far a consumer or one of its sessions is behind, from the client's wall clock. The
+ * estimate only selects a socket and a replica, so a wrong clock costs no more than latency.
  */
 final class LagMeter {
   private static final long MAX_LIVE_LAG_NANOS = 500_000_000;

@@ -7,7 +7,8 @@ import io.rangelog.protocol.IntervalMap;
 public interface MovableConsumer extends Consumer {
   /**
    * Makes the non-empty {@code line} the cursor. Keys that are at their position already keep their
-   * prefetched records. Returns false, and changes nothing, if the consumer has an end or has failed.
+   * prefetched records. Returns false, and changes nothing, if the consumer has an end or has
+   * failed.
    */
   boolean tryMoveTo(IntervalMap<Long> line);
 

@@ -36,7 +36,8 @@ final class ReadReplicaSelector {
   private final Map<String, Avoidance> avoidancesByAddress = new HashMap<>();
   private double sliceFraction;
 
-  ReadReplicaSelector(LoopContext context, IntervalSet slice, LagMeter lagMeter, Predicate<String> isConnected) {
+  ReadReplicaSelector(
+      LoopContext context, IntervalSet slice, LagMeter lagMeter, Predicate<String> isConnected) {
     this.lagMeter = lagMeter;
     this.context = context;
     this.isConnected = isConnected;
@@ -93,13 +94,16 @@ final class ReadReplicaSelector {
         .map(BrokerEndpoint::getAddress);
   }
 
-  private Comparator<BrokerEndpoint> createPreference(StreamRoute route, Predicate<String> isFavored) {
+  private Comparator<BrokerEndpoint> createPreference(
+      StreamRoute route, Predicate<String> isFavored) {
     String rack = context.config().rack();
     int streamCount = route.getSpreadStreamCount();
     boolean prefersLeader =
-        lagMeter.isReplaying() || (streamCount > 0 && streamCount * sliceFraction <= MAX_LEADER_READ_STREAM_COUNT);
+        lagMeter.isReplaying()
+            || (streamCount > 0 && streamCount * sliceFraction <= MAX_LEADER_READ_STREAM_COUNT);
     return Comparator.<BrokerEndpoint, Boolean>comparing(
-            replica -> !isAvoided(replica.getAddress())).thenComparing(replica -> !rack.isEmpty() && replica.getRack().equals(rack))
+            replica -> !isAvoided(replica.getAddress()))
+        .thenComparing(replica -> !rack.isEmpty() && replica.getRack().equals(rack))
         .thenComparing(replica -> prefersLeader && replica.equals(route.getReplicas(0)))
         .thenComparing(replica -> isFavored.test(replica.getAddress()))
         .thenComparingLong(this::getRank);

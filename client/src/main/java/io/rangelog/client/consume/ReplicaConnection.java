@@ -1,19 +1,19 @@
 package io.rangelog.client.consume;
 
-import io.rangelog.protocol.HeaderFilter;
-import io.rangelog.protocol.WireVersion;
-import io.rangelog.client.ConsumerOptions;
-import io.rangelog.client.common.SharedConnectionPool;
 import com.google.protobuf.MessageLite;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
+import io.rangelog.client.common.SharedConnectionPool;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
@@ -70,7 +70,12 @@ final class ReplicaConnection implements ConnectionHandler {
   private boolean hasDelivery;
   private boolean slowHandshakeReported;
 
-  ReplicaConnection(LoopContext context, String address, ConsumerOptions options, LagMeter lagMeter, Listener listener) {
+  ReplicaConnection(
+      LoopContext context,
+      String address,
+      ConsumerOptions options,
+      LagMeter lagMeter,
+      Listener listener) {
     this.lagMeter = lagMeter;
     this.filter = options.filter();
     this.context = context;
@@ -83,7 +88,8 @@ final class ReplicaConnection implements ConnectionHandler {
             .setKind(ConnectionKind.CLIENT_CONSUME)
             .setAcceptsCompression(options.compression())
             .build();
-    this.poolEntry = context.consumeConnections().getOrConnect(address, hello, lagMeter.isLagging());
+    this.poolEntry =
+        context.consumeConnections().getOrConnect(address, hello, lagMeter.isLagging());
     this.sharedConnection = poolEntry.getConnection();
     this.connection = poolEntry.openSession(this);
   }

@@ -1,14 +1,13 @@
 package io.rangelog.client.group;
 
-import io.rangelog.protocol.HeaderFilter;
-import io.rangelog.client.GroupDescription.Lag;
-import java.util.function.Function;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupDescription;
+import io.rangelog.client.GroupDescription.Lag;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.group.LagProbe.Measurement;
 import io.rangelog.client.group.LagProbe.TopicEnd;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
@@ -24,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the lag to the group summaries of one topic, for one admin call. Used on the loop. */
@@ -91,7 +91,16 @@ final class GroupDescriber {
                         : probeLag(
                             HeaderFilter.fromProto(summary.getFilter()),
                             end.get(),
-                            filter -> new LagProbe(context, group, cursor, end.get(), filter, slices, nowNanos, topic.getSettings())));
+                            filter ->
+                                new LagProbe(
+                                    context,
+                                    group,
+                                    cursor,
+                                    end.get(),
+                                    filter,
+                                    slices,
+                                    nowNanos,
+                                    topic.getSettings())));
     lanes.set(lane, lag);
     return lag;
   }
@@ -110,7 +119,8 @@ final class GroupDescriber {
               }
               // A filter would reveal headers to a token without the consume right.
               return end.positionsOnly()
-                  ? CompletableFuture.completedFuture(combineLags(unfiltered, /* exact= */ false, bound))
+                  ? CompletableFuture.completedFuture(
+                      combineLags(unfiltered, /* exact= */ false, bound))
                   : startProbe
                       .apply(filter)
                       .measureLag()

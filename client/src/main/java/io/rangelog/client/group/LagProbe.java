@@ -1,6 +1,5 @@
 package io.rangelog.client.group;
 
-import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
@@ -12,6 +11,7 @@ import io.rangelog.client.RecordBatch;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.PositionLines;

@@ -1,10 +1,9 @@
 package io.rangelog.client.consume;
 
-import io.rangelog.client.ConsumerOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
@@ -45,7 +44,10 @@ class BatchReaderTest {
     PrefetchQueue queue = createQueue(List.of("parcel-1", "parcel-2"));
     queue.markEnded(null);
     BatchReader reader =
-        new BatchReader(queue, new ResolvedStart("parcels", createCursor(0), null), ConsumerOptions.createDefault());
+        new BatchReader(
+            queue,
+            new ResolvedStart("parcels", createCursor(0), null),
+            ConsumerOptions.createDefault());
     assertThat(reader.readBatch(1)).hasSize(1);
 
     reader.close(new RangelogException(ErrorCode.CLOSED, "the consumer is closed"));

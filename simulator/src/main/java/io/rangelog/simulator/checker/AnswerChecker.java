@@ -94,7 +94,7 @@ final class AnswerChecker {
       int unreadIndex = last == null ? 0 : logs.getIndex(last) + 1;
       for (SentRecord unread : log.subList(unreadIndex, log.size())) {
         if (unread.getAcknowledgedNanos() < end.requestedNanos()
- && read.getFilter().matchesRecord(unread)
+            && read.getFilter().matchesRecord(unread)
             && (last != null
                 || !read.mayStartAfter(unread, logs.getPosition(unread), end.reachedNanos()))) {
           throw new Violation(

@@ -9,8 +9,9 @@ import io.rangelog.simulator.history.Violation;
 
 /**
  * Promise 3: across restarts, splits and merges of its cursor, each application receives a
- * contiguous part of each key's matching records that begins at its start. A cursor is refused only if a record
- * can have expired; {@link RetentionChecker} compares that record's position with the cursor.
+ * contiguous part of each key's matching records that begins at its start. A cursor is refused only
+ * if a record can have expired; {@link RetentionChecker} compares that record's position with the
+ * cursor.
  */
 final class CursorChecker {
   private CursorChecker() {}
@@ -46,11 +47,14 @@ final class CursorChecker {
     }
     if (previous == null) {
       for (SentRecord skipped : logs.getLog(record).subList(0, index)) {
-        if (read.getFilter().matchesRecord(skipped) && !read.mayStartAfter(skipped, logs.getPosition(skipped), step.nanos())) {
+        if (read.getFilter().matchesRecord(skipped)
+            && !read.mayStartAfter(skipped, logs.getPosition(skipped), step.nanos())) {
           throw new Violation(Property.P3, "%s began with %s, after %s", read, record, skipped);
         }
       }
-    } else if (index <= logs.getIndex(previous) || logs.getLog(record).subList(logs.getIndex(previous) + 1, index).stream().anyMatch(read.getFilter()::matchesRecord)) {
+    } else if (index <= logs.getIndex(previous)
+        || logs.getLog(record).subList(logs.getIndex(previous) + 1, index).stream()
+            .anyMatch(read.getFilter()::matchesRecord)) {
       throw new Violation(
           Property.P3,
           "%s received index %d after index %d of the key, at %d ns: %s after %s",

@@ -1,11 +1,11 @@
 package io.rangelog.simulator.checker;
 
-import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.KeyLogs;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import java.util.HashMap;
@@ -20,7 +20,9 @@ final class DurabilityChecker {
   static void checkHistory(History history, KeyLogs logs, long endNanos) {
     Map<HistoryTopic, Set<SentRecord>> finalRecords = new HashMap<>();
     for (Read read : history.getReads()) {
-      if (read.getStart() instanceof Read.Earliest && read.getFilter() == ReadFilter.ALL && !read.getEnds().isEmpty()) {
+      if (read.getStart() instanceof Read.Earliest
+          && read.getFilter() == ReadFilter.ALL
+          && !read.getEnds().isEmpty()) {
         // The last such read of a topic is the one after the faults.
         finalRecords.put(
             read.getTopic(),

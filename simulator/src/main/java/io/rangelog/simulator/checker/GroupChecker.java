@@ -64,7 +64,9 @@ final class GroupChecker {
   /** With short retention, the group may have polled records that no other reader has. */
   private void collectLogs(KeyLogs logs) {
     for (List<SentRecord> log : logs.getLogs(group.getRead().getTopic())) {
-      log.stream().filter(group.getRead().getFilter()::matchesRecord).forEach(record -> getKey(record).log.put(logs.getPosition(record), record));
+      log.stream()
+          .filter(group.getRead().getFilter()::matchesRecord)
+          .forEach(record -> getKey(record).log.put(logs.getPosition(record), record));
     }
     for (GroupHistory.Event event : group.getEvents()) {
       if (event instanceof GroupHistory.Poll poll) {

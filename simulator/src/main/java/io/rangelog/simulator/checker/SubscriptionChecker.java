@@ -55,7 +55,9 @@ final class SubscriptionChecker implements ClusterListener {
       }
       for (Occurrence occurrence :
           stream.findOccurrences(subscription.interval(), afterPosition, lastBlockPosition)) {
-        if (subscription.filter().matchesRecord(occurrence.record())) {expected.add(new DeliveredRecord(occurrence.record(), occurrence.position()));}
+        if (subscription.filter().matchesRecord(occurrence.record())) {
+          expected.add(new DeliveredRecord(occurrence.record(), occurrence.position()));
+        }
       }
     }
     expected.sort(Comparator.comparingLong(DeliveredRecord::position));

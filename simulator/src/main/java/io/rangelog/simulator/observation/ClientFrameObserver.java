@@ -1,10 +1,9 @@
 package io.rangelog.simulator.observation;
 
-import io.rangelog.simulator.history.ReadFilter;
-import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
@@ -22,6 +21,7 @@ import io.rangelog.runtime.SharedConnection;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener.DeliveredRecord;
@@ -159,7 +159,11 @@ public final class ClientFrameObserver implements FrameObserver {
 
   private void recordSubscribe(Frame frame) {
     Subscribe subscribe = Messages.parse(Subscribe.parser(), frame.payload());
-    getState(frame).filtersBySessionId.computeIfAbsent(getSessionId(frame), _ -> ReadFilter.fromHeaderFilter(HeaderFilter.fromProto(subscribe.getFilter())));
+    getState(frame)
+        .filtersBySessionId
+        .computeIfAbsent(
+            getSessionId(frame),
+            _ -> ReadFilter.fromHeaderFilter(HeaderFilter.fromProto(subscribe.getFilter())));
     getSubscribedStreamIds(frame).add(subscribe.getStreamId());
     for (IntervalPosition entry : subscribe.getPositionsList()) {
       getSubscriptions(frame)
@@ -198,12 +202,14 @@ public final class ClientFrameObserver implements FrameObserver {
           delivery.getIntervals(),
           state);
     }
-    ReadFilter filter = getState(frame).filtersBySessionId.getOrDefault(getSessionId(frame), ReadFilter.ALL);
+    ReadFilter filter =
+        getState(frame).filtersBySessionId.getOrDefault(getSessionId(frame), ReadFilter.ALL);
     List<Subscription> subscriptions = new ArrayList<>();
     for (HashInterval interval : delivery.getIntervals()) {
       for (IntervalMap.Entry<StreamPosition> entry : state.getEntries(interval)) {
         long streamId = entry.value().streamId();
-        subscriptions.add(new Subscription(entry.interval(), streamId, entry.value().position(), filter));
+        subscriptions.add(
+            new Subscription(entry.interval(), streamId, entry.value().position(), filter));
         state.put(entry.interval(), new StreamPosition(streamId, throughPosition));
       }
     }

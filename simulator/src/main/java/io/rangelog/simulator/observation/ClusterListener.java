@@ -1,6 +1,5 @@
 package io.rangelog.simulator.observation;
 
-import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.HashInterval;
@@ -8,13 +7,15 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.SentRecord;
 import java.util.List;
 
 /** Receives cluster events. The {@link ClusterModel} includes each event before it is published. */
 public interface ClusterListener {
   /** The part of a delivery that one subscription asked for. */
-  record Subscription(HashInterval interval, long streamId, long afterPosition, ReadFilter filter) {}
+  record Subscription(
+      HashInterval interval, long streamId, long afterPosition, ReadFilter filter) {}
 
   /** A record in a delivery. */
   record DeliveredRecord(SentRecord record, long position) {}

@@ -37,7 +37,11 @@ record ObservedDelivery(
         if (owned.tile().startPosition() <= entry.value() && entry.value() < endPosition) {
           parts.add(
               selectPart(
-                  new Subscription(entry.interval(), owned.streamId(), entry.value(), subscriptions.getFirst().filter()),
+                  new Subscription(
+                      entry.interval(),
+                      owned.streamId(),
+                      entry.value(),
+                      subscriptions.getFirst().filter()),
                   endPosition));
           positions.put(entry.interval(), endPosition);
         }

@@ -25,7 +25,12 @@ final class AutomaticWriter extends Writer {
         producer ->
             sendBurst(
                 session,
-                registerSender(new WorkloadSender(session, record -> producer.trySend(record.encodeKey(), record.encodeValue(), record.attachHeaders()))),
+                registerSender(
+                    new WorkloadSender(
+                        session,
+                        record ->
+                            producer.trySend(
+                                record.encodeKey(), record.encodeValue(), record.attachHeaders()))),
                 name + "#" + ++producerCount));
   }
 

@@ -1,9 +1,7 @@
 package io.rangelog.simulator.workload;
 
-import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.CheckpointStore;
-import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
@@ -14,6 +12,7 @@ import io.rangelog.simulator.history.GroupHistory;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.scenario.Draws;
 import java.time.Duration;
@@ -40,7 +39,12 @@ final class GroupApplication {
   private @Nullable GroupDescription finalDescription;
 
   GroupApplication(
-      RandomGenerator random, History history, HistoryTopic topic, String name, boolean mayFilter, long nowNanos) {
+      RandomGenerator random,
+      History history,
+      HistoryTopic topic,
+      String name,
+      boolean mayFilter,
+      long nowNanos) {
     this.random = random;
     this.history = history;
     Read.Start start = Draws.drawChance(random, 0.7) ? new Read.Earliest() : new Read.Latest();

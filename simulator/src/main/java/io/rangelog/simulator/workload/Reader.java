@@ -1,6 +1,5 @@
 package io.rangelog.simulator.workload;
 
-import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.StartPosition;
 import io.rangelog.simulator.history.History;
@@ -204,9 +203,7 @@ final class Reader implements Application {
             || (stage == Stage.RUNNING && Draws.drawChance(random, style.stopAtEndProbability()));
     for (int index = 0; index < current.savedState().getCursors().size(); index++) {
       workers.add(new SliceWorker(current, index));
-      workers
-          .getLast()
-          .start(style.createOptions().withStopAtEnd(stopAtEnd));
+      workers.getLast().start(style.createOptions().withStopAtEnd(stopAtEnd));
     }
     if (style.maxLifetimeNanos() > 0) {
       scheduleInGeneration(

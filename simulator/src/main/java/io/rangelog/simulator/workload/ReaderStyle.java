@@ -1,9 +1,9 @@
 package io.rangelog.simulator.workload;
 
 import io.rangelog.client.ConsumerOptions;
-import java.util.List;
 import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.scenario.Draws;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,7 +25,8 @@ record ReaderStyle(
     boolean compression) {
 
   /** Reads everything, at once, with one consumer. */
-  static final ReaderStyle PROMPT = new ReaderStyle(true, 0, 0, 1, Integer.MAX_VALUE, 0, 16 << 20, ReadFilter.ALL, false);
+  static final ReaderStyle PROMPT =
+      new ReaderStyle(true, 0, 0, 1, Integer.MAX_VALUE, 0, 16 << 20, ReadFilter.ALL, false);
 
   static ReaderStyle draw(RandomGenerator random) {
     boolean restarts = Draws.drawChance(random, 0.8);
@@ -37,11 +38,16 @@ record ReaderStyle(
         Draws.drawCount(random, 2, 1000),
         restarts ? random.nextDouble() * 0.6 : 0,
         Draws.drawLogUniform(random, 256, 1 << 20),
-        Draws.drawChance(random, 0.4) ? Draws.drawElement(random, List.of(ReadFilter.values())) : ReadFilter.ALL,
+        Draws.drawChance(random, 0.4)
+            ? Draws.drawElement(random, List.of(ReadFilter.values()))
+            : ReadFilter.ALL,
         Draws.drawChance(random, 0.3));
   }
 
   ConsumerOptions createOptions() {
-    return ConsumerOptions.createDefault().withPrefetchBytes(prefetchBytes).withFilter(filter.toHeaderFilter()).withCompression(compression);
+    return ConsumerOptions.createDefault()
+        .withPrefetchBytes(prefetchBytes)
+        .withFilter(filter.toHeaderFilter())
+        .withCompression(compression);
   }
 }

@@ -284,7 +284,13 @@ public final class Workload {
 
   private void addGroup(HistoryTopic topic, String name) {
     GroupApplication group =
-        new GroupApplication(random, history, topic, name, /* mayFilter= */ !scenario.mixesReleases(), probeHost.getSession().getNowNanos());
+        new GroupApplication(
+            random,
+            history,
+            topic,
+            name,
+            /* mayFilter= */ !scenario.mixesReleases(),
+            probeHost.getSession().getNowNanos());
     groups.add(group);
     probeHost.addApplication(group.createMonitor());
     for (int index = random.nextInt(5); index >= 0; index--) {

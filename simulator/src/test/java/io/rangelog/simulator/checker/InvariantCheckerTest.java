@@ -1,6 +1,5 @@
 package io.rangelog.simulator.checker;
 
-import io.rangelog.simulator.history.ReadFilter;
 import static io.rangelog.simulator.checker.Violations.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.ClusterListener.DeliveredRecord;
 import io.rangelog.simulator.observation.ClusterListener.Subscription;
@@ -103,7 +103,8 @@ class InvariantCheckerTest {
   }
 
   private void deliverThrough(int brokerId, long position, DeliveredRecord... records) {
-    List<Subscription> subscriptions = List.of(new Subscription(HashInterval.ALL, 1, 0, ReadFilter.ALL));
+    List<Subscription> subscriptions =
+        List.of(new Subscription(HashInterval.ALL, 1, 0, ReadFilter.ALL));
     model.publish(
         listener -> listener.onDelivery(brokerId, subscriptions, position, List.of(records)));
   }

@@ -1,6 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.history.ReadFilter;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.rangelog.client.GroupDescription;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.simulator.history.ReadFilter;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +20,11 @@ class GroupFilterTest {
   private static final HeaderFilter FILTER = ReadFilter.ONE_VALUE.toHeaderFilter();
 
   private final ScriptedRun run =
-      new RunBuilder(1).setBrokerCount(3).setSnapshotThresholdBytes(512).setRetention(RETENTION).start();
+      new RunBuilder(1)
+          .setBrokerCount(3)
+          .setSnapshotThresholdBytes(512)
+          .setRetention(RETENTION)
+          .start();
   private final TestProducer producer = run.startProducer("producer");
   private final GroupAdmin admin =
       run.createClient(config -> config).getSession().client().getGroupAdmin();

@@ -1,6 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.observation.Hosts;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.simulator.observation.Hosts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -117,7 +117,9 @@ class GroupSessionTest {
     run.runFor(Duration.ofSeconds(10));
 
     assertThat(joins.hasMatched()).isFalse();
-    assertThat(run.await(admin.listGroupsAsync(topic))).flatMap(GroupDescription::workers).hasSize(1000);
+    assertThat(run.await(admin.listGroupsAsync(topic)))
+        .flatMap(GroupDescription::workers)
+        .hasSize(1000);
   }
 
   private GroupDescription describeGroup() {

@@ -41,7 +41,8 @@ class ReplicaSelectionTest {
 
     assertThat(sampleBrokerIdsByClient()).isEqualTo(expected);
     for (TestConsumer consumer : consumers) {
-      assertThat(consumer.getMaxDelay(producer.getRecords().subList(earlierCount, earlierCount + 500)))
+      assertThat(
+              consumer.getMaxDelay(producer.getRecords().subList(earlierCount, earlierCount + 500)))
           .isLessThan(Duration.ofMillis(50));
     }
     run.finish();
@@ -56,7 +57,9 @@ class ReplicaSelectionTest {
     run.runFor(Duration.ofSeconds(1));
 
     consumers.forEach(consumer -> consumer.setMaxRecordCount(Integer.MAX_VALUE));
-    assertThat(sampleBrokerIdsByClient().values()).hasSize(12).containsOnly(run.getReplicaIds(Keys.LOWER).getFirst());
+    assertThat(sampleBrokerIdsByClient().values())
+        .hasSize(12)
+        .containsOnly(run.getReplicaIds(Keys.LOWER).getFirst());
 
     producer.startTraffic(Keys.ALL, Duration.ofMillis(100));
     run.runFor(Duration.ofSeconds(2));
@@ -99,9 +102,13 @@ class ReplicaSelectionTest {
 
     List<TestConsumer> consumers =
         Stream.of(1L, 160_000L, 160_000L, 160_000L)
-            .map(bytes -> new TestConsumer(run, host, StartPosition.earliest(), DEFAULTS.withPrefetchBytes(bytes)))
+            .map(
+                bytes ->
+                    new TestConsumer(
+                        run, host, StartPosition.earliest(), DEFAULTS.withPrefetchBytes(bytes)))
             .toList();
-    run.waitUntil("the backlog", () -> consumers.getLast().hasReceived(producer.getRecords().getLast()));
+    run.waitUntil(
+        "the backlog", () -> consumers.getLast().hasReceived(producer.getRecords().getLast()));
 
     assertThat(subscriptions.getMatches()).hasSameSizeAs(consumers);
   }
@@ -111,7 +118,8 @@ class ReplicaSelectionTest {
     return Stream.generate(
             () -> {
               TestConsumer consumer =
-                  new TestConsumer(run, run.createClient(config -> config), StartPosition.earliest(), options);
+                  new TestConsumer(
+                      run, run.createClient(config -> config), StartPosition.earliest(), options);
               consumer.setMaxRecordCount(options.prefetchBytes() == 1 ? 1 : Integer.MAX_VALUE);
               return consumer;
             })

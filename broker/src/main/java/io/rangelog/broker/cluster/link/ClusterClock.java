@@ -28,7 +28,7 @@ public final class ClusterClock {
   private static final long MAX_ROUND_TRIP_NANOS = 1_000_000_000;
   private static final long MAX_SKEW_NANOS = 500_000_000;
   private static final long MAX_SAMPLE_AGE_NANOS = 30_000_000_000L;
-  private static final long START_TIMEOUT_NANOS = 1_500_000_000;
+  public static final long START_TIMEOUT_NANOS = 1_500_000_000;
 
   /** Clocks drift apart by at most one part in this many, which is twice NTP's fastest slew. */
   private static final long DRIFT_DIVISOR = 1_000;

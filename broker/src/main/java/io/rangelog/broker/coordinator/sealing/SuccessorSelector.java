@@ -87,6 +87,7 @@ record SuccessorSelector(
             .thenComparing(reply -> cluster.isShortOfSpace(reply.getBrokerId()))
             .thenComparing(reply -> cluster.isSlow(reply.getBrokerId()))
             .thenComparing(reply -> reply.getLastPosition() < endPosition)
+            .thenComparing(reply -> services.brokers().isStarting(reply.getBrokerId()))
             .thenComparing(reply -> reply.getBrokerId() != stream.getLeaderId())
             .thenComparingInt(reply -> Collections.frequency(otherLeaderIds, reply.getBrokerId())));
     return survivors;
