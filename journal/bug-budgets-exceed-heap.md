@@ -1,6 +1,6 @@
 # The memory budgets added up to several heaps
 
-**Found by** a model, by adding up the list in `docs/capacity.md`.
+**Found by** a model, by adding up the list in `docs/capacity.md`. [One table](memory-budgets.md) has since replaced `HeapBudget` and `MemoryBudgetSumTest`, and reserves heap for spans and groups.
 
 **How it showed.** One of three default brokers held a topic of 340,000 ranges, 130 incomplete requests of 2 MB from two addresses, 480 incomplete HTTP heads, 100 long polls
 of 1 MB records, 8 HTTP producers and a description with ranges. Each is within its documented limit. The broker exited with `OutOfMemoryError` within 15 s. Restarted under the same load, it survived one run.

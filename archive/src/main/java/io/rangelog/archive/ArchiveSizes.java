@@ -1,6 +1,6 @@
 package io.rangelog.archive;
 
-import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.MemoryBudgets;
 
 /**
  * The sizes at which a writer ends the parts of an archived stream. Readers do not depend on them.
@@ -12,7 +12,7 @@ import io.rangelog.runtime.HeapBudget;
 public record ArchiveSizes(int pageBytes, int rowGroupBytes, int objectBytes) {
   /** Returns 16 MiB row groups and objects, or less on a heap below the default. */
   public static ArchiveSizes createDefault() {
-    int rowGroupBytes = (int) Math.min(16 << 20, HeapBudget.getBaseBytes() / 32);
+    int rowGroupBytes = (int) Math.min(16 << 20, MemoryBudgets.createDefault().getBaseBytes() / 32);
     return new ArchiveSizes(64 << 10, rowGroupBytes, rowGroupBytes);
   }
 }

@@ -34,6 +34,7 @@ import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.protocol.version.VersionFailures;
 import io.rangelog.runtime.FlushPolicy;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.SharedConnection;
 import io.rangelog.storage.LogStorage;
@@ -52,6 +53,7 @@ public final class Broker {
   private final BrokerRuntime runtime;
   private final Network network;
   private final Storage storage;
+  private final MemoryBudgets memory;
   private final FeatureGate features;
   private final FlushPolicy flushPolicy = new FlushPolicy();
   private final DeliveryService delivery;
@@ -69,6 +71,7 @@ public final class Broker {
       BrokerConfig config,
       BrokerRuntime runtime,
       Storage storage,
+      MemoryBudgets memory,
       IntFunction<ShardStateMachine<?>> shardFactory,
       @Nullable TokenTable tokens) {
     this.config = config;
@@ -76,6 +79,7 @@ public final class Broker {
     this.runtime = runtime;
     network = trafficMeter.wrapNetwork(runtime.network());
     this.storage = storage;
+    this.memory = memory;
     features =
         new FeatureGate(FeatureVersion.fromWireVersion(runtime.network().getMaxWireVersion()));
     MachineWatermarks.includeStoredPositions(storage);
@@ -101,7 +105,7 @@ public final class Broker {
   /** Recovers the data directory, which blocks, and lets every client do everything. */
   public static Broker start(BrokerConfig config, BrokerRuntime runtime) {
     Storage storage = LogStorage.open(config.storage(), runtime.disk(), runtime.dataLoop());
-    return startWithStorage(config, runtime, storage, null);
+    return startWithStorage(config, runtime, storage, MemoryBudgets.createDefault(), null);
   }
 
   /**
@@ -111,13 +115,18 @@ public final class Broker {
    *     uses TLS, because anybody could connect as a peer
    */
   public static Broker startWithStorage(
-      BrokerConfig config, BrokerRuntime runtime, Storage storage, @Nullable TokenTable tokens) {
-    RangeBudget rangeBudget = RangeBudget.createDefault();
+      BrokerConfig config,
+      BrokerRuntime runtime,
+      Storage storage,
+      MemoryBudgets memory,
+      @Nullable TokenTable tokens) {
+    RangeBudget rangeBudget = RangeBudget.createWithin(memory);
     Broker broker =
         new Broker(
             config,
             runtime,
             storage,
+            memory,
             shard ->
                 new TopicShard(shard, config.coordinator(), rangeBudget, runtime.controlLoop()),
             tokens);
@@ -141,7 +150,8 @@ public final class Broker {
       Storage storage,
       IntFunction<ShardStateMachine<?>> shardFactory,
       @Nullable TokenTable tokens) {
-    return new Broker(config, runtime, storage, shardFactory, tokens).listenAndJoin();
+    return new Broker(config, runtime, storage, MemoryBudgets.createDefault(), shardFactory, tokens)
+        .listenAndJoin();
   }
 
   /**
@@ -290,6 +300,7 @@ public final class Broker {
               runtime.dataLoop(),
               network,
               storage,
+              memory.sharedHeap(),
               features,
               clusterId,
               identity,

@@ -23,6 +23,7 @@ import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.storage.LogStorage;
@@ -87,6 +88,7 @@ final class TestDataNode implements ControlPlane {
                 loop,
                 network,
                 storage,
+                new SharedHeapBudget(),
                 FeatureGate.createAt(FeatureVersion.NEWEST),
                 1,
                 identity,

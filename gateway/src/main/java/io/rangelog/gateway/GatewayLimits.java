@@ -2,7 +2,8 @@ package io.rangelog.gateway;
 
 import io.rangelog.gateway.api.ApiLimits;
 import io.rangelog.gateway.http.HttpLimits;
-import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.MemoryBudgets;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 
 /**
@@ -14,7 +15,7 @@ import java.time.Duration;
  * @param heapBytes the gateway's part of the broker's heap
  * @param socketCount the socket budget of the whole process
  */
-public record GatewayLimits(long heapBytes, int socketCount) {
+public record GatewayLimits(long heapBytes, int socketCount, SharedHeapBudget sharedHeap) {
   private static final int SHARE_COUNT = 16;
   private static final int MAX_BODY_BYTES = 8 << 20;
   private static final int HEAP_BYTES_PER_CONNECTION = 192 << 10;
@@ -25,8 +26,8 @@ public record GatewayLimits(long heapBytes, int socketCount) {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SEND_TIMEOUT = Duration.ofSeconds(30);
 
-  public static GatewayLimits createDefault(int socketCount) {
-    return new GatewayLimits(HeapBudget.getBaseBytes() / 2 * 3, socketCount);
+  public static GatewayLimits createWithin(MemoryBudgets memory, int socketCount) {
+    return new GatewayLimits(memory.getGatewayBytes(), socketCount, memory.sharedHeap());
   }
 
   public HttpLimits createHttpLimits() {
@@ -36,7 +37,8 @@ public record GatewayLimits(long heapBytes, int socketCount) {
         connectionCount * 3 / 4,
         MAX_BODY_BYTES,
         Math.max(MAX_BODY_BYTES, heapBytes / SHARE_COUNT),
-        IDLE_TIMEOUT);
+        IDLE_TIMEOUT,
+        sharedHeap);
   }
 
   public ApiLimits createApiLimits() {
@@ -50,7 +52,8 @@ public record GatewayLimits(long heapBytes, int socketCount) {
         // A poll may find twice the records that it has waited for.
         /* maxEncodingBytes= */ Math.clamp(shareBytes, 1, 1 << 30),
         /* maxProduceBytes= */ 6 * shareBytes,
-        SEND_TIMEOUT);
+        SEND_TIMEOUT,
+        sharedHeap);
   }
 
   private int computeMaxConnectionCount() {

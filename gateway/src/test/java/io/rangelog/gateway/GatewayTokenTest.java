@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ClientConfig;
 import io.rangelog.gateway.http.OriginPolicy;
+import io.rangelog.runtime.MemoryBudgets;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -24,7 +25,7 @@ class GatewayTokenTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 null,
                 new OriginPolicy(List.of(), List.of(), /* usesTls= */ false),
-                GatewayLimits.createDefault(/* socketCount= */ 1000),
+                GatewayLimits.createWithin(MemoryBudgets.createDefault(), /* socketCount= */ 1000),
                 this::refuseClient);
         HttpClient http = HttpClient.newHttpClient()) {
       gateway.replaceTokens("valid"::equals);

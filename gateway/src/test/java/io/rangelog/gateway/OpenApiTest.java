@@ -6,6 +6,7 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.api.Api;
 import io.rangelog.gateway.api.ApiLimits;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,10 @@ class OpenApiTest {
           .containsExactlyElementsOf(
               List.of(path.getKey().split("/")).stream().filter(s -> s.startsWith("{")).toList());
     }
-    try (Api api = new Api(RangelogClient::connect, new ApiLimits(1, 1, 1, 1, 1, Duration.ZERO))) {
+    try (Api api =
+        new Api(
+            RangelogClient::connect,
+            new ApiLimits(1, 1, 1, 1, 1, Duration.ZERO, new SharedHeapBudget()))) {
       assertThat(api.createRoutes())
           .map(
               (Route route) ->

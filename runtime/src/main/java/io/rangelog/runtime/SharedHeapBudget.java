@@ -11,12 +11,10 @@ import java.util.concurrent.atomic.AtomicLong;
  * leave. Before the first measurement, and so in clients and simulations, nothing is limited.
  */
 public final class SharedHeapBudget {
-  public static final SharedHeapBudget PROCESS = new SharedHeapBudget();
-
   /** The rest is for garbage, and for what a budget takes before it enforces its limit. */
   private static final double BUFFER_FRACTION = 0.5;
 
-  /** The documented limit on topics, with a week of their history, fills 87% of the heap. */
+  /** The rest is for garbage. */
   private static final double STORED_STATE_FRACTION = 0.9;
 
   /** Each account gets this part of the buffers' memory, whatever the other accounts hold. */
@@ -28,6 +26,7 @@ public final class SharedHeapBudget {
   private static final long UNLIMITED_BYTES = Long.MAX_VALUE / 4;
 
   private final AtomicLong chargedBytes = new AtomicLong();
+  private volatile long reservedBytes;
   private volatile long maxBufferBytes = UNLIMITED_BYTES;
   private volatile long maxAddedBytes = UNLIMITED_BYTES;
 
@@ -46,9 +45,14 @@ public final class SharedHeapBudget {
     maxAddedBytes = (long) (heapBytes * STORED_STATE_FRACTION) - unchargedBytes;
   }
 
+  /** Withholds {@code sizeBytes} from {@link #getFreeBytes}, for state that does not consult it. */
+  void setReservedBytes(long sizeBytes) {
+    reservedBytes = sizeBytes;
+  }
+
   /** Returns the bytes by which stored state may grow. */
   public long getFreeBytes() {
-    return Math.max(0, maxAddedBytes - chargedBytes.get());
+    return Math.max(0, maxAddedBytes - reservedBytes - chargedBytes.get());
   }
 
   public boolean isExhausted() {

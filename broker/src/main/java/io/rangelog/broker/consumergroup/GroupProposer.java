@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.broker.consumergroup.proto.GroupCommand;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MemoryBudgets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ final class GroupProposer {
   private static final long MIN_FLUSH_INTERVAL_NANOS = 20_000_000;
 
   /** Keeps a command, and the unapplied log, far below Raft's limits for the shard's topics. */
-  private static final int MAX_UNAPPLIED_BYTES = 4 << 20;
+  private static final long MAX_UNAPPLIED_BYTES = MemoryBudgets.UNAPPLIED_GROUP_BYTES_PER_SHARD;
 
   private final ShardContext<List<Outcome>> context;
   private final EventLoop loop;

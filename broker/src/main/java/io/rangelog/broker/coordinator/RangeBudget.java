@@ -9,7 +9,7 @@ import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.ForceOperations;
-import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.util.Collection;
 import java.util.Comparator;
@@ -122,7 +122,7 @@ public final class RangeBudget {
                   .build());
 
   RangeBudget(long maxRangeCount) {
-    this(maxRangeCount, SharedHeapBudget.PROCESS);
+    this(maxRangeCount, new SharedHeapBudget());
   }
 
   RangeBudget(long maxRangeCount, SharedHeapBudget heapBudget) {
@@ -132,7 +132,11 @@ public final class RangeBudget {
   }
 
   public static RangeBudget createDefault() {
-    return new RangeBudget(HeapBudget.getStoredStateBaseBytes() / HEAP_BYTES_PER_RANGE);
+    return createWithin(MemoryBudgets.createDefault());
+  }
+
+  public static RangeBudget createWithin(MemoryBudgets memory) {
+    return new RangeBudget(memory.storedStateBytes() / HEAP_BYTES_PER_RANGE, memory.sharedHeap());
   }
 
   /** Lets the coordinators of this broker ask the others for their reservations. */
@@ -229,7 +233,7 @@ public final class RangeBudget {
 
   public String describeShortage(int addedRangeCount, long freeRangeCount) {
     return ("%d more ranges do not fit: the coordinator's heap allows %d ranges over all topics, of"
-            + " which %d are free; delete topics, merge ranges or raise the brokers' -Xmx")
+            + " which %d are free; delete topics, merge ranges or raise the brokers' -Xmx and stored-state-bytes")
         .formatted(addedRangeCount, maxRangeCount, Math.max(0, freeRangeCount));
   }
 
@@ -240,7 +244,7 @@ public final class RangeBudget {
     if (heapBudget.isExhausted()) {
       return Optional.of(
           "no further topic fits: stored state and buffers fill the coordinator's heap;"
-              + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx");
+              + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx and stored-state-bytes");
     }
     long streamCount =
         Math.max(
@@ -259,7 +263,7 @@ public final class RangeBudget {
         ? Optional.empty()
         : Optional.of(
             ("no further topic fits: a broker's heap allows %d topics or open streams with their history, and %d are in use;"
-                    + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx")
+                    + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx and stored-state-bytes")
                 .formatted(maxStreamCount, usedCount));
   }
 

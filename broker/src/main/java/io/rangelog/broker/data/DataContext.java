@@ -9,6 +9,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.storage.Storage;
 import io.rangelog.storage.proto.WriteLoss;
 
@@ -18,6 +19,7 @@ public record DataContext(
     EventLoop loop,
     Network network,
     Storage storage,
+    SharedHeapBudget sharedHeap,
     FeatureGate features,
     long clusterId,
     BrokerIdentity identity,

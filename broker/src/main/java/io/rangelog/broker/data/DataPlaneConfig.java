@@ -1,6 +1,6 @@
 package io.rangelog.broker.data;
 
-import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.MemoryBudgets;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -46,28 +46,22 @@ public record DataPlaneConfig(
    */
   public static final long TICK_NANOS = 100_000_000;
 
-  /** A gapless producer takes 80 bytes, so the tables fill 16% of the base size at the ID limit. */
-  private static final int HEAP_BYTES_PER_PRODUCER = 512;
-
-  /** A span takes 16 to 40 bytes. */
-  private static final int HEAP_BYTES_PER_SPAN = 256;
-
   public static DataPlaneConfig createDefault() {
+    MemoryBudgets memory = MemoryBudgets.createDefault();
     return new DataPlaneConfig(
         /* leaderTimeoutNanos= */ 500_000_000,
         /* stallTimeoutNanos= */ 1_000_000_000,
         /* followerLagTimeoutNanos= */ 3_000_000_000L,
         /* holdTimeoutNanos= */ 400_000_000,
         /* maxBlockBytes= */ 256 << 10,
-        /* maxBufferedBytes= */ 48 << 20,
+        /* maxBufferedBytes= */ memory.getRecordBufferBytes(),
         /* maxReadBytes= */ 256 << 10,
         /* chunkCacheBytes= */ 1 << 30,
         /* maxFlushDelayNanos= */ 6_000_000,
         /* repairBytesPerSecond= */ 50 << 20,
-        /* maxProducerCount= */ (int)
-            (HeapBudget.getStoredStateBaseBytes() / HEAP_BYTES_PER_PRODUCER),
+        /* maxProducerCount= */ memory.getMaxProducerCount(),
         /* producerIdleTimeoutNanos= */ TimeUnit.DAYS.toNanos(7),
-        /* maxSpanCount= */ (int) (HeapBudget.getStoredStateBaseBytes() / HEAP_BYTES_PER_SPAN),
+        /* maxSpanCount= */ memory.getMaxSpanCount(),
         /* maxResolvedSpanCount= */ 1 << 21,
         /* producerPageBytes= */ 64 << 10);
   }

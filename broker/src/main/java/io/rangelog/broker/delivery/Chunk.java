@@ -7,6 +7,7 @@ import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.ReferenceCounted;
 import io.rangelog.runtime.SharedBuffer;
 import java.nio.ByteBuffer;
@@ -24,7 +25,7 @@ import java.util.function.Supplier;
  */
 final class Chunk extends ReferenceCounted {
   /** A heap byte weighs this many direct bytes, so one limit on the weight bounds both. */
-  private static final int HEAP_WEIGHT = 64;
+  private static final int HEAP_WEIGHT = MemoryBudgets.CHUNK_HEAP_WEIGHT;
 
   /** The objects around a buffer or a frame, and their entries in maps. */
   private static final int OBJECT_HEAP_BYTES = 400;

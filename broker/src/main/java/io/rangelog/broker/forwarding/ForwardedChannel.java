@@ -5,6 +5,7 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ChannelOpen;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.channel.ChannelCredit;
 import io.rangelog.runtime.channel.ChannelHandler;
 import io.rangelog.runtime.channel.Link;
@@ -15,7 +16,7 @@ import io.rangelog.runtime.channel.Link;
  */
 final class ForwardedChannel {
   /** Bounds the queue to a leader that does not read, however many channels share it. */
-  private static final long MAX_PEER_QUEUED_BYTES = 16 << 20;
+  private static final long MAX_PEER_QUEUED_BYTES = MemoryBudgets.FORWARDING_QUEUE_BYTES_PER_PEER;
 
   /** A full queue closes only channels that have added more than this to it. */
   private static final long TOLERATED_QUEUED_BYTES = 64 << 10;

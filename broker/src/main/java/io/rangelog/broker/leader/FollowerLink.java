@@ -15,6 +15,7 @@ import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.TickDeadline;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -25,7 +26,7 @@ final class FollowerLink implements ConnectionHandler {
   private static final byte[] EMPTY_PAYLOAD = {};
 
   /** Above this, blocks are sent later from storage instead of being queued. */
-  private static final long MAX_QUEUED_BYTES = 8 << 20;
+  private static final long MAX_QUEUED_BYTES = MemoryBudgets.REPLICATION_QUEUE_BYTES_PER_PEER;
 
   private static final long REDIAL_TIMEOUT_NANOS = 2_000_000_000;
   private static final long UNUSED_TIMEOUT_NANOS = 5_000_000_000L;

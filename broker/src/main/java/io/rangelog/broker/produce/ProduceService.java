@@ -32,7 +32,7 @@ public final class ProduceService {
   private static final int TOTAL_LIMIT_FACTOR = 3;
 
   private final DataContext context;
-  private final SharedHeapBudget.Account heapAccount = SharedHeapBudget.PROCESS.createAccount(1);
+  private final SharedHeapBudget.Account heapAccount;
   private final AdmissionBudget admissionBudget;
   private final AdmissionQueue admissionQueue;
   private final LeaderTotals leaderTotals;
@@ -47,6 +47,7 @@ public final class ProduceService {
 
   public ProduceService(DataContext context, LeaderTotals leaderTotals) {
     this.context = context;
+    this.heapAccount = context.sharedHeap().createAccount(1);
     this.leaderTotals = leaderTotals;
     this.admissionBudget = new AdmissionBudget(context, leaderTotals);
     this.admissionQueue = new AdmissionQueue(context.loop(), admissionBudget);

@@ -336,7 +336,7 @@ public final class CoverageFetcher {
         if (!refusalLogged) {
           refusalLogged = true;
           LOG.error(
-              "Not importing producer state of topic {} from broker {}: the producer tables are full; raise -Xmx",
+              "Not importing producer state of topic {} from broker {}: the producer tables are full; raise -Xmx and stored-state-bytes",
               topicId,
               broker.getBrokerId());
         }

@@ -2,6 +2,7 @@ package io.rangelog.broker.producerstate;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +18,7 @@ public final class ProducerBudget {
   private static final int ESTABLISHED_LIMIT_FACTOR = 2;
 
   /** Imports stop at this multiple of the ID limit, where rows fill 56% of the heap by default. */
-  private static final int IMPORT_LIMIT_FACTOR = 4;
+  private static final int IMPORT_LIMIT_FACTOR = MemoryBudgets.PRODUCER_IMPORT_FACTOR;
 
   /** No handoff starts at this multiple, so that one that has ended on its source can open. */
   private static final int HANDOFF_LIMIT_FACTOR = 3;
@@ -59,7 +60,7 @@ public final class ProducerBudget {
   private int replicaSetCount = 1;
 
   ProducerBudget(DataPlaneConfig config) {
-    this(config, SharedHeapBudget.PROCESS);
+    this(config, new SharedHeapBudget());
   }
 
   ProducerBudget(DataPlaneConfig config, SharedHeapBudget heapBudget) {

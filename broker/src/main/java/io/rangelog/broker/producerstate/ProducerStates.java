@@ -31,7 +31,7 @@ public final class ProducerStates {
   public ProducerStates(DataContext context, TransferClient transferClient) {
     this.context = context;
     this.transferClient = transferClient;
-    this.budget = new ProducerBudget(context.config());
+    this.budget = new ProducerBudget(context.config(), context.sharedHeap());
     this.lookup = new ProducerLookup(context.loop(), transferClient);
   }
 

@@ -1,6 +1,7 @@
 package io.rangelog.broker.producerstate;
 
 import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.runtime.MemoryBudgets;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -26,7 +27,7 @@ final class SpanBudget {
   private static final double TRIM_LIMIT_FACTOR = 1.25;
   private static final double ADMISSION_LIMIT_FACTOR = 1.375;
   private static final double INSERTION_LIMIT_FACTOR = 1.5;
-  private static final double HARD_LIMIT_FACTOR = 1.75;
+  private static final double HARD_LIMIT_FACTOR = MemoryBudgets.SPAN_HARD_LIMIT_FACTOR;
 
   /** Unresolved spans up to this level survive the hard limit. The rest spaces out its trims. */
   private static final double UNRESOLVED_LIMIT_FACTOR = 1.6875;

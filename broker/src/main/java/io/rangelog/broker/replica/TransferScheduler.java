@@ -2,6 +2,7 @@ package io.rangelog.broker.replica;
 
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MemoryBudgets;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
 public final class TransferScheduler {
   private static final int MAX_RUNNING_COUNT = 16;
   private static final int MAX_RUNNING_COUNT_PER_CONNECTION = 4;
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
+  private static final long MAX_QUEUED_BYTES = MemoryBudgets.TRANSFER_QUEUE_BYTES;
   private static final long MAX_QUEUED_BYTES_PER_CONNECTION = 1 << 20;
 
   /** No event tells that a socket has taken its queue. */

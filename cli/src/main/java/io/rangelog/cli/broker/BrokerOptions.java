@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.cli.common.DirectoryConverter;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.file.TextFiles;
 import java.io.IOException;
 import java.io.StringReader;
@@ -105,6 +106,13 @@ final class BrokerOptions {
           Runtime.getRuntime().availableProcessors() - 1, 1, MAX_DEFAULT_DELIVERY_THREAD_COUNT);
 
   @Option(
+      names = "--stored-state-bytes",
+      paramLabel = "BYTES",
+      description =
+          "Scales the limits on topics, ranges and producer IDs, up to the heap limit (default: an eighth of the heap, and at least 512 MiB or the whole heap).")
+  private @Nullable Long storedStateBytes;
+
+  @Option(
       names = "--warm-up",
       paramLabel = "DURATION",
       description = "How long to warm up the JVM before joining the cluster (default: 3s).")
@@ -154,8 +162,18 @@ final class BrokerOptions {
     spec.defaultValueProvider(new PropertiesDefaultProvider(properties));
   }
 
-  BrokerConfig createBrokerConfig(ProcessLimits limits) {
-    limits.requireMinimumMemory();
+  MemoryBudgets createMemoryBudgets(ProcessLimits limits) {
+    MemoryBudgets memory = limits.createMemoryBudgets();
+    long sizeBytes = Objects.requireNonNullElse(storedStateBytes, memory.getBaseBytes());
+    if (sizeBytes < memory.getBaseBytes() || sizeBytes > memory.heapBytes()) {
+      throw new IllegalArgumentException(
+          "stored-state-bytes must be from %d to the heap limit (-Xmx) of %d, but is %d"
+              .formatted(memory.getBaseBytes(), memory.heapBytes(), sizeBytes));
+    }
+    return memory.withStoredStateBytes(sizeBytes);
+  }
+
+  BrokerConfig createBrokerConfig(MemoryBudgets memory) {
     HostAndPort listen = HostAndPort.parse(listenAddress);
     HostAndPort advertised =
         advertisedAddress == null ? listen : HostAndPort.parse(advertisedAddress);
@@ -176,24 +194,28 @@ final class BrokerOptions {
     Map<String, String> tuningValues = new LinkedHashMap<>(fileTuningValues);
     tuningValues.putAll(flagTuningValues);
     BrokerConfig defaults = BrokerConfig.createDefault(cluster);
-    if (defaults.storage().tailCacheBytes() > limits.directBytes() / 4) {
-      tuningValues.putIfAbsent("storage.tailCacheBytes", Long.toString(limits.directBytes() / 4));
-    }
-    if (defaults.dataPlane().maxBufferedBytes() > limits.heapBytes() / 4) {
-      tuningValues.putIfAbsent("dataPlane.maxBufferedBytes", Long.toString(limits.heapBytes() / 4));
-    }
-    TuningBounds bounds = new TuningBounds(limits);
+    tuningValues.putIfAbsent("storage.tailCacheBytes", Long.toString(memory.getTailCacheBytes()));
+    tuningValues.putIfAbsent(
+        "dataPlane.maxBufferedBytes", Long.toString(memory.getRecordBufferBytes()));
+    tuningValues.putIfAbsent(
+        "dataPlane.maxProducerCount", Integer.toString(memory.getMaxProducerCount()));
+    tuningValues.putIfAbsent("dataPlane.maxSpanCount", Integer.toString(memory.getMaxSpanCount()));
+    TuningBounds bounds = new TuningBounds(memory);
     long tailCacheBytes =
         TuningValues.applyValues(defaults, BrokerConfig.class, tuningValues, bounds)
             .storage()
             .tailCacheBytes();
-    limits.requireMemoryFor(tailCacheBytes);
     tuningValues.putIfAbsent(
-        "dataPlane.chunkCacheBytes",
-        Long.toString(limits.computeDefaultChunkCacheBytes(tailCacheBytes)));
+        "dataPlane.chunkCacheBytes", Long.toString(memory.computeChunkCacheBytes(tailCacheBytes)));
     BrokerConfig config =
         TuningValues.applyValues(defaults, BrokerConfig.class, tuningValues, bounds);
-    limits.requireMemoryForChunkCache(config.dataPlane().chunkCacheBytes(), tailCacheBytes);
+    long maxChunkBytes = memory.computeMaxChunkCacheBytes(tailCacheBytes);
+    if (config.dataPlane().chunkCacheBytes() > maxChunkBytes) {
+      throw new IllegalArgumentException(
+          "dataPlane.chunkCacheBytes must be at most %d, but is %d: %s"
+              .formatted(
+                  maxChunkBytes, config.dataPlane().chunkCacheBytes(), memory.describeSizes()));
+    }
     return config;
   }
 

@@ -2,7 +2,7 @@ package io.rangelog.cli.broker;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
-import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.MemoryBudgets;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import javax.management.NotificationEmitter;
@@ -25,26 +25,26 @@ final class HeapHeadroom {
    * Sets the soft heap limit now and after each major collection, unless the operator has set it.
    * Live data may still exceed it.
    */
-  static void applySoftLimit() {
+  static void applySoftLimit(MemoryBudgets memory) {
     HotSpotDiagnosticMXBean options =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     VMOption.Origin origin = options.getVMOption(OPTION_NAME).getOrigin();
     if (origin != VMOption.Origin.DEFAULT && origin != VMOption.Origin.ERGONOMIC) {
       return;
     }
-    updateSoftLimit(options);
+    updateSoftLimit(options, memory);
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       if (collector.getName().equals(MAJOR_COLLECTOR_NAME)) {
         ((NotificationEmitter) collector)
-            .addNotificationListener((_, _) -> updateSoftLimit(options), null, null);
+            .addNotificationListener((_, _) -> updateSoftLimit(options, memory), null, null);
       }
     }
   }
 
-  private static void updateSoftLimit(HotSpotDiagnosticMXBean options) {
+  private static void updateSoftLimit(HotSpotDiagnosticMXBean options, MemoryBudgets memory) {
     Runtime runtime = Runtime.getRuntime();
     long initialBytes = Long.parseLong(options.getVMOption("InitialHeapSize").getValue());
-    long minBytes = Math.max(HeapBudget.getBaseBytes(), initialBytes) / 100 * SOFT_LIMIT_PERCENT;
+    long minBytes = Math.max(memory.getBaseBytes(), initialBytes) / 100 * SOFT_LIMIT_PERCENT;
     long maxBytes = runtime.maxMemory() / 100 * SOFT_LIMIT_PERCENT;
     long usedBytes = runtime.totalMemory() - runtime.freeMemory();
     long limitBytes = Math.min(maxBytes, Math.max(minBytes, usedBytes * LIVE_DATA_FACTOR));

@@ -44,12 +44,12 @@ final class HeapMonitor {
     this.collectGarbage = collectGarbage;
   }
 
-  static void startMonitoring() {
+  static void startMonitoring(SharedHeapBudget budget) {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       if (pool.getName().equals(OLD_GENERATION_NAME)) {
         HeapMonitor monitor =
             new HeapMonitor(
-                SharedHeapBudget.PROCESS,
+                budget,
                 Runtime.getRuntime().maxMemory(),
                 () -> pool.getUsage().getUsed(),
                 System::gc);

@@ -8,6 +8,7 @@ import io.rangelog.gateway.GatewayLimits;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
@@ -70,7 +71,10 @@ final class HttpOptions {
 
   /** Binds the HTTP address, and returns null if HTTP is off. */
   @Nullable Gateway openGateway(
-      ClusterConfig cluster, SecurityOptions security, @Nullable TlsContext tls)
+      ClusterConfig cluster,
+      SecurityOptions security,
+      @Nullable TlsContext tls,
+      MemoryBudgets memory)
       throws IOException {
     if ("off".equals(listenAddress)) {
       if (urlFile != null) {
@@ -97,7 +101,7 @@ final class HttpOptions {
                 new InetSocketAddress(address.host(), port),
                 tls,
                 originPolicy,
-                GatewayLimits.createDefault(SocketBudget.PROCESS.getMaxSocketCount()),
+                GatewayLimits.createWithin(memory, SocketBudget.PROCESS.getMaxSocketCount()),
                 token -> createClientConfig(cluster, security, token));
     Gateway gateway;
     if (listenAddress == null) {

@@ -3,7 +3,8 @@ package io.rangelog.cli.broker;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.rangelog.runtime.HeapBudget;
+import com.sun.management.VMOption;
+import io.rangelog.runtime.MemoryBudgets;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -17,7 +18,11 @@ record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long de
   private static final long MIN_HEAP_BYTES = 128 << 20;
   private static final long MIN_DIRECT_BYTES = 64 << 20;
 
-  private static final long MIN_CHUNK_CACHE_BYTES = 2 << 20;
+  /** Classes, compiled code, the compilers' arenas and thread stacks. */
+  private static final long FIXED_JVM_BYTES = 192 << 20;
+
+  /** The tables of the garbage collector grow with the heap. */
+  private static final int HEAP_BYTES_PER_JVM_BYTE = 24;
 
   private static final int MIN_DESCRIPTOR_COUNT = 512;
 
@@ -31,40 +36,48 @@ record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long de
 
   static ProcessLimits readCurrent() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    long directBytes =
-        Long.parseLong(
-            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("MaxDirectMemorySize")
-                .getValue());
+    HotSpotDiagnosticMXBean options =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    long directBytes = Long.parseLong(options.getVMOption("MaxDirectMemorySize").getValue());
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    VMOption maxRam = options.getVMOption("MaxRAM");
+    if (maxRam.getOrigin() != VMOption.Origin.DEFAULT
+        && maxRam.getOrigin() != VMOption.Origin.ERGONOMIC) {
+      memoryBytes = Math.min(memoryBytes, Long.parseLong(maxRam.getValue()));
+    }
     long descriptorCount =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
             ? system.getMaxFileDescriptorCount()
             : Integer.MAX_VALUE;
     return new ProcessLimits(
-        heapBytes,
-        directBytes == 0 ? heapBytes : directBytes,
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-        descriptorCount);
-  }
-
-  /** Throws {@link IllegalArgumentException} if the JVM's limits are too low for any broker. */
-  void requireMinimumMemory() {
-    if (heapBytes < MIN_HEAP_BYTES || directBytes < MIN_DIRECT_BYTES) {
-      throw new IllegalArgumentException(
-          "a broker needs at least %d MiB of heap and %d MiB off the heap, but %s"
-              .formatted(MIN_HEAP_BYTES >> 20, MIN_DIRECT_BYTES >> 20, describeMemory()));
-    }
+        heapBytes, directBytes == 0 ? heapBytes : directBytes, memoryBytes, descriptorCount);
   }
 
   /**
-   * The heap and the tail cache both grow to their limits, and the kernel would end the process.
+   * Returns budgets that leave the JVM's own memory within {@code memoryBytes}.
+   *
+   * @throws IllegalArgumentException if the limits are too low for any broker
    */
-  void requireMemoryFor(long tailCacheBytes) {
-    if (heapBytes + tailCacheBytes > memoryBytes) {
+  MemoryBudgets createMemoryBudgets() {
+    if (heapBytes < MIN_HEAP_BYTES || directBytes < MIN_DIRECT_BYTES) {
       throw new IllegalArgumentException(
-          "the heap limit (-Xmx) of %d MiB and storage.tailCacheBytes of %d MiB exceed the %d MiB of this machine or container"
-              .formatted(heapBytes >> 20, tailCacheBytes >> 20, memoryBytes >> 20));
+          "a broker needs at least %d MiB of heap and %d MiB off the heap, but -Xmx is %d MiB and -XX:MaxDirectMemorySize is %d MiB"
+              .formatted(
+                  MIN_HEAP_BYTES >> 20,
+                  MIN_DIRECT_BYTES >> 20,
+                  heapBytes >> 20,
+                  directBytes >> 20));
     }
+    long jvmBytes = FIXED_JVM_BYTES + heapBytes / HEAP_BYTES_PER_JVM_BYTE;
+    long remainingBytes = memoryBytes - heapBytes - jvmBytes;
+    if (remainingBytes < MIN_DIRECT_BYTES) {
+      throw new IllegalArgumentException(
+          "the heap limit (-Xmx) of %d MiB, %d MiB for the JVM and %d MiB for buffers exceed the %d MiB of this machine or container"
+              .formatted(
+                  heapBytes >> 20, jvmBytes >> 20, MIN_DIRECT_BYTES >> 20, memoryBytes >> 20));
+    }
+    return MemoryBudgets.createForSizes(heapBytes, Math.min(directBytes, remainingBytes));
   }
 
   /** Returns the descriptors that neither the JVM nor storage needs. */
@@ -77,44 +90,5 @@ record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long de
     long storageCount = descriptorCount / 16 * STORAGE_DESCRIPTOR_SIXTEENTHS;
     return Math.clamp(
         descriptorCount - storageCount - FIXED_DESCRIPTOR_COUNT, 0, Integer.MAX_VALUE);
-  }
-
-  /**
-   * Returns the off-heap memory that the tail cache and all clients' buffers share. The last
-   * quarter is for replication and disk I/O.
-   */
-  long computeSharedDirectBytes() {
-    return directBytes / 4 * 3;
-  }
-
-  /**
-   * Returns the default size of the chunk cache: a fifth of the memory that the heap and the tail
-   * cache leave, within {@link #computeMaxChunkCacheBytes} and a fifth of the off-heap limit.
-   */
-  long computeDefaultChunkCacheBytes(long tailCacheBytes) {
-    long freeBytes = Math.min(directBytes, memoryBytes - heapBytes - tailCacheBytes);
-    return Math.clamp(
-        freeBytes / 5, MIN_CHUNK_CACHE_BYTES, computeMaxChunkCacheBytes(tailCacheBytes));
-  }
-
-  void requireMemoryForChunkCache(long chunkCacheBytes, long tailCacheBytes) {
-    long maxBytes = computeMaxChunkCacheBytes(tailCacheBytes);
-    if (chunkCacheBytes > maxBytes) {
-      throw new IllegalArgumentException(
-          "dataPlane.chunkCacheBytes must be at most %d, but is %d: the machine or container has %d MiB, %s"
-              .formatted(maxBytes, chunkCacheBytes, memoryBytes >> 20, describeMemory()));
-    }
-  }
-
-  /** Leaves the clients' default buffers, and a third of the rest for fragmentation. */
-  private long computeMaxChunkCacheBytes(long tailCacheBytes) {
-    long clientBytes = HeapBudget.computeBaseBytes(heapBytes) / 2;
-    long offHeapBytes = Math.min(computeSharedDirectBytes() - clientBytes, memoryBytes - heapBytes);
-    return Math.max(MIN_CHUNK_CACHE_BYTES, (offHeapBytes - tailCacheBytes) / 3 * 2);
-  }
-
-  String describeMemory() {
-    return "the heap limit (-Xmx) is %d MiB, and the off-heap limit (-XX:MaxDirectMemorySize, by default the same) is %d MiB"
-        .formatted(heapBytes >> 20, directBytes >> 20);
   }
 }

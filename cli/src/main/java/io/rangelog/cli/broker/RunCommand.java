@@ -10,6 +10,7 @@ import io.rangelog.cli.common.LoggingConfigurator;
 import io.rangelog.cli.common.SignalHook;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.runtime.file.FileDisk;
 import io.rangelog.runtime.file.StateDirectory;
@@ -48,8 +49,10 @@ final class RunCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     SystemMessages.disableTranslation();
     ProcessLimits limits = ProcessLimits.readCurrent();
-    BrokerConfig config = options.createBrokerConfig(limits);
-    ClientLimits clientLimits = security.createLimits(limits, config.storage().tailCacheBytes());
+    MemoryBudgets memory = options.createMemoryBudgets(limits);
+    BrokerConfig config = options.createBrokerConfig(memory);
+    memory.reserveUncheckedState(config.dataPlane().maxSpanCount(), config.cluster().shardCount());
+    ClientLimits clientLimits = security.createLimits(memory, config.storage().tailCacheBytes());
     int deliveryThreadCount = options.getDeliveryThreadCount();
     security.requireProtection(config.cluster().listenAddress());
     TlsContext tls = security.loadTls(config.cluster().advertisedAddress());
@@ -62,7 +65,7 @@ final class RunCommand implements Callable<Integer> {
                 options.getDataDirectory(), options.getFsyncDelay(), RunCommand::haltProcess);
         NettyRuntime runtime =
             new NettyRuntime("broker", RunCommand::haltProcess, tls, clientLimits);
-        Gateway gateway = httpOptions.openGateway(config.cluster(), security, tls)) {
+        Gateway gateway = httpOptions.openGateway(config.cluster(), security, tls, memory)) {
       LoggingConfigurator.useServerLevel();
       Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(this::runWarmUp);
       disk.setWriteDelayPerMebibyte(options.getWriteDelayPerMebibyte());
@@ -80,9 +83,9 @@ final class RunCommand implements Callable<Integer> {
               disk);
       LogStorage storage = openStorage(config, brokerRuntime);
       warmUp.join();
-      Broker broker = Broker.startWithStorage(config, brokerRuntime, storage, tokens);
-      HeapHeadroom.applySoftLimit();
-      HeapMonitor.startMonitoring();
+      Broker broker = Broker.startWithStorage(config, brokerRuntime, storage, memory, tokens);
+      HeapHeadroom.applySoftLimit(memory);
+      HeapMonitor.startMonitoring(memory.sharedHeap());
       ThreadPriorities.startUpdating();
       DelayMonitor delayMonitor = DelayMonitor.startMonitoring(broker, config.cluster().brokerId());
       if (gateway != null && tokens != null) {

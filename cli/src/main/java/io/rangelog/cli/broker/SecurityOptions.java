@@ -3,8 +3,8 @@ package io.rangelog.cli.broker;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.client.ErrorCode;
-import io.rangelog.runtime.HeapBudget;
 import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
@@ -104,19 +104,17 @@ final class SecurityOptions {
   }
 
   /** All clients together buffer twice as much as one, in the memory that the tail cache leaves. */
-  ClientLimits createLimits(ProcessLimits process, long tailCacheBytes) {
-    long availableBytes = (process.computeSharedDirectBytes() - tailCacheBytes) / 2;
+  ClientLimits createLimits(MemoryBudgets memory, long tailCacheBytes) {
     long bufferedBytes =
         Objects.requireNonNullElse(
-            maxBufferedBytes,
-            Math.min(HeapBudget.computeBaseBytes(process.heapBytes()) / 4, availableBytes));
-    long maximumBytes = Math.min(process.heapBytes() / 3, availableBytes);
+            maxBufferedBytes, memory.computeClientBufferBytes(tailCacheBytes));
+    long maximumBytes = memory.computeMaxClientBufferBytes(tailCacheBytes);
     if (bufferedBytes > maximumBytes) {
       throw new IllegalArgumentException(
           "max-client-buffered-bytes must be at most %d beside a tail cache of %d bytes, but is %d: %s"
-              .formatted(maximumBytes, tailCacheBytes, bufferedBytes, process.describeMemory()));
+              .formatted(maximumBytes, tailCacheBytes, bufferedBytes, memory.describeSizes()));
     }
-    return new ClientLimits(maxHandshakeCount, maxConnectionCount, bufferedBytes);
+    return new ClientLimits(maxHandshakeCount, maxConnectionCount, bufferedBytes, memory);
   }
 
   /** Returns null without TLS. The context follows later changes of its files. */

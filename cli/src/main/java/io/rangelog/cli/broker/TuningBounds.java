@@ -2,6 +2,7 @@ package io.rangelog.cli.broker;
 
 import io.rangelog.protocol.Limits;
 import io.rangelog.runtime.Durations;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.netty.ClientLimits;
 import java.time.Duration;
 import java.util.Map;
@@ -41,15 +42,15 @@ final class TuningBounds {
           "dataPlane.producerPageBytes", MAX_FRAME_PART_BYTES,
           "storage.readThreadCount", 64L);
 
-  private final ProcessLimits limits;
+  private final MemoryBudgets limits;
   private final Map<String, Long> memoryMaximums;
 
-  TuningBounds(ProcessLimits limits) {
+  TuningBounds(MemoryBudgets limits) {
     this.limits = limits;
     this.memoryMaximums =
         Map.of(
             "storage.tailCacheBytes",
-                limits.computeSharedDirectBytes() - 2L * ClientLimits.MAX_REQUEST_BYTES,
+                limits.getSharedDirectBytes() - 2L * ClientLimits.MAX_REQUEST_BYTES,
             "storage.writeBufferBytes", limits.directBytes() / 32,
             "dataPlane.maxBufferedBytes", limits.heapBytes() / 4,
             "dataPlane.maxProducerCount", limits.heapBytes() / 256,
@@ -79,7 +80,7 @@ final class TuningBounds {
     }
     Long memoryMaximum = memoryMaximums.get(name);
     if (memoryMaximum != null && number > memoryMaximum) {
-      throw createError(name, "at most " + memoryMaximum, value, ": " + limits.describeMemory());
+      throw createError(name, "at most " + memoryMaximum, value, ": " + limits.describeSizes());
     }
   }
 

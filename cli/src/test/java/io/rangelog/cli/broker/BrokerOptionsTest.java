@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.runtime.Durations;
+import io.rangelog.runtime.MemoryBudgets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class BrokerOptionsTest {
-  private static final ProcessLimits LIMITS =
-      new ProcessLimits(512 << 20, 512 << 20, 1 << 30, 1024);
+  private static final MemoryBudgets LIMITS =
+      new ProcessLimits(512 << 20, 512 << 20, 2L << 30, 1024).createMemoryBudgets();
 
   @TempDir Path directory;
 
@@ -113,7 +114,8 @@ class BrokerOptionsTest {
 
   @Test
   void defaultBuffersShrinkToFitTheMemoryLimits() {
-    ProcessLimits smallLimits = new ProcessLimits(128 << 20, 64 << 20, 1 << 30, 1024);
+    MemoryBudgets smallLimits =
+        new ProcessLimits(128 << 20, 64 << 20, 1 << 30, 1024).createMemoryBudgets();
     BrokerConfig config = parseOptions().createBrokerConfig(smallLimits);
 
     assertThat(config.storage().tailCacheBytes()).isEqualTo(16 << 20);
@@ -138,7 +140,7 @@ class BrokerOptionsTest {
     return Files.writeString(directory.resolve("broker.properties"), contents).toString();
   }
 
-  private static BrokerOptions parseOptions(String... arguments) {
+  static BrokerOptions parseOptions(String... arguments) {
     RunCommand command = new RunCommand();
     new CommandLine(command)
         .registerConverter(Duration.class, Durations::parseDuration)

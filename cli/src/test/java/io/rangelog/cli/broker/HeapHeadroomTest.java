@@ -3,6 +3,7 @@ package io.rangelog.cli.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.rangelog.runtime.MemoryBudgets;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
@@ -78,7 +79,7 @@ final class HeapHeadroomTest {
     private LimitPrinter() {}
 
     public static void main(String[] arguments) {
-      HeapHeadroom.applySoftLimit();
+      HeapHeadroom.applySoftLimit(MemoryBudgets.createDefault());
       IO.println(
           ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
               .getVMOption("SoftMaxHeapSize")

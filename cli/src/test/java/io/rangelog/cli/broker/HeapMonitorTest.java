@@ -91,11 +91,12 @@ final class HeapMonitorTest {
     private FilledHeap() {}
 
     public static void main(String[] arguments) throws InterruptedException {
-      HeapMonitor.startMonitoring();
+      SharedHeapBudget budget = new SharedHeapBudget();
+      HeapMonitor.startMonitoring(budget);
       Object[] liveData = Stream.generate(() -> new byte[16 << 10]).limit(10 << 10).toArray();
       try {
         System.gc();
-        while (SharedHeapBudget.PROCESS.getFreeBytes() > 75 * MEBIBYTE) {
+        while (budget.getFreeBytes() > 75 * MEBIBYTE) {
           Thread.sleep(10);
         }
       } finally {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.gateway.Gateway;
+import io.rangelog.runtime.MemoryBudgets;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -68,6 +69,6 @@ class HttpOptionsTest {
     String address = "127.0.0.1:" + nativePort;
     ClusterConfig cluster = ClusterConfig.createDefault(0, "rack", address, List.of(address));
     return CommandLine.populateCommand(new HttpOptions(), arguments)
-        .openGateway(cluster, new SecurityOptions(), null);
+        .openGateway(cluster, new SecurityOptions(), null, MemoryBudgets.createDefault());
   }
 }

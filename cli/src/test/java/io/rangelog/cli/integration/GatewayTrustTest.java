@@ -11,6 +11,7 @@ import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
@@ -52,7 +53,7 @@ class GatewayTrustTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 tls,
                 new OriginPolicy(List.of(), List.of(), /* usesTls= */ true),
-                GatewayLimits.createDefault(/* socketCount= */ 1000),
+                GatewayLimits.createWithin(MemoryBudgets.createDefault(), /* socketCount= */ 1000),
                 _ -> ClientConfig.createBuilder(peerAddress).setSecurity(security));
         HttpClient http = HttpClient.newBuilder().sslContext(createTrust(current)).build()) {
       // Only a client that trusts the peer receives this refusal.

@@ -14,6 +14,7 @@ import io.rangelog.gateway.api.ApiLimits;
 import io.rangelog.gateway.http.HttpLimits;
 import io.rangelog.gateway.http.HttpServer;
 import io.rangelog.gateway.http.OriginPolicy;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -319,12 +320,13 @@ class HttpIT {
           new HttpServer(
               ANY_LOOPBACK_PORT,
               null,
-              new HttpLimits(16, 16, 1 << 20, 64 << 20, Duration.ofHours(1)),
+              new HttpLimits(
+                  16, 16, 1 << 20, 64 << 20, Duration.ofHours(1), new SharedHeapBudget()),
               new OriginPolicy(List.of(), List.of(), /* usesTls= */ false));
       api =
           new Api(
               _ -> RangelogClient.connect(config),
-              new ApiLimits(1, 1, 1 << 20, 1 << 20, 1 << 20, SEND_TIMEOUT));
+              new ApiLimits(1, 1, 1 << 20, 1 << 20, 1 << 20, SEND_TIMEOUT, new SharedHeapBudget()));
       server.serveRoutes(api.createRoutes());
       caller = new HttpCaller(CLIENT, "http://127.0.0.1:" + server.getPort(), "");
     }

@@ -3,7 +3,6 @@ package io.rangelog.gateway.api;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Route;
-import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +25,12 @@ public final class Api implements AutoCloseable {
     this.clients = new ClientPool(clientFactory, limits.maxClientCount(), System::nanoTime);
     this.consumers = new HttpConsumerPool(limits, System::nanoTime);
     this.workers = new WorkerRegistry(consumers, System::nanoTime);
-    this.prefetchBudget = new PrefetchBudget(limits.maxPrefetchedBytes(), SharedHeapBudget.PROCESS);
+    this.prefetchBudget = new PrefetchBudget(limits.maxPrefetchedBytes(), limits.sharedHeap());
   }
 
   public List<Route> createRoutes() {
     EncodingBudget encodingBudget =
-        new EncodingBudget(limits.maxEncodingBytes(), SharedHeapBudget.PROCESS);
+        new EncodingBudget(limits.maxEncodingBytes(), limits.sharedHeap());
     List<Route> routes = new ArrayList<>(new TopicEndpoints().createRoutes(clients));
     routes.add(new ProduceEndpoint(limits, clients.getProducers()).createRoute(clients));
     routes.addAll(new ConsumeEndpoints(consumers, encodingBudget).createRoutes(clients));

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 
 /**
@@ -18,7 +19,8 @@ public record ApiLimits(
     long maxPrefetchedBytes,
     int maxEncodingBytes,
     long maxProduceBytes,
-    Duration sendTimeout) {
+    Duration sendTimeout,
+    SharedHeapBudget sharedHeap) {
   /**
    * Returns the send buffer of each token's client. One token must be able to fill it, because only
    * a full buffer sheds the records of unavailable keys.

@@ -11,7 +11,6 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
-import io.rangelog.runtime.SharedHeapBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +36,7 @@ final class ProduceEndpoint {
   ProduceEndpoint(ApiLimits limits, ProducerCache producers) {
     this.producers = producers;
     this.limits = limits;
-    this.budget = new ProduceBudget(limits.maxProduceBytes(), SharedHeapBudget.PROCESS);
+    this.budget = new ProduceBudget(limits.maxProduceBytes(), limits.sharedHeap());
   }
 
   Route createRoute(ClientPool clients) {

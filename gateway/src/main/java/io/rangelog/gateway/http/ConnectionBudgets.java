@@ -1,6 +1,5 @@
 package io.rangelog.gateway.http;
 
-import io.rangelog.runtime.SharedHeapBudget;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -31,11 +30,11 @@ final class ConnectionBudgets {
     headBytes =
         new EvictingBudget(
             limits.maxConnectionCount() * HEAD_BYTES_PER_CONNECTION,
-            SharedHeapBudget.PROCESS.createAccount(1));
+            limits.sharedHeap().createAccount(1));
     requestBytes =
-        new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
+        new EvictingBudget(limits.maxBufferedBytes(), limits.sharedHeap().createAccount(1));
     responseBytes =
-        new EvictingBudget(limits.maxBufferedBytes(), SharedHeapBudget.PROCESS.createAccount(1));
+        new EvictingBudget(limits.maxBufferedBytes(), limits.sharedHeap().createAccount(1));
   }
 
   /** Returns the count of connections from {@code address}, including the new one. */

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.http;
 
+import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 
 /**
@@ -14,4 +15,5 @@ public record HttpLimits(
     int maxConnectionCountPerAddress,
     int maxBodyBytes,
     long maxBufferedBytes,
-    Duration idleTimeout) {}
+    Duration idleTimeout,
+    SharedHeapBudget sharedHeap) {}

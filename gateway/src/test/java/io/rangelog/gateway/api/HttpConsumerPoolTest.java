@@ -23,7 +23,8 @@ class HttpConsumerPoolTest {
 
   private final Session session = clients.acquireSession("");
   private final HttpConsumerPool pool =
-      new HttpConsumerPool(new ApiLimits(2, 4, 100, 1, 0, Duration.ZERO), () -> nowNanos);
+      new HttpConsumerPool(
+          new ApiLimits(2, 4, 100, 1, 0, Duration.ZERO, new SharedHeapBudget()), () -> nowNanos);
 
   @AfterEach
   void closeClients() {

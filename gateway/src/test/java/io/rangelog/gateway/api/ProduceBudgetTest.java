@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProduceBudgetTest {
   private static final long MEBIBYTE = 1 << 20;
   private static final ApiLimits LIMITS =
-      new GatewayLimits(768 * MEBIBYTE, 20_000).createApiLimits();
+      new GatewayLimits(768 * MEBIBYTE, 20_000, new SharedHeapBudget()).createApiLimits();
 
   private final SharedHeapBudget heapBudget = new SharedHeapBudget();
   private final ProduceBudget budget = new ProduceBudget(LIMITS.maxProduceBytes(), heapBudget);

@@ -49,7 +49,7 @@ class RunningWorkerMemoryTest {
 
   @Test
   void runningWorkerAboveTheLimitLosesItsPrefetchedRecords() throws InterruptedException {
-    ApiLimits limits = new ApiLimits(2, 4, 100, 1, 0, Duration.ZERO);
+    ApiLimits limits = new ApiLimits(2, 4, 100, 1, 0, Duration.ZERO, new SharedHeapBudget());
     RangelogClient client =
         createFake(RangelogClient.class, name -> name.equals("joinGroup") ? consumer : null);
     Session session = new ClientPool(_ -> client, 2, () -> 0).acquireSession("");

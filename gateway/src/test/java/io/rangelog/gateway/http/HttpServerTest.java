@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -395,7 +396,8 @@ class HttpServerTest {
                 maxConnectionCountPerAddress,
                 MAX_BODY_BYTES,
                 MAX_BODY_BYTES,
-                idleTimeout),
+                idleTimeout,
+                new SharedHeapBudget()),
             new OriginPolicy(
                 List.of("broker.example"), List.of("https://app.example"), /* usesTls= */ false));
     server.serveRoutes(

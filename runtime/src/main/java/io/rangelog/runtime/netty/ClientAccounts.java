@@ -1,6 +1,6 @@
 package io.rangelog.runtime.netty;
 
-import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * one if there is any. Thread-safe.
  */
 final class ClientAccounts {
-  private static final int TOTAL_LIMIT_FACTOR = 2;
+  private static final int TOTAL_LIMIT_FACTOR = MemoryBudgets.ALL_CLIENTS_FACTOR;
   private static final int PACED_FRAME_DIVISOR = 4;
   private static final int PRIORITY_POOL_DIVISOR = 16;
 
@@ -31,9 +31,6 @@ final class ClientAccounts {
    * Of the total limit. The rest is for responses, and for priority, waiting and stalled frames.
    */
   private static final int RESERVED_PERCENT = 75;
-
-  /** Bounds the state of all clients' connections, which unlike a buffer does not drain. */
-  static final long MAX_STATE_BYTES = HeapBudget.getBaseBytes() / 8 * 3;
 
   private static final class Account {
     final String clientName;
@@ -66,12 +63,8 @@ final class ClientAccounts {
   private final SharedHeapBudget.Account stateAccount;
 
   ClientAccounts(ClientLimits limits) {
-    this(limits, SharedHeapBudget.PROCESS);
-  }
-
-  ClientAccounts(ClientLimits limits, SharedHeapBudget heapBudget) {
     this.limits = limits;
-    this.heapBudget = heapBudget;
+    this.heapBudget = limits.memory().sharedHeap();
     this.requestAccount = heapBudget.createAccount(LARGE_ARRAY_FACTOR);
     this.stateAccount = heapBudget.createAccount(1);
     this.pacer =
@@ -233,7 +226,7 @@ final class ClientAccounts {
         } else {
           account.statefulLeases.remove(this);
         }
-        long maxBytes = stateAccount.computeLimitBytes(MAX_STATE_BYTES);
+        long maxBytes = stateAccount.computeLimitBytes(limits.memory().getConnectionStateBytes());
         while (grew && stateAccount.getUsedBytes() > maxBytes) {
           evictLargestState(maxBytes);
         }

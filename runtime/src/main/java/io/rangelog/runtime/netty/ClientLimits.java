@@ -1,6 +1,6 @@
 package io.rangelog.runtime.netty;
 
-import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.MemoryBudgets;
 
 /**
  * What clients may occupy on a listener. A client is a token name or, without tokens, an address.
@@ -10,8 +10,10 @@ import io.rangelog.runtime.HeapBudget;
  * @param maxConnectionCount authenticated connections of one client
  * @param maxBufferedBytes incomplete requests and unsent responses of one client; all clients
  *     together get twice as much
+ * @param memory bounds the state of all connections, and shares the heap with other budgets
  */
-public record ClientLimits(int maxHandshakeCount, int maxConnectionCount, long maxBufferedBytes) {
+public record ClientLimits(
+    int maxHandshakeCount, int maxConnectionCount, long maxBufferedBytes, MemoryBudgets memory) {
   /** Bounds the payload of a frame from a client. */
   public static final int MAX_REQUEST_BYTES = 4 << 20;
 
@@ -30,9 +32,15 @@ public record ClientLimits(int maxHandshakeCount, int maxConnectionCount, long m
     }
   }
 
+  public ClientLimits(int maxHandshakeCount, int maxConnectionCount, long maxBufferedBytes) {
+    this(maxHandshakeCount, maxConnectionCount, maxBufferedBytes, MemoryBudgets.createDefault());
+  }
+
   /** The JVM's limit on direct memory, which holds the responses, equals that of its heap. */
   public static ClientLimits createDefault() {
     return new ClientLimits(
-        4096, 16_384, Math.max(MAX_REQUEST_BYTES, HeapBudget.getBaseBytes() / 4));
+        4096,
+        16_384,
+        Math.max(MAX_REQUEST_BYTES, MemoryBudgets.createDefault().computeClientBufferBytes(0)));
   }
 }

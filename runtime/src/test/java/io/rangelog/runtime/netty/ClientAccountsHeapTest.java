@@ -2,7 +2,7 @@ package io.rangelog.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.runtime.HeapBudget;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +15,10 @@ class ClientAccountsHeapTest {
   private static final int MEBIBYTE = 1 << 20;
   private static final long HEAP_BYTES = 512 * MEBIBYTE;
 
-  private final SharedHeapBudget heapBudget = new SharedHeapBudget();
+  private final MemoryBudgets memory = MemoryBudgets.createDefault();
+  private final SharedHeapBudget heapBudget = memory.sharedHeap();
   private final ClientAccounts accounts =
-      new ClientAccounts(new ClientLimits(1, 1000, HEAP_BYTES / 4), heapBudget);
+      new ClientAccounts(new ClientLimits(1, 1000, HEAP_BYTES / 4, memory));
   private final List<String> evictedNames = new ArrayList<>();
 
   @Test
@@ -84,7 +85,7 @@ class ClientAccountsHeapTest {
       withExceptions = AssertionError.class)
   void subscriptionsOfASurgeFitOnTwoBrokers() {
     // The limit follows this JVM's base size, so the state is scaled from a default broker's.
-    long baseBytes = HeapBudget.getBaseBytes();
+    long baseBytes = memory.getBaseBytes();
     long stateBytes = 1500 * 256 * baseBytes / (512 * MEBIBYTE);
     heapBudget.setMeasurement(8 * baseBytes, 40 * MEBIBYTE);
 

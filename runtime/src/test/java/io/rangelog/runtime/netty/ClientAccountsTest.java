@@ -3,6 +3,7 @@ package io.rangelog.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.rangelog.runtime.MemoryBudgets;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,7 +30,7 @@ class ClientAccountsTest {
 
   @Test
   void evictsTheLargestStateOfTheLargestClient() {
-    long tenthBytes = ClientAccounts.MAX_STATE_BYTES / 10;
+    long tenthBytes = MemoryBudgets.createDefault().getConnectionStateBytes() / 10;
     ClientAccounts.Lease closed = acquireLease("c", "closed");
     closed.setStateBytes(9 * tenthBytes);
     closed.release();

@@ -7,13 +7,14 @@ import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.MemoryBudgets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One end of a peer connection. It adds and tracks the header fields of {@link PeerFrame}. */
 final class FrameChannel {
   private static final Logger LOG = LoggerFactory.getLogger(FrameChannel.class);
-  private static final long MAX_QUEUED_BYTES = 8 << 20;
+  private static final long MAX_QUEUED_BYTES = MemoryBudgets.CONTROL_QUEUE_BYTES_PER_PEER;
 
   private final LocalBroker local;
   private final Connection connection;

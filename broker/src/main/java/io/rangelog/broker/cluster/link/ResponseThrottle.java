@@ -5,6 +5,7 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MemoryBudgets;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResponseThrottle {
   private static final int MAX_UNCHARGED_RESPONSE_BYTES = 64 << 10;
-  private static final long MAX_CHARGED_BYTES = 8 << 20;
+  private static final long MAX_CHARGED_BYTES = MemoryBudgets.LARGE_RESPONSE_BYTES;
   private static final long CHARGE_NANOS_PER_BYTE = 60;
   private static final int MAX_CHEAP_POSITION_COUNT = 4096;
-  private static final long MAX_WAITING_BYTES = 8 << 20;
+  private static final long MAX_WAITING_BYTES = MemoryBudgets.LARGE_RESPONSE_BYTES;
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
   /** Below the time after which a client repeats an administrative request. */

@@ -20,6 +20,7 @@ import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.runtime.MemoryBudgets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,7 @@ public final class RequestRouter {
 
   private static final long RESPONSE_TIMEOUT_NANOS = 5_000_000_000L;
   private static final int MAX_REQUEST_BYTES = 4 << 20;
-  private static final long MAX_PENDING_BYTES = 32 << 20;
+  private static final long MAX_PENDING_BYTES = MemoryBudgets.PENDING_REQUEST_BYTES;
   private static final int MAX_HEALTH_BROKER_COUNT = 1024;
 
   /** Added to the size of each request, so that the byte limit also bounds their count. */

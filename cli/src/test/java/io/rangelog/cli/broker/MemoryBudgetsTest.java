@@ -1,0 +1,114 @@
+package io.rangelog.cli.broker;
+
+import static io.rangelog.cli.broker.BrokerOptionsTest.parseOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.broker.BrokerConfig;
+import io.rangelog.broker.cluster.ClusterConfig;
+import io.rangelog.broker.coordinator.RangeBudget;
+import io.rangelog.consensus.raft.RaftConfig;
+import io.rangelog.runtime.MemoryBudgets;
+import io.rangelog.runtime.MemoryBudgets.Row;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MemoryBudgetsTest {
+  private static final int SHARD_COUNT = ClusterConfig.DEFAULT_SHARD_COUNT;
+
+  /** The rest is for garbage, and for the state of connections and threads. */
+  private static final int MAX_BUDGET_PERCENT = 80;
+
+  @ParameterizedTest
+  @ValueSource(longs = {4096, 32_768})
+  void allBudgetsFitAtOnceFromTheDefaultHeapUpward(long heapMebibytes) {
+    assertThat(Path.of("../packaging/broker-jvm.options"))
+        .content()
+        .contains("-XX:ErgoHeapSizeLimit=4g");
+    List<Row> rows = listRows(createLimits(heapMebibytes).createMemoryBudgets());
+    long maxBytes = (heapMebibytes << 20) / 100 * MAX_BUDGET_PERCENT;
+
+    assertThat(rows.stream().mapToLong(Row::heapBytes).sum()).as("%s", rows).isLessThan(maxBytes);
+    assertThat(rows.stream().mapToLong(Row::directBytes).sum()).as("%s", rows).isLessThan(maxBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"128, 128", "512, 512", "1024, 512", "4096, 512", "8192, 1024"})
+  void smallerHeapNeverHasLargerLimits(long heapMebibytes, long expectedMebibytes) {
+    assertStoredStateLimits(parseOptions(), heapMebibytes, expectedMebibytes << 20);
+  }
+
+  @Test
+  void storedStateCanBeRaisedToTheWholeHeap() {
+    BrokerOptions options = parseOptions("--stored-state-bytes=2147483648");
+
+    assertStoredStateLimits(options, 2048, 2L << 30);
+    assertThatThrownBy(() -> options.createMemoryBudgets(createLimits(1024)))
+        .hasMessageStartingWith("stored-state-bytes must be from");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1344, 4096})
+  void otherStateLeavesRoomForSpansAndGroups(long heapMebibytes) {
+    long heapBytes = heapMebibytes << 20;
+    MemoryBudgets memory =
+        createLimits(heapMebibytes).createMemoryBudgets().withStoredStateBytes(heapBytes);
+    memory.reserveUncheckedState(memory.getMaxSpanCount(), SHARD_COUNT);
+    memory.sharedHeap().setMeasurement(heapBytes, 0);
+
+    long uncheckedBytes =
+        listRows(memory).stream()
+            .filter(row -> List.of("spans", "consumer groups").contains(row.name()))
+            .mapToLong(Row::heapBytes)
+            .sum();
+    assertThat(uncheckedBytes).isGreaterThan(heapBytes / 10);
+    assertThat(memory.sharedHeap().getFreeBytes() + uncheckedBytes).isLessThan(heapBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {768, 1024, 2048, 4096})
+  void heapCachesAndClientBuffersFitIntoTheContainer(long memoryMebibytes) {
+    MemoryBudgets memory = createContainerLimits(memoryMebibytes).createMemoryBudgets();
+    BrokerConfig config = parseOptions().createBrokerConfig(memory);
+    long tailBytes = config.storage().tailCacheBytes();
+    long clientBytes = 2 * new SecurityOptions().createLimits(memory, tailBytes).maxBufferedBytes();
+
+    assertThat(memory.heapBytes() + tailBytes + config.dataPlane().chunkCacheBytes() + clientBytes)
+        .isLessThan((memoryMebibytes - 200) << 20);
+  }
+
+  @Test
+  void containerWithoutRoomForTheJvmIsRefused() {
+    assertThatThrownBy(() -> createContainerLimits(512).createMemoryBudgets())
+        .hasMessageContaining("exceed the 512 MiB of this machine or container");
+  }
+
+  private static void assertStoredStateLimits(
+      BrokerOptions options, long heapMebibytes, long expectedBytes) {
+    MemoryBudgets memory = options.createMemoryBudgets(createLimits(heapMebibytes));
+    BrokerConfig config = options.createBrokerConfig(memory);
+    assertThat(RangeBudget.createWithin(memory).getMaxRangeCount()).isEqualTo(expectedBytes / 1536);
+    assertThat(config.dataPlane().maxProducerCount()).isEqualTo(expectedBytes / 512);
+    assertThat(config.dataPlane().maxSpanCount()).isEqualTo(expectedBytes / 256);
+  }
+
+  private static List<Row> listRows(MemoryBudgets memory) {
+    RaftConfig raft = RaftConfig.createDefault();
+    return memory.listRows(
+        SHARD_COUNT, raft.maxPendingBytes() + SHARD_COUNT * raft.snapshotThresholdBytes());
+  }
+
+  private static ProcessLimits createLimits(long heapMebibytes) {
+    return new ProcessLimits(heapMebibytes << 20, heapMebibytes << 20, Long.MAX_VALUE, 1024);
+  }
+
+  /** The default heap is 60% of the memory. */
+  private static ProcessLimits createContainerLimits(long memoryMebibytes) {
+    long heapBytes = (memoryMebibytes << 20) / 100 * 60;
+    return new ProcessLimits(heapBytes, heapBytes, memoryMebibytes << 20, 1024);
+  }
+}
