@@ -40,6 +40,18 @@ class FinalizationTest {
   }
 
   @Test
+  void nestedFieldThatNeedsTheFinalizationIsRefusedUntilThen() {
+    startUpgraded();
+    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
+    request.getGroupRequestBuilder().getWatchBuilder();
+    assertThat(cluster.callBroker(last, request).getFailure().getMessage()).contains("rangelog cluster finalize-upgrade");
+
+    finalizeUpgrade();
+
+    assertThat(cluster.callBroker(last, request).getFailure().getCode()).isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
+  }
+
+  @Test
   void rollbackThatNoHintShowsYetPreventsTheFinalization() {
     startUpgraded();
 
