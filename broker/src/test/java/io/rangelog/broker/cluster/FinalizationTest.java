@@ -44,11 +44,13 @@ class FinalizationTest {
     startUpgraded();
     ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
     request.getGroupRequestBuilder().getWatchBuilder();
-    assertThat(cluster.callBroker(last, request).getFailure().getMessage()).contains("rangelog cluster finalize-upgrade");
+    assertThat(cluster.callBroker(last, request).getFailure().getMessage())
+        .contains("rangelog cluster finalize-upgrade");
 
     finalizeUpgrade();
 
-    assertThat(cluster.callBroker(last, request).getFailure().getCode()).isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
+    assertThat(cluster.callBroker(last, request).getFailure().getCode())
+        .isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Locate;
+import io.rangelog.protocol.proto.Routes;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.history.Property;
@@ -40,6 +41,7 @@ final class FormatChecker implements FrameObserver {
           "rangelog.DiskWait." + DiskWait.NEEDS_RESTORE_FIELD_NUMBER,
           "rangelog.ClusterStatus.Shard." + ClusterStatus.Shard.NEEDS_RESTORE_FIELD_NUMBER,
           "rangelog.cluster.ClusterState." + ClusterState.PREPARED_FEATURE_VERSION_FIELD_NUMBER,
+          "rangelog.Routes." + Routes.PREDECESSORS_FIELD_NUMBER,
           "rangelog.cluster.LeaderMessage." + LeaderMessage.PREPARED_STATE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.DiscoveryResponse.Founder."
               + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
