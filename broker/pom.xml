@@ -18,6 +18,10 @@
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-storage</artifactId>
     </dependency>
     <dependency>

@@ -26,6 +26,10 @@
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-s3</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-gateway</artifactId>
     </dependency>
     <dependency>

@@ -14,11 +14,6 @@
   <dependencies>
     <dependency>
       <groupId>io.rangelog</groupId>
-      <artifactId>rangelog-archive</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-broker</artifactId>
       <scope>test</scope>
     </dependency>

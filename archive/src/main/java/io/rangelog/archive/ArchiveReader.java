@@ -66,7 +66,12 @@ public final class ArchiveReader {
    * order. The blocks are assembled for this result, and have no summaries or markers.
    */
   public CompletableFuture<List<Block>> readRecords(int rowGroupIndex, IntervalSet intervals) {
-    return openRowGroup(rowGroupIndex).readRecords(intervals);
+    return selectPages(rowGroupIndex, intervals).thenCompose(PageSelection::readRecords);
+  }
+
+  /** Reads only the index of a row group. */
+  public CompletableFuture<PageSelection> selectPages(int rowGroupIndex, IntervalSet intervals) {
+    return openRowGroup(rowGroupIndex).selectPages(intervals).thenApply(selection -> selection);
   }
 
   /** Returns the original blocks of a row group, with their producer summaries and markers. */

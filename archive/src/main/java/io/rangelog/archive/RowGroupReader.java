@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads one row group, or the part of it that holds some key hashes. */
 final class RowGroupReader {
-  /** Bounds a block that {@link #readRecords} assembles, except for its last record. */
+  /** Bounds a block that {@link #assembleBlocks} returns, except for its last record. */
   private static final int TARGET_BLOCK_BYTES = 64 << 10;
 
   private static final byte[] EMPTY = {};
@@ -32,31 +32,49 @@ final class RowGroupReader {
     this.entry = entry;
   }
 
-  CompletableFuture<List<Block>> readRecords(IntervalSet intervals) {
-    return readRows(intervals).thenApply(this::assembleBlocks);
+  final class Selection implements PageSelection {
+    private final List<PageIndex.Page> pages;
+    private final IntervalSet intervals;
+
+    private Selection(List<PageIndex.Page> allPages, IntervalSet intervals) {
+      this.pages =
+          allPages.stream().filter(page -> !intersectPage(page, intervals).isEmpty()).toList();
+      this.intervals = intervals;
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return listExtents().stream().mapToLong(Extent::getUncompressedBytes).sum();
+    }
+
+    @Override
+    public CompletableFuture<List<Block>> readRecords() {
+      return readRows().thenApply(RowGroupReader.this::assembleBlocks);
+    }
+
+    private CompletableFuture<Rows> readRows() {
+      return object
+          .fetchExtents(listExtents())
+          .thenApply(fetched -> decodePages(pages, fetched, intervals));
+    }
+
+    private List<Extent> listExtents() {
+      return pages.stream().flatMap(page -> page.getColumnsList().stream()).toList();
+    }
+  }
+
+  CompletableFuture<Selection> selectPages(IntervalSet intervals) {
+    return object
+        .readExtent(entry.getPageIndex())
+        .thenApply(bytes -> new Selection(parsePages(bytes), intervals));
   }
 
   CompletableFuture<List<Block>> readBlocks() {
-    return readRows(IntervalSet.ALL)
+    return selectPages(IntervalSet.ALL)
+        .thenCompose(Selection::readRows)
         .thenCombine(
             object.readExtent(entry.getBlockTable()),
             (rows, table) -> BlockTable.restoreBlocks(streamId, entry, table, rows));
-  }
-
-  private CompletableFuture<Rows> readRows(IntervalSet intervals) {
-    return object
-        .readExtent(entry.getPageIndex())
-        .thenCompose(
-            indexBytes -> {
-              List<PageIndex.Page> pages =
-                  parsePages(indexBytes).stream()
-                      .filter(page -> !intersectPage(page, intervals).isEmpty())
-                      .toList();
-              return object
-                  .fetchExtents(
-                      pages.stream().flatMap(page -> page.getColumnsList().stream()).toList())
-                  .thenApply(fetched -> decodePages(pages, fetched, intervals));
-            });
   }
 
   private List<PageIndex.Page> parsePages(byte[] indexBytes) {

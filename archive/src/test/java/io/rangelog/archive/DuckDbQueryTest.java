@@ -28,10 +28,10 @@ class DuckDbQueryTest {
     ArchiveFixture fixture = new ArchiveFixture();
     List<Block> blocks = ParcelBlocks.buildBlocks(5_000, 500);
     ArchiveSizes sizes = new ArchiveSizes(8 << 10, 100 << 10, 50 << 10);
-    fixture.uploadBlocks("cluster/0/parcels/01/07-a", blocks, sizes);
-    fixture.uploadBlocks("cluster/0/parcels/01/07-b", blocks.subList(0, 20), sizes);
+    fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", blocks, sizes);
+    fixture.uploadBlocks("cluster/0/topics/parcels/01/07-b", blocks.subList(0, 20), sizes);
     Block marker = new BlockBuilder(ParcelBlocks.STREAM_ID).buildMarkerBlock(1, List.of());
-    fixture.uploadBlocks("cluster/0/parcels/01/08-a", List.of(marker), sizes);
+    fixture.uploadBlocks("cluster/0/topics/parcels/01/08-a", List.of(marker), sizes);
     ObjectStore files = new DirectoryObjectStore(directory);
     for (String key : fixture.store.listKeys("cluster/")) {
       files.putObject(key, fixture.store.getObject(key));

@@ -128,7 +128,12 @@ public final class Broker {
             storage,
             memory,
             shard ->
-                new TopicShard(shard, config.coordinator(), rangeBudget, runtime.controlLoop()),
+                new TopicShard(
+                    shard,
+                    config.coordinator(),
+                    rangeBudget,
+                    runtime.controlLoop(),
+                    runtime.findArchiveStore()),
             tokens);
     rangeBudget.setRequestSender(broker::routeRequest);
     return broker.listenAndJoin();
@@ -222,6 +227,9 @@ public final class Broker {
   }
 
   private Broker listenAndJoin() {
+    if (runtime.archive() != null) {
+      runtime.archive().store().setClusterIdSupplier(this::getClusterId);
+    }
     network.listen(config.cluster().listenAddress(), this::answerHandshake);
     clusterNode.start();
     return this;
@@ -319,6 +327,9 @@ public final class Broker {
                 if (accessControl != null) {
                   node.setAccessControl(accessControl);
                 }
+                if (runtime.archive() != null) {
+                  node.enableArchive(runtime.archive(), accessControl);
+                }
                 node.start();
                 dataNode = node;
               });
@@ -346,11 +357,13 @@ public final class Broker {
       return node == null
           ? BrokerLoad.NONE
           : leaderWeight.addLeaderWeight(
-              node.getLoad().withDelays(delays).withChecks(createChecks()));
+              node.getLoad().withDelays(delays).withChecks(createChecks(node)));
     }
 
-    private BrokerChecks createChecks() {
-      return BrokerChecks.newBuilder()
+    private BrokerChecks createChecks(DataNode node) {
+      BrokerChecks.Builder checks = BrokerChecks.newBuilder();
+      node.findArchiveCheck().ifPresent(checks::setArchive);
+      return checks
           .setTokensHash(accessControl == null ? 0 : accessControl.getTokensHash())
           .setImpairment(
               delivery.getReadDelayNanos() >= HUNG_READ_NANOS

@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.CatchUpCheck;
 import io.rangelog.broker.cluster.ClusterNode;
 import io.rangelog.broker.cluster.MemberStatus;
@@ -48,6 +49,10 @@ public final class BrokerProbe {
     CatchUpCheck check = new CatchUpCheck(brokerId, runtime.controlLoop(), clusterNode);
     check.start();
     return check;
+  }
+
+  public Optional<ArchiveStore> findArchiveStore() {
+    return Optional.ofNullable(runtime.findArchiveStore());
   }
 
   public int getBrokerId() {

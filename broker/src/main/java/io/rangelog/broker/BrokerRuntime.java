@@ -1,9 +1,12 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.archive.ArchiveRuntime;
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The threads, network and disk on which one broker runs, real or simulated. */
 public record BrokerRuntime(
@@ -11,4 +14,19 @@ public record BrokerRuntime(
     EventLoop dataLoop,
     List<EventLoop> deliveryLoops,
     Network network,
-    Disk disk) {}
+    Disk disk,
+    @Nullable ArchiveRuntime archive) {
+  /** Creates the runtime of a broker without an archive. */
+  public BrokerRuntime(
+      EventLoop controlLoop,
+      EventLoop dataLoop,
+      List<EventLoop> deliveryLoops,
+      Network network,
+      Disk disk) {
+    this(controlLoop, dataLoop, deliveryLoops, network, disk, /* archive= */ null);
+  }
+
+  public @Nullable ArchiveStore findArchiveStore() {
+    return archive == null ? null : archive.store();
+  }
+}

@@ -1,8 +1,11 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.archive.ArchiveRuntime;
+import io.rangelog.broker.archive.ArchiveService;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.ClusterClock;
+import io.rangelog.broker.cluster.proto.ArchiveCheck;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.ReportSender;
@@ -37,7 +40,9 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Wires the parts that run on the data loop, and dispatches commands and connections to them. */
 final class DataNode {
@@ -53,6 +58,7 @@ final class DataNode {
   private final ProduceService produceService;
   private final ForwardingService forwarding;
   private final LoadSampler loadSampler;
+  private Optional<ArchiveService> archive = Optional.empty();
 
   DataNode(
       DataContext context,
@@ -92,6 +98,18 @@ final class DataNode {
   /** Must precede {@link #start}. */
   void setAccessControl(AccessControl control) {
     replicas.setAccessControl(control);
+  }
+
+  /** Must precede {@link #start}. */
+  void enableArchive(ArchiveRuntime runtime, @Nullable AccessControl accessControl) {
+    archive =
+        Optional.of(new ArchiveService(context, runtime, delivery, producerStates, accessControl));
+    archive.ifPresent(producerStates::setArchive);
+  }
+
+  /** Any thread may call this. */
+  Optional<ArchiveCheck> findArchiveCheck() {
+    return archive.map(ArchiveService::getCheck);
   }
 
   void start() {
@@ -150,6 +168,7 @@ final class DataNode {
 
   void onBrokers(List<BrokerInfo> brokers) {
     forwarding.setBrokers(brokers);
+    archive.ifPresent(service -> service.setBrokers(brokers));
     transferClient.setBrokers(brokers);
     producerStates.setBrokers(brokers);
     leaderServices.links().setBrokers(brokers);
@@ -192,6 +211,10 @@ final class DataNode {
       replicas.recordTopicDeletion(command.getDeletedTopicId());
     }
     if (!command.hasStream()) {
+      return;
+    }
+    if (command.hasArchive()) {
+      archive.ifPresent(service -> service.onCommand(command));
       return;
     }
     if (command.hasDelete()) {
@@ -247,7 +270,7 @@ final class DataNode {
           replica.verifyBeforeDeletion(command.getClose().getSurplusBrokerId());
         }
       }
-      case DELETE, FENCE_SHARD, LIST_COPIES, KIND_NOT_SET -> {}
+      case ARCHIVE, DELETE, FENCE_SHARD, LIST_COPIES, KIND_NOT_SET -> {}
     }
     replica.reportStatus();
   }

@@ -37,6 +37,7 @@ class ArchitectureTest {
       resideInAnyPackage(
               "io.rangelog.protocol..",
               "io.rangelog.consensus..",
+              "io.rangelog.archive..",
               "io.rangelog.storage..",
               "io.rangelog.broker..",
               "io.rangelog.client..")
@@ -93,6 +94,10 @@ class ArchitectureTest {
         .definedBy("io.rangelog.consensus..")
         .layer("storage")
         .definedBy("io.rangelog.storage..")
+        .layer("archive")
+        .definedBy("io.rangelog.archive..")
+        .layer("s3")
+        .definedBy("io.rangelog.s3..")
         .layer("broker")
         .definedBy("io.rangelog.broker..")
         .layer("local-cluster")
@@ -113,8 +118,12 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("protocol", "runtime")
         .whereLayer("storage")
         .mayOnlyAccessLayers("protocol", "runtime")
+        .whereLayer("archive")
+        .mayOnlyAccessLayers("protocol", "runtime")
+        .whereLayer("s3")
+        .mayOnlyAccessLayers("protocol", "runtime")
         .whereLayer("broker")
-        .mayOnlyAccessLayers("protocol", "runtime", "consensus", "storage")
+        .mayOnlyAccessLayers("archive", "protocol", "runtime", "consensus", "storage")
         .whereLayer("local-cluster")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
         .whereLayer("bench")

@@ -20,6 +20,8 @@ public enum ErrorCode {
   TOO_MANY_PRODUCERS,
   /** A record's producer wrote header bytes that this client cannot decode. */
   MALFORMED_HEADERS,
+  /** The next records exist only in archived objects that are damaged or missing. */
+  ARCHIVE_DAMAGED,
   TOPIC_NOT_FOUND,
   TOPIC_ALREADY_EXISTS,
   GROUP_NOT_FOUND,

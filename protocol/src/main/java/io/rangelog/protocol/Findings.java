@@ -109,6 +109,7 @@ public final class Findings {
           METADATA_UNDER_REPLICATED,
           DISK_LOW,
           DESCRIPTORS_LOW,
+          ARCHIVE_FAILING,
           BROKER_IMPAIRED,
           RACK_DOWN,
           COMMITS_SLOW,

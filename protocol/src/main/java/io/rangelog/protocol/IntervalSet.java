@@ -73,6 +73,10 @@ public final class IntervalSet implements Iterable<HashInterval> {
     return intervals.isEmpty();
   }
 
+  public boolean isSingleHash() {
+    return intervals.size() == 1 && intervals.get(0).first() == intervals.get(0).last();
+  }
+
   public boolean contains(long hash) {
     for (HashInterval interval : intervals) {
       if (interval.contains(hash)) {

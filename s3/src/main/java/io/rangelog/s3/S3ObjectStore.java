@@ -59,7 +59,12 @@ public final class S3ObjectStore implements ObjectStore {
     if (location.endpoint() != null) {
       builder.endpointOverride(location.endpoint()).forcePathStyle(true);
     }
-    client = builder.build();
+    try {
+      client = builder.build();
+    } catch (SdkException e) {
+      throw new IllegalArgumentException(
+          "no S3 client can be created; set the URI's region=REGION: " + e.getMessage(), e);
+    }
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,6 +29,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private double failureProbability;
   private long requestCount;
   private long readBytes;
+  private Consumer<String> putListener = key -> {};
 
   public SimulatedObjectStore(Scheduler scheduler, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -54,6 +56,11 @@ public final class SimulatedObjectStore implements ObjectStore {
     return readBytes;
   }
 
+  /** Sets what receives the key of each write. */
+  public void setPutListener(Consumer<String> listener) {
+    putListener = listener;
+  }
+
   /** Inverts one bit of an existing object. */
   public void damageObject(String key, int offsetBytes) {
     byte[] content = Objects.requireNonNull(contentsByKey.get(key), key);
@@ -68,6 +75,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public void putObject(String key, byte[] content) {
     contentsByKey.put(key, content.clone());
+    putListener.accept(key);
   }
 
   @Override

@@ -13,6 +13,7 @@ import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.TopicView;
+import io.rangelog.simulator.scenario.ArchivePlan;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import io.rangelog.simulator.workload.Workload;
@@ -116,13 +117,23 @@ record Convergence(
         : Stream.concat(losses.stream(), redundancy.findRackDeficits().stream()).toList();
   }
 
-  /** Returns whether a removed stream is on no disk, or a retained one on a full replica set. */
+  /**
+   * Returns whether a stream is on no disk once it is removed or due for release, and otherwise
+   * archived or on a full replica set.
+   */
   private boolean isSettled(StreamModel stream) {
-    if (stream.isRemoved()) {
+    boolean hasArchive = ArchivePlan.draw(scenario.seed()).isPresent();
+    // The other topics have the default local retention, which outlasts the run.
+    String topicName = model.getTopic(stream.getTopicId()).name();
+    boolean isPlanned =
+        scenario.topics().stream().anyMatch(plan -> plan.topic().name().equals(topicName));
+    if (stream.isRemoved() || (hasArchive && isPlanned)) {
       return IntStream.range(0, scenario.brokerCount())
           .allMatch(brokerId -> stream.getDurablePosition(brokerId) == 0);
     }
-    return stream.countCompleteReplicas() >= stream.getInitialBrokerIds().size();
+    return hasArchive
+        ? stream.getMetadata().isArchived()
+        : stream.countCompleteReplicas() >= stream.getInitialBrokerIds().size();
   }
 
   private List<HashInterval> findRanges(HistoryTopic topic) {

@@ -6,6 +6,7 @@ import io.rangelog.simulator.checker.AvailabilityChecker;
 import io.rangelog.simulator.checker.Checkers;
 import io.rangelog.simulator.cluster.Redundancy;
 import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.fault.ArchiveFaults;
 import io.rangelog.simulator.fault.FaultSchedule;
 import io.rangelog.simulator.fault.Faults;
 import io.rangelog.simulator.fault.LossBudget;
@@ -31,6 +32,7 @@ import java.io.PrintWriter;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -51,6 +53,7 @@ public final class Simulation {
   private final @Nullable UpgradeOperator upgradeOperator;
   private final Workload workload;
   private final FaultSchedule faultSchedule;
+  private final Optional<ArchiveFaults> archiveFaults;
   private final TraceHash traceHash;
   private final @Nullable Tracer tracer;
   private final SortedMap<String, Long> counts = new TreeMap<>();
@@ -103,6 +106,11 @@ public final class Simulation {
     if (upgradeOperator != null) {
       network.addObserver(upgradeOperator.getFrameChecker());
     }
+    archiveFaults =
+        cluster
+            .findArchive()
+            .map(archive -> new ArchiveFaults(scheduler, archive, this::handleArchiveEvent));
+    archiveFaults.ifPresent(model::addListener);
   }
 
   public static RunResult runSeed(long seed) {
@@ -168,6 +176,7 @@ public final class Simulation {
 
   private void runFaults(long durationNanos) {
     faultSchedule.start(durationNanos);
+    archiveFaults.ifPresent(faults -> faults.start(durationNanos));
     lossOperator.onFaultsStarted(durationNanos);
     scheduler.runFor(durationNanos);
   }
@@ -189,6 +198,11 @@ public final class Simulation {
     if (trigger != null) {
       addCount("fault after " + trigger, 1);
     }
+  }
+
+  private void handleArchiveEvent(String name) {
+    printTrace("ARCHIVE " + name);
+    addCount(name, 1);
   }
 
   private void countEvents() {

@@ -3,6 +3,7 @@ package io.rangelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.simulator.observation.ProtocolStep;
+import io.rangelog.simulator.scenario.ArchivePlan;
 import io.rangelog.simulator.scenario.FaultKind;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import java.util.List;
@@ -32,6 +33,30 @@ class SimulationTest {
     results.forEach(SimulationTest::assertClean);
     results.forEach(report::addResult);
     return report;
+  }
+
+  @Test
+  void seedsWithAnArchiveAreClean() {
+    CampaignReport report = new CampaignReport();
+    List<RunResult> results =
+        LongStream.range(10, 18)
+            .flatMap(
+                index ->
+                    LongStream.of(
+                        ArchivePlan.FIRST_SEED + index, ArchivePlan.FIRST_LOSS_SEED + index))
+            .parallel()
+            .mapToObj(Simulation::runSeed)
+            .toList();
+
+    results.forEach(SimulationTest::assertClean);
+    results.forEach(report::addResult);
+    assertThat(
+            List.of(
+                "streams released",
+                "streams archived again",
+                "fault STORE_OUTAGE",
+                "fault SLOW_STORE"))
+        .allMatch(name -> report.getTotal(name) > 0);
   }
 
   @Test

@@ -132,7 +132,7 @@ final class ProxyStepDetector {
       case FENCE -> reportRecovery(stream, SealStep.RECOVERY_FENCE);
       case COPY -> reportRecovery(stream, SealStep.RECOVERY_COPY);
       case CLOSE -> reportRecovery(stream, SealStep.RECOVERY_CLOSE);
-      case DELETE, FENCE_SHARD, LIST_COPIES, KIND_NOT_SET -> {}
+      case DELETE, FENCE_SHARD, LIST_COPIES, ARCHIVE, KIND_NOT_SET -> {}
     }
   }
 

@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.link.ClusterClock;
+import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
@@ -193,6 +194,15 @@ public final class BrokerTracker {
   /** Returns {@code replica} with its broker's present disk, if the broker is alive. */
   public ReplicaId getCurrentReplica(ReplicaId replica) {
     return getView().isAlive(replica.brokerId()) ? getReplicaId(replica.brokerId()) : replica;
+  }
+
+  /** Returns the running brokers that have a complete copy of {@code stream}. */
+  public List<Integer> listHolderIds(ClosedStream stream) {
+    return stream.completeReplicas().stream()
+        .filter(replica -> getView().isAlive(replica.brokerId()))
+        .filter(replica -> getCurrentReplica(replica).equals(replica))
+        .map(ReplicaId::brokerId)
+        .toList();
   }
 
   /** The broker must be registered. */

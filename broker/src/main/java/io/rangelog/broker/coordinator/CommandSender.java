@@ -138,7 +138,22 @@ public final class CommandSender {
         brokerId, stream, StreamCommand.Close.newBuilder().setSurplusBrokerId(surplusBrokerId));
   }
 
+  public void sendArchiveCommand(
+      int brokerId, ClosedStream stream, StreamCommand.Archive.Builder archive) {
+    sendForClosedStream(
+        brokerId,
+        stream,
+        StreamCommand.newBuilder().setArchive(archive.setClosure(createClosure(stream))));
+  }
+
   private void sendClose(int brokerId, ClosedStream stream, StreamCommand.Close.Builder close) {
+    sendForClosedStream(
+        brokerId,
+        stream,
+        StreamCommand.newBuilder().setClose(close.setClosure(createClosure(stream))));
+  }
+
+  private static StreamClosure.Builder createClosure(ClosedStream stream) {
     StreamClosure.Builder closure =
         StreamClosure.newBuilder()
             .setEndPosition(stream.endPosition())
@@ -151,6 +166,11 @@ public final class CommandSender {
               .setEndPosition(run.endPosition())
               .setLost(run.lost()));
     }
+    return closure;
+  }
+
+  private void sendForClosedStream(
+      int brokerId, ClosedStream stream, StreamCommand.Builder command) {
     send(
         brokerId,
         createDescriptor(stream.streamId(), stream.topicId(), listStarts(stream.runs()))
@@ -158,7 +178,7 @@ public final class CommandSender {
             .setReplicaListVersion(stream.replicaListVersion()),
         stream.replicas(),
         _ -> 0,
-        StreamCommand.newBuilder().setClose(close.setClosure(closure)));
+        command);
   }
 
   public void sendDelete(int brokerId, long streamId) {
@@ -242,6 +262,7 @@ public final class CommandSender {
             .setStreamId(streamId)
             .setTopicId(topicId)
             .setLossEpoch(topic.getLossEpoch())
+            .addAllArchiveGenerations(metadata.getArchiveLedger().getLaterGenerations())
             .setTopic(topic.createRecord());
     runStarts
         .min(Comparator.comparingLong(IntervalMap.Entry::value))

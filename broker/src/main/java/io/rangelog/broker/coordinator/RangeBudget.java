@@ -97,8 +97,11 @@ public final class RangeBudget {
         rangeCount += topic.getRangeCount();
         requestedRangeCount += Math.max(0, forcedCount);
         openStreamCount += topic.getOpenStreams().size();
+        // A released stream has no copy. Three quarters of a record's charge cover its metadata.
         closedStreamCount +=
-            Math.max(CLOSED_STREAMS_PER_OPEN_STREAM, topic.getClosedStreams().size());
+            Math.max(
+                CLOSED_STREAMS_PER_OPEN_STREAM,
+                topic.getClosedStreams().size() - topic.getReleasedStreamCount() / 4);
       }
       return new Usage(
           rangeCount, topics.size(), openStreamCount, closedStreamCount, requestedRangeCount);

@@ -1,7 +1,9 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.coordinator.archive.ArchiveInventory;
 import io.rangelog.broker.coordinator.rebuild.CopyInventory;
 import io.rangelog.broker.coordinator.rebuild.MajorityCopier;
 import io.rangelog.broker.coordinator.rebuild.RebuildPlanner;
@@ -31,6 +33,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +59,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
   private final Map<OpenStream, SurvivingCopies> copiesByStream = new LinkedHashMap<>();
   private final Set<Integer> fencedBrokerIds = new HashSet<>();
   private final CopyInventory inventory;
+  private final ArchiveInventory archives;
   private @Nullable MajorityCopier copier;
   private long forgottenPosition;
   private boolean proposed;
@@ -66,11 +70,13 @@ final class ReconcilingCoordinator implements ShardCoordinator {
       CoordinatorConfig config,
       ShardMetadata metadata,
       RangeBudget rangeBudget,
+      @Nullable ArchiveStore archiveStore,
       Supplier<ShardCoordinator> successorFactory) {
     this.context = context;
     this.loop = new TermLoop(context.getLoop());
     this.services = Services.createServices(context, config, loop, metadata, rangeBudget, _ -> {});
     this.successorFactory = successorFactory;
+    this.archives = new ArchiveInventory(services, archiveStore);
     // The loss then contains the position to which a restore lowers the cursors that are ahead.
     this.forgottenPosition = metadata.getRestorePosition();
     for (Topic topic : services.metadata().getTopics()) {
@@ -200,8 +206,22 @@ final class ReconcilingCoordinator implements ShardCoordinator {
       copier.sendCommands();
       return;
     }
+    List<CopyList.Copy> localCopies = inventory.listCopies(brokerIds);
+    if (!archives.advanceInventory(localCopies)) {
+      return;
+    }
     proposed = true;
-    RebuildPlanner.planChanges(services, inventory, brokerIds, forgottenPosition, copiesByStream)
+    Stream.of(
+            archives.planLosses(brokerIds.getFirst()),
+            RebuildPlanner.planChanges(
+                services,
+                inventory,
+                archives.getCopies(),
+                brokerIds,
+                forgottenPosition,
+                copiesByStream),
+            archives.planAdoptions(localCopies))
+        .flatMap(List::stream)
         .forEach(services.proposer()::propose);
     services
         .proposer()
@@ -268,7 +288,7 @@ final class ReconcilingCoordinator implements ShardCoordinator {
         .formatted(
             services.metadata().getShard(),
             wait.getBrokerIdsCount() == 0
-                ? "are being recovered"
+                ? archives.describeWait().orElse("are being recovered")
                 : services.brokers().describeWait(wait));
   }
 }

@@ -82,6 +82,8 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
                 : brokers.getEndpoints(brokerIds))
         .setStartPosition(run.startPosition())
         .setEndPosition(closed == null ? endPosition : Math.min(endPosition, closed.endPosition()))
+        .setArchiveId(
+            closed != null && brokers.listHolderIds(closed).isEmpty() ? closed.archiveId() : 0)
         .setIdMask(combineMasks(later))
         .setAfterLoss(
             later.stream().anyMatch(change -> change.getLossPosition() < run.endPosition()))

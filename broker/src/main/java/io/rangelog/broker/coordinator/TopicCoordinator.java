@@ -1,8 +1,10 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
+import io.rangelog.broker.coordinator.archive.ArchiveDriver;
 import io.rangelog.broker.coordinator.placement.Autoscaler;
 import io.rangelog.broker.coordinator.placement.ForcedRequestDriver;
 import io.rangelog.broker.coordinator.placement.HandoffScheduler;
@@ -37,9 +39,11 @@ import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Routes the events of one term of shard leadership to the parts that act on them. */
 final class TopicCoordinator implements ShardCoordinator {
@@ -57,6 +61,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final TruncationDriver truncations;
   private final RepairDriver repairs;
   private final RetentionDriver retention;
+  private final ArchiveDriver archive;
   private final Planner planner;
   private final DeferredLoadReports loadReports;
   private final HandoffScheduler scheduler;
@@ -71,7 +76,8 @@ final class TopicCoordinator implements ShardCoordinator {
       ShardContext<Effects> context,
       CoordinatorConfig config,
       ShardMetadata metadata,
-      RangeBudget rangeBudget) {
+      RangeBudget rangeBudget,
+      @Nullable ArchiveStore archiveStore) {
     this.context = context;
     this.metadata = metadata;
     loop = new TermLoop(context.getLoop());
@@ -93,7 +99,13 @@ final class TopicCoordinator implements ShardCoordinator {
     replacer = new StreamReplacer(services, assignments, recoveries, detector, planner, scheduler);
     forcedRequests = new ForcedRequestDriver(services, planner);
     autoscaler = new Autoscaler(services, planner, scheduler);
-    routeRequests = new RouteRequests(services);
+    archive =
+        new ArchiveDriver(
+            services,
+            assignments,
+            archiveStore,
+            () -> context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3));
+    routeRequests = new RouteRequests(services, archive.createRoutes());
     adminRequests =
         new AdminRequests(
             services, new TopicDescriber(services, planner, retention, closures), deletions);
@@ -116,7 +128,7 @@ final class TopicCoordinator implements ShardCoordinator {
           request.getGetHealth(),
           request.getGetHealth().getBrokerIdsCount() > 0
               ? responder
-              : response -> responder.accept(deletions.addFindings(response)));
+              : response -> responder.accept(archive.addFindings(deletions.addFindings(response))));
       return;
     }
     Optional<String> error =
@@ -140,6 +152,7 @@ final class TopicCoordinator implements ShardCoordinator {
     services.brokers().onHeard(sender);
     reports.getLeaderStatusesList().forEach(status -> onLeaderStatus(sender, status));
     reports.getReplicaStatusesList().forEach(status -> onReplicaStatus(sender, status));
+    reports.getArchiveStatusesList().forEach(archive::onStatus);
   }
 
   @Override
@@ -191,6 +204,7 @@ final class TopicCoordinator implements ShardCoordinator {
       settings.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
       closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
       truncations.onReplicaStatus(stream, sender, status);
+      archive.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
       repairs.onCopiesReported(stream, closures.getIncompleteReplicas(stream));
     } else if (metadata.isStreamDeleted(streamId)) {
       services.sender().sendDelete(sender.getBrokerId(), streamId);
@@ -209,6 +223,7 @@ final class TopicCoordinator implements ShardCoordinator {
         }
         closures.onStreamChanged(stream);
         repairs.onStreamChanged(stream);
+        archive.onStreamChanged(stream);
       }
     }
     for (long streamId : effects.assignedStreamIds()) {
@@ -268,6 +283,7 @@ final class TopicCoordinator implements ShardCoordinator {
     truncations.onInterval();
     repairs.onInterval();
     retention.onInterval();
+    archive.onInterval();
     settings.onInterval();
   }
 }

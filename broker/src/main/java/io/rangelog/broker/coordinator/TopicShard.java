@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
@@ -35,6 +36,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
 
   private final CoordinatorConfig config;
   private final RangeBudget rangeBudget;
+  private final @Nullable ArchiveStore archiveStore;
   private final PollTimer restoreTimer;
   private final ArrayDeque<byte[]> deferredCommands = new ArrayDeque<>();
   private ShardMetadata metadata;
@@ -52,6 +54,16 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   /** All shards of one broker share {@code rangeBudget}. */
   public TopicShard(
       int shard, CoordinatorConfig config, RangeBudget rangeBudget, EventLoop controlLoop) {
+    this(shard, config, rangeBudget, controlLoop, /* archiveStore= */ null);
+  }
+
+  public TopicShard(
+      int shard,
+      CoordinatorConfig config,
+      RangeBudget rangeBudget,
+      EventLoop controlLoop,
+      @Nullable ArchiveStore archiveStore) {
+    this.archiveStore = archiveStore;
     this.config = config;
     this.rangeBudget = rangeBudget;
     this.metadata = new ShardMetadata(shard);
@@ -135,14 +147,19 @@ public final class TopicShard implements ShardStateMachine<Effects> {
     }
     ReconcilingCoordinator coordinator =
         new ReconcilingCoordinator(
-            context, config, metadata, rangeBudget, () -> startTopicCoordinator(context));
+            context,
+            config,
+            metadata,
+            rangeBudget,
+            archiveStore,
+            () -> startTopicCoordinator(context));
     coordinator.start();
     return coordinator;
   }
 
   private ShardCoordinator startTopicCoordinator(ShardContext<Effects> context) {
     TopicCoordinator coordinator =
-        new TopicCoordinator(context, config, getMetadata(), rangeBudget);
+        new TopicCoordinator(context, config, getMetadata(), rangeBudget, archiveStore);
     coordinator.start();
     return coordinator;
   }

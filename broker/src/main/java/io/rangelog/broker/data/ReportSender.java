@@ -1,5 +1,6 @@
 package io.rangelog.broker.data;
 
+import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
@@ -26,6 +27,10 @@ public final class ReportSender {
 
   public void send(ReplicaStatus status) {
     getReports(status.getStreamId()).addReplicaStatuses(status);
+  }
+
+  public void send(ArchiveStatus status) {
+    getReports(status.getStreamId()).addArchiveStatuses(status);
   }
 
   public void send(CopyList list) {

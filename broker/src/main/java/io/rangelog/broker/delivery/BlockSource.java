@@ -30,6 +30,11 @@ public interface BlockSource {
     public static final Result UNAVAILABLE = new Result(List.of(), 0, 0);
   }
 
+  /** Returns false if the local storage serves a subscription to {@code intervals} instead. */
+  default boolean servesIntervals(IntervalSet intervals) {
+    return true;
+  }
+
   /**
    * Calls {@code converter} exactly once, on any thread, and passes its result to {@code callback}
    * in a later task of {@code loop}. The blocks are valid only during the converter.

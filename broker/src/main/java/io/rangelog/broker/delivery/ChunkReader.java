@@ -33,7 +33,7 @@ final class ChunkReader {
    */
   record Request(long streamId, StreamView view, IntervalSet intervals, long afterPosition) {
     boolean isRemote() {
-      return view.remoteSource() != null;
+      return view.remoteSource() != null && view.remoteSource().servesIntervals(intervals);
     }
 
     ChunkCache.Key createKey() {

@@ -10,12 +10,15 @@ import io.rangelog.storage.StreamReader;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Spreads consume connections over the delivery loops, and passes stream views to them. */
 public final class DeliveryService {
   private final PublishedViews views = new PublishedViews();
   private final DeliveryCounters counters = new DeliveryCounters();
   private final ChunkCache cache;
+  private final BlockSource localSource;
   private final List<DeliveryWorker> workers;
   private final AtomicInteger connectionCount = new AtomicInteger();
 
@@ -25,6 +28,7 @@ public final class DeliveryService {
       EventLoop dataLoop,
       List<EventLoop> loops,
       StreamReader storage) {
+    localSource = new LocalBlockSource(storage);
     cache = new ChunkCache(config.chunkCacheBytes(), dataLoop::getMonotonicNanos);
     workers =
         loops.stream()
@@ -55,6 +59,15 @@ public final class DeliveryService {
   /** Frees the memory of a final view once it has no subscriber. */
   public void releaseView(long streamId) {
     views.releaseView(streamId);
+  }
+
+  /** Sets what derives a stream's view from that of its local copy, or removes it with null. */
+  public void overrideView(long streamId, @Nullable UnaryOperator<StreamView> override) {
+    views.setOverride(streamId, override);
+  }
+
+  public BlockSource getLocalSource() {
+    return localSource;
   }
 
   public void removeView(long streamId) {

@@ -5,14 +5,27 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The latest view of each stream, and who listens to it. Only the data loop uses this. */
 final class PublishedViews {
   private static final class Entry {
     StreamView view = StreamView.UNKNOWN;
     boolean released = true;
+    @Nullable UnaryOperator<StreamView> override;
     final List<BiConsumer<StreamView, List<Block>>> listeners = new ArrayList<>(0);
+
+    StreamView getEffectiveView() {
+      return override == null ? view : override.apply(view);
+    }
+
+    void notifyListeners(List<Block> newBlocks) {
+      for (int i = 0; i < listeners.size(); i++) {
+        listeners.get(i).accept(getEffectiveView(), newBlocks);
+      }
+    }
   }
 
   private final Long2ObjectHashMap<Entry> entriesByStreamId = new Long2ObjectHashMap<>();
@@ -26,9 +39,14 @@ final class PublishedViews {
     Entry entry = getOrCreateEntry(streamId);
     entry.view = view;
     entry.released = false;
-    for (int i = 0; i < entry.listeners.size(); i++) {
-      entry.listeners.get(i).accept(view, newBlocks);
-    }
+    entry.notifyListeners(newBlocks);
+  }
+
+  void setOverride(long streamId, @Nullable UnaryOperator<StreamView> override) {
+    Entry entry = getOrCreateEntry(streamId);
+    entry.override = override;
+    entry.notifyListeners(List.of());
+    removeIfUnused(streamId);
   }
 
   void removeView(long streamId) {
@@ -47,7 +65,7 @@ final class PublishedViews {
     loader.accept(streamId);
     Entry entry = getOrCreateEntry(streamId);
     entry.listeners.add(listener);
-    listener.accept(entry.view, List.of());
+    listener.accept(entry.getEffectiveView(), List.of());
   }
 
   void removeListener(long streamId, BiConsumer<StreamView, List<Block>> listener) {
@@ -61,7 +79,7 @@ final class PublishedViews {
 
   private void removeIfUnused(long streamId) {
     Entry entry = getOrCreateEntry(streamId);
-    if (entry.listeners.isEmpty() && entry.released) {
+    if (entry.listeners.isEmpty() && entry.released && entry.override == null) {
       entriesByStreamId.remove(streamId);
     }
   }

@@ -23,6 +23,10 @@ public record StreamView(
     this(ownership, readablePosition, complete, advancing, /* remoteSource= */ null);
   }
 
+  public StreamView withRemoteSource(BlockSource source) {
+    return new StreamView(ownership, readablePosition, complete, advancing, source);
+  }
+
   /** Returns how far a subscriber may advance if the stream owns its keys through a position. */
   long limitPosition(long ownedThroughPosition) {
     return complete ? ownedThroughPosition : Math.min(ownedThroughPosition, readablePosition);

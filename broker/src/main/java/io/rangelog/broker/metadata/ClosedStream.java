@@ -15,6 +15,8 @@ import java.util.List;
  * @param sizeBytes of the record blocks of one copy, or 0 until a replica has reported it
  * @param openElapsedNanos 0 if an earlier release stored the stream in a snapshot
  * @param idleNanos a lower bound of the time from the last record to the closing
+ * @param archiveId of the verified objects that hold the stream, or 0. With one, {@code replicas}
+ *     may be few or none.
  */
 public record ClosedStream(
     long streamId,
@@ -30,7 +32,21 @@ public record ClosedStream(
     long lossEpoch,
     long sizeBytes,
     long openElapsedNanos,
-    long idleNanos) {
+    long idleNanos,
+    long archiveId) {
+  public boolean isArchived() {
+    return archiveId != 0;
+  }
+
+  /** Returns whether the stream exists only in the archive. */
+  public boolean isReleased() {
+    return replicas.isEmpty();
+  }
+
+  public ArchiveRef getArchive() {
+    return new ArchiveRef(streamId, archiveId);
+  }
+
   public boolean isComplete() {
     return completeReplicas.size() == replicas.size();
   }
@@ -65,6 +81,15 @@ public record ClosedStream(
 
   /** Returns a copy with {@code newReplicas}, of which those in {@code complete} are complete. */
   ClosedStream withReplicas(List<ReplicaId> newReplicas, List<ReplicaId> complete) {
+    return withCopies(newReplicas, complete, archiveId);
+  }
+
+  ClosedStream withArchive(long newArchiveId) {
+    return withCopies(replicas, completeReplicas, newArchiveId);
+  }
+
+  private ClosedStream withCopies(
+      List<ReplicaId> newReplicas, List<ReplicaId> complete, long newArchiveId) {
     return new ClosedStream(
         streamId,
         topicId,
@@ -81,7 +106,8 @@ public record ClosedStream(
         lossEpoch,
         sizeBytes,
         openElapsedNanos,
-        idleNanos);
+        idleNanos,
+        newArchiveId);
   }
 
   ClosedStream withSize(long newSizeBytes, long newIdleNanos, List<Run> newRuns) {
@@ -99,7 +125,8 @@ public record ClosedStream(
         lossEpoch,
         newSizeBytes,
         openElapsedNanos,
-        newIdleNanos);
+        newIdleNanos,
+        archiveId);
   }
 
   /** Returns a copy with a closure that no replica has confirmed, and that overrides theirs. */
@@ -119,6 +146,7 @@ public record ClosedStream(
         newLossEpoch,
         /* sizeBytes= */ 0,
         openElapsedNanos,
-        /* idleNanos= */ 0);
+        /* idleNanos= */ 0,
+        archiveId);
   }
 }

@@ -35,6 +35,8 @@ final class HistoryChanges {
   void replaceReplicas(Change.ReplaceReplicas change) {
     ClosedStream stream = metadata.findClosedStream(change.getStreamId());
     if (stream != null
+        && (change.getExpectedArchiveId() == 0
+            || change.getExpectedArchiveId() == stream.archiveId())
         && stream.replicas().equals(ReplicaId.fromProtos(change.getExpectedReplicasList()))) {
       editor.updateStream(
           stream.withReplicas(

@@ -155,9 +155,12 @@ final class LossChanges {
     runs.stream()
         .filter(run -> run.lost() && !stream.runs().contains(run))
         .forEach(run -> topic.producerScopes.addLostRun(run, topic.lossEpoch));
+    metadata.getArchiveLedger().discardObjects(topic, stream, metadata.elapsedNanos);
     editor.updateStream(
-        stream.withClosure(
-            endPosition, List.copyOf(runs), topic.lossEpoch, stream.replicaListVersion() + 1));
+        stream
+            .withArchive(0)
+            .withClosure(
+                endPosition, List.copyOf(runs), topic.lossEpoch, stream.replicaListVersion() + 1));
   }
 
   /** Raises every counter above the values that the lost log entries can have used. */
@@ -171,6 +174,8 @@ final class LossChanges {
     metadata.lastStreamNumber = floor;
     metadata.lastOperationId = floor;
     metadata.reconciling = true;
+    // A lost entry may have completed an upload, so its objects must not be deleted.
+    metadata.getArchiveLedger().uploadsByStreamId.clear();
     for (Topic topic : metadata.getTopics()) {
       topic.lossEpoch = floor;
       // A lost entry may have deleted or moved any copy, so each has to confirm its closure again.

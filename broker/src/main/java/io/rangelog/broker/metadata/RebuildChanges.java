@@ -167,7 +167,8 @@ final class RebuildChanges {
             topic.lossEpoch,
             /* sizeBytes= */ 0,
             /* openElapsedNanos= */ 0,
-            /* idleNanos= */ 0));
+            /* idleNanos= */ 0,
+            /* archiveId= */ 0));
   }
 
   /** Returns a position above all that any leader of the topic assigned. */

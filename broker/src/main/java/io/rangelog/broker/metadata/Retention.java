@@ -3,6 +3,7 @@ package io.rangelog.broker.metadata;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,18 +51,25 @@ public final class Retention {
         expired.add(stream);
       }
     }
-    if (expired.isEmpty()) {
+    return removeSourcesOfOpens(topic, expired);
+  }
+
+  /**
+   * Returns those of {@code streams} whose copies may be deleted. Until an Open is confirmed, the
+   * producer state that it needs may exist only as the blocks of its closed ancestors.
+   */
+  public static List<ClosedStream> removeSourcesOfOpens(
+      Topic topic, Collection<ClosedStream> streams) {
+    if (streams.isEmpty()) {
       return List.of();
     }
-    // Until an Open is confirmed, the producer state that it needs may exist only as the blocks of
-    // its closed ancestors.
     IntervalSet opening =
         IntervalSet.fromProto(
             topic.getPendingOperations().stream()
                 .filter(PendingOperation::hasOpen)
                 .map(PendingOperation::getInterval)
                 .toList());
-    return expired.stream()
+    return streams.stream()
         .filter(stream -> getIntervals(stream).intersect(opening).isEmpty())
         .toList();
   }

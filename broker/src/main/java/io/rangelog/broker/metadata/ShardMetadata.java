@@ -42,6 +42,7 @@ public final class ShardMetadata {
   final TreeMap<Long, CheckedLineage> checkedLineagesByDiskId = new TreeMap<>();
   final TreeMap<String, PendingDeletion> pendingDeletionsByName = new TreeMap<>();
   final ReplicaLists replicaLists = new ReplicaLists();
+  private final ArchiveLedger archiveLedger = new ArchiveLedger();
   private FeatureVersion featureVersion = FeatureVersion.OLDEST;
   long elapsedNanos;
 
@@ -120,6 +121,7 @@ public final class ShardMetadata {
         case REOPEN_TOPIC -> rebuilds.reopenTopic(change.getReopenTopic());
         case FINISH_RECONCILIATION -> reconciling = false;
         case SET_STREAM_SIZE -> history.setStreamSize(change.getSetStreamSize());
+        case ARCHIVE -> new ArchiveChanges(this, editor).applyChange(change.getArchive());
         case ADVANCE_CLOCK -> {}
         case CHECKED_LINEAGE ->
             checkedLineagesByDiskId.put(
@@ -149,6 +151,13 @@ public final class ShardMetadata {
   public void applyClusterRestore(long highestPosition) {
     restorePosition = Math.max(restorePosition, highestPosition);
     restoreStreamNumber = lastStreamNumber;
+    if (featureVersion.isAtLeast(FeatureVersion.V0_3)) {
+      archiveLedger.startGeneration(Long.hashCode(epochId) | 1, restorePosition);
+    }
+  }
+
+  public ArchiveLedger getArchiveLedger() {
+    return archiveLedger;
   }
 
   /**

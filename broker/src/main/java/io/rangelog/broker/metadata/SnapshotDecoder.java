@@ -59,6 +59,7 @@ public final class SnapshotDecoder {
     metadata.restoreStreamNumber = snapshot.getRestoreStreamNumber();
     metadata.restorePosition = snapshot.getRestorePosition();
     metadata.clockOffsetNanos = snapshot.getClockOffsetNanos();
+    metadata.getArchiveLedger().restoreState(snapshot.getArchive());
     metadata.timeline = Timeline.fromBytes(snapshot.getTimeline());
     for (int index = 0; index < snapshot.getSkippedStreamNumbersCount(); index += 2) {
       metadata.skippedStreamNumbers.put(
@@ -182,7 +183,8 @@ public final class SnapshotDecoder {
             encoded.getLossEpoch(),
             encoded.getSizeBytes(),
             encoded.getOpenElapsedNanos(),
-            encoded.getIdleNanos()));
+            encoded.getIdleNanos(),
+            encoded.getArchiveId()));
     metadata.topicsByStreamId.put(encoded.getStreamId(), topic);
   }
 

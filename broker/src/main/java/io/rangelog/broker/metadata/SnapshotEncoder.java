@@ -54,6 +54,10 @@ public final class SnapshotEncoder {
             .setLossFloor(metadata.lossFloor)
             .setReconciling(metadata.reconciling)
             .build());
+    Snapshot.Archive archive = metadata.getArchiveLedger().toProto();
+    if (archive.getSerializedSize() > 0) {
+      encoder.writer.writeFields(Snapshot.newBuilder().setArchive(archive).build());
+    }
     metadata.getTopics().forEach(encoder::writeTopic);
     return encoder.writer.toByteArray();
   }
@@ -132,6 +136,9 @@ public final class SnapshotEncoder {
     writer.writeInt64(
         Snapshot.ClosedStream.OPEN_ELAPSED_NANOS_FIELD_NUMBER, stream.openElapsedNanos());
     writer.writeInt64(Snapshot.ClosedStream.IDLE_NANOS_FIELD_NUMBER, stream.idleNanos());
+    if (stream.isArchived()) {
+      writer.writeFixed64(Snapshot.ClosedStream.ARCHIVE_ID_FIELD_NUMBER, stream.archiveId());
+    }
     writer.endMessage(offset);
   }
 

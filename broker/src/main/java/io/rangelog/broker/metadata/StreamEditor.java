@@ -176,7 +176,8 @@ final class StreamEditor {
             topic.lossEpoch,
             /* sizeBytes= */ 0,
             stream.getOpenElapsedNanos(),
-            /* idleNanos= */ 0));
+            /* idleNanos= */ 0,
+            /* archiveId= */ 0));
     effects.closedStreamIds().add(stream.getStreamId());
     markChanged(topic);
   }
@@ -189,6 +190,10 @@ final class StreamEditor {
   /** Removes a stream from the shard's index. The caller removes it from {@code topic}. */
   void deleteStream(Topic topic, long streamId, List<ReplicaId> replicas) {
     metadata.topicsByStreamId.remove(streamId);
+    ClosedStream closed = topic.closedStreams.get(streamId);
+    if (closed != null) {
+      metadata.getArchiveLedger().discardObjects(topic, closed, metadata.elapsedNanos);
+    }
     boolean wasOpen = topic.openStreams.containsKey(streamId);
     effects
         .deletedStreams()

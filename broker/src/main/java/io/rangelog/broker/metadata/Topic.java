@@ -11,6 +11,7 @@ import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.cursor.TopicHistory;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.ArrayList;
@@ -61,6 +62,10 @@ public final class Topic {
   long changeCount;
   private final List<Run> lostRuns = new ArrayList<>();
   private long closedSizeBytes;
+  private long archivedSizeBytes;
+  private long releasedSizeBytes;
+  private int archivedStreamCount;
+  private int releasedStreamCount;
 
   Topic(
       String name,
@@ -282,6 +287,28 @@ public final class Topic {
     return closedSizeBytes;
   }
 
+  /** Returns the part of {@link #getClosedSizeBytes} that is archived. */
+  public long getArchivedSizeBytes() {
+    return archivedSizeBytes;
+  }
+
+  /** Returns the part of {@link #getClosedSizeBytes} that exists only in the archive. */
+  public long getReleasedSizeBytes() {
+    return releasedSizeBytes;
+  }
+
+  public int getArchivedStreamCount() {
+    return archivedStreamCount;
+  }
+
+  public int getReleasedStreamCount() {
+    return releasedStreamCount;
+  }
+
+  public long getLocalRetentionNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(TopicDefaults.getLocalRetentionMillis(settings));
+  }
+
   /** Returns, for the whole hash space, a position at or above each deleted record (I2). */
   public List<IntervalMap.Entry<Long>> getFloors() {
     return floors.getEntries();
@@ -340,7 +367,7 @@ public final class Topic {
     if (previous != null) {
       subtractFromTotals(previous);
     }
-    closedSizeBytes += stream.sizeBytes();
+    addToTotals(stream, 1);
     stream.runs().stream().filter(Run::lost).forEach(lostRuns::add);
   }
 
@@ -349,8 +376,20 @@ public final class Topic {
     subtractFromTotals(stream);
   }
 
+  private void addToTotals(ClosedStream stream, int sign) {
+    closedSizeBytes += sign * stream.sizeBytes();
+    if (stream.isArchived()) {
+      archivedStreamCount += sign;
+      archivedSizeBytes += sign * stream.sizeBytes();
+    }
+    if (stream.isReleased()) {
+      releasedStreamCount += sign;
+      releasedSizeBytes += sign * stream.sizeBytes();
+    }
+  }
+
   private void subtractFromTotals(ClosedStream stream) {
-    closedSizeBytes -= stream.sizeBytes();
+    addToTotals(stream, -1);
     lostRuns.removeIf(run -> run.streamId() == stream.streamId());
   }
 

@@ -1,6 +1,7 @@
 package io.rangelog.broker.producerstate;
 
 import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.data.ArchivedBlockReader;
 import io.rangelog.broker.data.DataContext;
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.TransferClient;
@@ -26,13 +27,19 @@ public final class ProducerStates {
   private final Map<Long, LostStateSearch> searchesByTopicId = new LinkedHashMap<>();
   private final ProducerBudget budget;
   private final ProducerLookup lookup;
+  private ArchivedBlockReader archive;
   private long tickCount;
 
   public ProducerStates(DataContext context, TransferClient transferClient) {
     this.context = context;
     this.transferClient = transferClient;
     this.budget = new ProducerBudget(context.config(), context.sharedHeap());
+    this.archive = (_, _, _, callback) -> context.loop().execute(() -> callback.accept(List.of()));
     this.lookup = new ProducerLookup(context.loop(), transferClient);
+  }
+
+  public void setArchive(ArchivedBlockReader reader) {
+    archive = reader;
   }
 
   public void setBrokers(List<BrokerInfo> brokers) {
@@ -59,6 +66,7 @@ public final class ProducerStates {
     CoverageFetcher fetcher = openTopic(topicId);
     return new ScopeRebuilder(
         transferClient,
+        archive,
         lookup,
         fetcher,
         new CoverageRepair(context.loop(), transferClient, budget, fetcher, topicId));

@@ -1,5 +1,6 @@
 package io.rangelog.broker.producerstate;
 
+import io.rangelog.broker.data.ArchivedBlockReader;
 import io.rangelog.broker.data.TransferClient;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ProducerScope;
@@ -12,6 +13,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ public final class ScopeRebuilder {
   private static final int MAX_COPY_ATTEMPT_COUNT = 3;
 
   private final TransferClient transferClient;
+  private final ArchivedBlockReader archive;
   private final ProducerLookup lookup;
   private final CoverageFetcher fetcher;
   private final CoverageRepair repair;
@@ -52,9 +55,11 @@ public final class ScopeRebuilder {
 
   ScopeRebuilder(
       TransferClient transferClient,
+      ArchivedBlockReader archive,
       ProducerLookup lookup,
       CoverageFetcher fetcher,
       CoverageRepair repair) {
+    this.archive = archive;
     this.lookup = lookup;
     this.repair = repair;
     this.transferClient = transferClient;
@@ -138,6 +143,15 @@ public final class ScopeRebuilder {
   }
 
   private void sendRequest(Source source) {
+    if (source.getArchiveId() != 0) {
+      requesting = true;
+      archive.readBlocks(
+          source.getStreamId(),
+          source.getArchiveId(),
+          getReadPosition(source),
+          blocks -> onBlocks(source, blocks));
+      return;
+    }
     if (source.getReplicasCount() == 0) {
       return;
     }
@@ -155,14 +169,24 @@ public final class ScopeRebuilder {
   }
 
   private void onResponse(Source source, TransferResponse response) {
+    List<Block> blocks = new ArrayList<>();
+    WireReader reader = new WireReader(response.getBlocks().toByteArray());
+    while (reader.hasRemaining()) {
+      blocks.add(Block.read(reader));
+    }
+    onBlocks(source, blocks);
+  }
+
+  private void onBlocks(Source source, List<Block> blocks) {
     requesting = false;
-    if (response.getBlocks().isEmpty()) {
+    if (blocks.isEmpty()) {
       replicaIndex++;
       return;
     }
-    WireReader reader = new WireReader(response.getBlocks().toByteArray());
-    while (reader.hasRemaining() && !operations.isEmpty()) {
-      Block block = Block.read(reader);
+    for (Block block : blocks) {
+      if (operations.isEmpty() || block.getPreviousPosition() >= source.getEndPosition()) {
+        break;
+      }
       IntervalSet intervals = getProgress(source).intervals();
       // Rows for the producers of other keys would only take memory.
       if (IntStream.range(0, block.getRecordCount())
@@ -212,6 +236,6 @@ public final class ScopeRebuilder {
   }
 
   private static Source removeReplicas(Source source) {
-    return source.toBuilder().clearReplicas().build();
+    return source.toBuilder().clearReplicas().clearArchiveId().build();
   }
 }

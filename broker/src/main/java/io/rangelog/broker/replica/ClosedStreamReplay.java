@@ -7,31 +7,54 @@ import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Adds to the producer table the blocks of a closed stream that it does not cover: the suffix that
  * a recovery kept, what a restart lost, or what a repair fetched. Blocks above the end are not
  * read.
  */
-final class ClosedStreamReplay {
-  private final StreamReplica replica;
+public final class ClosedStreamReplay {
+  /** Passes consecutive blocks after a position to a later task, or none after a failure. */
+  public interface Reader {
+    void readBlocks(long afterPosition, Consumer<List<Block>> callback);
+  }
+
+  private final Reader reader;
   private final StreamClosure closure;
-  private final DataContext context;
+
   private final ProducerState producerState;
   private final Runnable onFinished;
   private long startPosition = Long.MAX_VALUE;
 
   ClosedStreamReplay(
       StreamReplica replica, StreamClosure closure, DataContext context, Runnable onFinished) {
-    this.onFinished = onFinished;
-    this.replica = replica;
-    this.closure = closure;
-    this.context = context;
-    this.producerState = replica.getProducerState();
+    this(
+        replica.getProducerState(),
+        closure,
+        (position, callback) ->
+            context
+                .storage()
+                .read(
+                    replica.getStreamId(),
+                    position,
+                    closure.getEndPosition(),
+                    context.config().maxReadBytes(),
+                    context.loop(),
+                    blocks -> callback.accept(replica.isDeleted() ? List.of() : blocks)),
+        onFinished);
   }
 
-  /** The replica must hold all blocks through the closed end. */
-  void start() {
+  public ClosedStreamReplay(
+      ProducerState producerState, StreamClosure closure, Reader reader, Runnable onFinished) {
+    this.producerState = producerState;
+    this.closure = closure;
+    this.reader = reader;
+    this.onFinished = onFinished;
+  }
+
+  /** The reader must have all blocks through the closed end. */
+  public void start() {
     for (SealedRun run : listCoveredRuns()) {
       long coveredPosition =
           producerState.getCoveredThrough(
@@ -69,20 +92,12 @@ final class ClosedStreamReplay {
       onFinished.run();
       return;
     }
-    context
-        .storage()
-        .read(
-            replica.getStreamId(),
-            position,
-            closure.getEndPosition(),
-            context.config().maxReadBytes(),
-            context.loop(),
-            this::onRead);
+    reader.readBlocks(position, this::onRead);
   }
 
   private void onRead(List<Block> blocks) {
     // After an unreadable block the coverage stays missing, and is fetched from another broker.
-    if (!blocks.isEmpty() && !replica.isDeleted()) {
+    if (!blocks.isEmpty()) {
       blocks.forEach(producerState::addBlock);
       replayAfter(blocks.getLast().getLastPosition());
     } else {

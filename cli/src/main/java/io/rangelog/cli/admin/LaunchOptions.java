@@ -2,15 +2,20 @@ package io.rangelog.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.rangelog.cli.common.ArchiveOption;
 import io.rangelog.cli.common.DirectoryConverter;
 import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.localcluster.LocalClusterSettings;
+import io.rangelog.runtime.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of {@code cluster up}. */
@@ -72,11 +77,24 @@ final class LaunchOptions {
       description = "Create a certificate and a token in DIR/security, and require TLS and tokens.")
   private boolean secure;
 
+  @Mixin private final ArchiveOption archive = new ArchiveOption();
+
   LocalCluster openCluster() throws IOException, InterruptedException {
     LocalClusterSettings previous =
         LocalCluster.containsCluster(directory)
             ? LocalCluster.open(directory).getSettings()
             : LocalClusterSettings.createDefault();
+    Map<String, String> properties =
+        new TreeMap<>(requireNonNullElse(brokerProperties, previous.brokerProperties()));
+    // Released records exist only in the archive, so a later --set must not drop it.
+    Optional.ofNullable(previous.brokerProperties().get("archive"))
+        .ifPresent(uri -> properties.putIfAbsent("archive", uri));
+    archive.getUri().ifPresent(uri -> properties.put("archive", uri));
+    Optional<ObjectStore> store = archive.openStore();
+    if (store.isPresent()) {
+      // Fails for a missing directory or bucket, and for wrong credentials.
+      store.get().listKeys("check/");
+    }
     LocalCluster cluster =
         LocalCluster.open(
             directory,
@@ -86,7 +104,7 @@ final class LaunchOptions {
                 requireNonNullElse(fsyncDelay, previous.fsyncDelay()),
                 requireNonNullElse(coresPerBroker, previous.coresPerBroker()),
                 requireNonNullElse(jvmOptions, previous.jvmOptions()),
-                requireNonNullElse(brokerProperties, previous.brokerProperties())));
+                properties));
     if (secure) {
       cluster.enableSecurity();
     }

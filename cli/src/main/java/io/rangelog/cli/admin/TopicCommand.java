@@ -97,7 +97,7 @@ public final class TopicCommand {
       @Mixin ClientOptions client) {
     if (settings.toSettings().equals(TopicSettings.getDefaultInstance())) {
       throw new IllegalArgumentException(
-          "pass --retention, --retention-bytes, --split-rate or --[no-]autoscale");
+          "pass --retention, --retention-bytes, --local-retention, --split-rate or --[no-]autoscale");
     }
     changeTopic(client, "Altered", admin -> admin.alterTopic(name, settings.toSettings()));
   }
@@ -214,6 +214,12 @@ public final class TopicCommand {
     private @Nullable String retentionSize;
 
     @Option(
+        names = "--local-retention",
+        paramLabel = "DURATION",
+        description = "How long archived records also stay on the brokers (initially 24h).")
+    private @Nullable Duration localRetention;
+
+    @Option(
         names = "--split-rate",
         paramLabel = "RECORDS_PER_S",
         description = "The rate above which a range splits.")
@@ -232,6 +238,9 @@ public final class TopicCommand {
       }
       if (retentionSize != null) {
         settings.setRetentionBytes(ByteSizes.parseSize("--retention-bytes", retentionSize));
+      }
+      if (localRetention != null) {
+        settings.setLocalRetentionMillis(localRetention.toMillis());
       }
       if (splitRate != null) {
         settings.setSplitRecordsPerSecond(splitRate);

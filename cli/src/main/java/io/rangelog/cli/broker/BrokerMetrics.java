@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rangelog.broker.DataStatistics;
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.forwarding.ForwardingStatistics;
 import io.rangelog.gateway.json.HealthReports;
@@ -86,6 +87,16 @@ final class BrokerMetrics {
         (status, count) ->
             addCounter(
                 "http_requests", "Answered HTTP requests.", count, "status", status.toString()));
+  }
+
+  void addArchive(ArchiveStore store) {
+    addCounter("archive_requests", "Operations on the object store.", store.getRequestCount());
+    addCounter(
+        "archive_failures", "Operations on the object store that failed.", store.getFailureCount());
+    addCounter(
+        "archive_read_bytes",
+        "Bytes fetched for reads and checks of the archive.",
+        store.getReadBytes());
   }
 
   void addDataPlane(DataStatistics data) {
@@ -220,7 +231,8 @@ final class BrokerMetrics {
     addFindings(health, "under_replicated", Finding.Kind.KEYS_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.HISTORY_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.METADATA_UNDER_REPLICATED);
-    for (Finding.Kind kind : List.of(Finding.Kind.RACK_DOWN, Finding.Kind.COMMITS_SLOW)) {
+    for (Finding.Kind kind :
+        List.of(Finding.Kind.RACK_DOWN, Finding.Kind.COMMITS_SLOW, Finding.Kind.ARCHIVE_FAILING)) {
       addGauge(
           "degraded",
           "1 while a shard that this broker coordinates reports the subject as degraded.",

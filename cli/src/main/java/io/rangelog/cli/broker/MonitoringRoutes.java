@@ -131,6 +131,7 @@ final class MonitoringRoutes {
       metrics.addDelays(delayMonitor.getDelays(), delayMonitor.getPausedSeconds());
       metrics.addHttpResponses(getResponseCounts.get());
       data.ifPresent(metrics::addDataPlane);
+      probe.findArchiveStore().ifPresent(metrics::addArchive);
       if (member.isPresent()) {
         metrics.addCluster(
             probe.getBrokerId(), member.get().mode(), readValue(probe.readClusterStatus()));

@@ -1,19 +1,25 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.archive.ArchiveSizes;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
+import io.rangelog.broker.archive.ArchiveRuntime;
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.UnreadableRangeResolver;
 import io.rangelog.broker.security.TokenTable;
+import io.rangelog.cli.common.ArchiveOption;
 import io.rangelog.cli.common.LoggingConfigurator;
 import io.rangelog.cli.common.SignalHook;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.runtime.MemoryBudgets;
+import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.runtime.file.FileDisk;
 import io.rangelog.runtime.file.StateDirectory;
+import io.rangelog.runtime.file.ThreadedObjectStoreQueue;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
 import io.rangelog.runtime.netty.SocketBudget;
@@ -23,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -43,6 +50,7 @@ final class RunCommand implements Callable<Integer> {
 
   @Mixin final BrokerOptions options = new BrokerOptions();
   @Mixin private final HttpOptions httpOptions = new HttpOptions();
+  @Mixin private final ArchiveOption archive = new ArchiveOption();
   @Mixin final SecurityOptions security = new SecurityOptions();
 
   @Override
@@ -58,6 +66,7 @@ final class RunCommand implements Callable<Integer> {
     TlsContext tls = security.loadTls(config.cluster().advertisedAddress());
     TokenTable tokens = security.loadTokens();
     StateDirectory.requireSafeLocation(options.getDataDirectory());
+    Optional<ObjectStore> objectStore = archive.openStore();
     SocketBudget.PROCESS.setMaxSocketCount(limits.computeMaxSocketCount());
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
     try (FileDisk disk =
@@ -80,7 +89,8 @@ final class RunCommand implements Callable<Integer> {
                   .mapToObj(index -> runtime.createLoop("delivery-" + index))
                   .toList(),
               runtime.getNetwork(),
-              disk);
+              disk,
+              objectStore.map(store -> createArchiveRuntime(store, runtime)).orElse(null));
       LogStorage storage = openStorage(config, brokerRuntime);
       warmUp.join();
       Broker broker = Broker.startWithStorage(config, brokerRuntime, storage, memory, tokens);
@@ -128,6 +138,21 @@ final class RunCommand implements Callable<Integer> {
       LoggingConfigurator.stopLogging();
     }
     return 0;
+  }
+
+  /** A replay takes at most half of the cores, which leaves the others to live records. */
+  private static ArchiveRuntime createArchiveRuntime(ObjectStore store, NettyRuntime runtime) {
+    int readLoopCount =
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / 2, 1, ArchiveRuntime.MAX_READ_LOOP_COUNT);
+    return new ArchiveRuntime(
+        new ArchiveStore(new ThreadedObjectStoreQueue(store)),
+        runtime.createLoop("upload"),
+        IntStream.range(0, readLoopCount)
+            .mapToObj(index -> runtime.createLoop("archive-" + index))
+            .toList(),
+        ArchiveSizes.createDefault(),
+        /* probeIntervalNanos= */ TimeUnit.SECONDS.toNanos(30));
   }
 
   /** Blocks while a range that recovery needs is unreadable. */

@@ -159,6 +159,7 @@ public final class ControlClient {
           case ACCEPTANCE_TIMEOUT -> ErrorCode.TIMEOUT;
           case RESOURCE_EXHAUSTED -> ErrorCode.RESOURCE_EXHAUSTED;
           case WRONG_CLUSTER -> ErrorCode.WRONG_CLUSTER;
+          case ARCHIVE_DAMAGED -> ErrorCode.ARCHIVE_DAMAGED;
           default -> ErrorCode.INTERNAL;
         };
     return new RangelogException(code, failure.getMessage());

@@ -37,16 +37,18 @@ final class TopicEndpoints {
       @Nullable String name,
       @Nullable Integer ranges,
       @Nullable String retention,
+      @Nullable String localRetention,
       @Nullable Long retentionBytes,
       @Nullable Double splitRate,
       @Nullable Boolean autoscale) {
     SettingsBody toSettingsBody() {
-      return new SettingsBody(retention, retentionBytes, splitRate, autoscale);
+      return new SettingsBody(retention, localRetention, retentionBytes, splitRate, autoscale);
     }
   }
 
   private record SettingsBody(
       @Nullable String retention,
+      @Nullable String localRetention,
       @Nullable Long retentionBytes,
       @Nullable Double splitRate,
       @Nullable Boolean autoscale) {}
@@ -149,7 +151,7 @@ final class TopicEndpoints {
     TopicSettings settings = readSettings(JsonBody.readBody(request, SettingsBody.class));
     if (settings.equals(TopicSettings.getDefaultInstance())) {
       throw new IllegalArgumentException(
-          "the body must have retention, retentionBytes, splitRate or autoscale");
+          "the body must have retention, retentionBytes, localRetention, splitRate or autoscale");
     }
     return createSummary(getAdmin(session).alterTopic(request.getPathParameter("topic"), settings));
   }
@@ -194,6 +196,9 @@ final class TopicEndpoints {
     TopicSettings.Builder settings = TopicSettings.newBuilder();
     if (body.retention() != null) {
       settings.setRetentionMillis(Durations.parseDuration(body.retention()).toMillis());
+    }
+    if (body.localRetention() != null) {
+      settings.setLocalRetentionMillis(Durations.parseDuration(body.localRetention()).toMillis());
     }
     if (body.retentionBytes() != null) {
       settings.setRetentionBytes(body.retentionBytes());

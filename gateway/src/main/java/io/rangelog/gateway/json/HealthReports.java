@@ -47,6 +47,7 @@ public final class HealthReports {
       case METADATA_UNAVAILABLE, METADATA_UNDER_REPLICATED -> "metadata";
       case DISK_FULL, DISK_LOW -> "disk";
       case DELETION_PENDING -> "deletion";
+      case ARCHIVE_FAILING -> "archive";
       case BROKER_IMPAIRED -> "broker";
       case RACK_DOWN -> "rack";
       case COMMITS_SLOW -> "commits";

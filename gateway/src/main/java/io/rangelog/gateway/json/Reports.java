@@ -1,6 +1,7 @@
 package io.rangelog.gateway.json;
 
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.Interval;
@@ -101,9 +102,15 @@ public final class Reports {
                 "retention",
                 Durations.formatDuration(Duration.ofMillis(settings.getRetentionMillis())))
             .put("retentionBytes", settings.getRetentionBytes())
+            .put(
+                "localRetention",
+                Durations.formatDuration(
+                    Duration.ofMillis(TopicDefaults.getLocalRetentionMillis(settings))))
             .put("splitRate", settings.getSplitRecordsPerSecond())
             .put("autoscale", settings.getAutoscale())
             .put("sizeBytes", topic.getSizeBytes())
+            .put("archivedBytes", topic.getArchivedSizeBytes())
+            .put("localBytes", topic.getSizeBytes() - topic.getReleasedSizeBytes())
             .put("rangeCount", topic.getRangeCount())
             .put("splitCount", topic.getSplitCount())
             .put("mergeCount", topic.getMergeCount())

@@ -96,6 +96,10 @@ final class DiskChecker implements ClusterListener {
             Property.P1, "broker %d is marked complete, but lacks the end of %s", brokerId, stream);
       }
     }
+    if (stream.getMetadata().isArchived()) {
+      // ArchiveFaults checks its objects.
+      return;
+    }
     long holderCount = stream.countCompleteOrLostReplicas();
     long undeclaredCount =
         stream.getMetadata().replicas().stream()

@@ -44,7 +44,7 @@ final class SubscriptionChecker implements ClusterListener {
       long lastBlockPosition = Math.min(throughPosition, stream.getEndPosition());
       // A read that started before the deletion of a copy may finish after it.
       long heldPosition = stream.getMaxAppendedPosition(brokerId);
-      if (heldPosition < lastBlockPosition) {
+      if (heldPosition < lastBlockPosition && !stream.getMetadata().isArchived()) {
         throw new Violation(
             Property.I7,
             "broker %d advanced %s to %d, but holds blocks only through %d",

@@ -41,7 +41,7 @@ public final class Redundancy {
         deficits.add("group " + group + " has the settled voters " + voters);
       }
     }
-    for (StreamModel stream : listRetainedStreams()) {
+    for (StreamModel stream : listUnarchivedStreams()) {
       List<ReplicaId> replicas = stream.getMetadata().replicas();
       long copyCount =
           replicas.stream()
@@ -74,7 +74,7 @@ public final class Redundancy {
         deficits.add("group " + group + " on " + voters + " leaves a rack unused");
       }
     }
-    for (StreamModel stream : listRetainedStreams()) {
+    for (StreamModel stream : listUnarchivedStreams()) {
       if (countRacks(stream.getMetadata().replicas()) < Math.min(REPLICATION_FACTOR, rackCount)) {
         deficits.add(
             stream + (stream.isClosed() ? " (closed)" : " (open)") + " leaves a rack unused");
@@ -94,6 +94,12 @@ public final class Redundancy {
   public List<StreamModel> findStreams(int brokerId) {
     return listRetainedStreams().stream()
         .filter(stream -> stream.getMetadata().brokerIds().contains(brokerId))
+        .toList();
+  }
+
+  private List<StreamModel> listUnarchivedStreams() {
+    return listRetainedStreams().stream()
+        .filter(stream -> !stream.getMetadata().isArchived())
         .toList();
   }
 

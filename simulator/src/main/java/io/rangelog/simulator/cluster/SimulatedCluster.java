@@ -18,10 +18,12 @@ import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.ObservedStorage;
 import io.rangelog.simulator.observation.ShardObserver;
 import io.rangelog.simulator.observation.StorageObserver;
+import io.rangelog.simulator.scenario.ArchivePlan;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.storage.LogStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class SimulatedCluster {
   private final RandomGenerator random;
   private final List<BrokerHost> brokers = new ArrayList<>();
   private ReleasePolicy releases = ReleasePolicy.CURRENT;
+  private final Optional<SimulatedArchive> archive;
   private long clusterId;
   private @Nullable TokenTable tokens;
   private boolean observed = true;
@@ -53,6 +56,12 @@ public final class SimulatedCluster {
     this.storageObserver = model;
     this.shardObserver = new ShardObserver(model);
     this.random = scheduler.splitRandom();
+    this.archive =
+        ArchivePlan.draw(scenario.seed()).map(plan -> new SimulatedArchive(scheduler, plan));
+  }
+
+  public Optional<SimulatedArchive> findArchive() {
+    return archive;
   }
 
   /**
@@ -147,7 +156,8 @@ public final class SimulatedCluster {
                 .<EventLoop>mapToObj(index -> process.createLoop("delivery" + index))
                 .toList(),
             network.attach(process),
-            disk);
+            disk,
+            archive.map(present -> present.createRuntime(process)).orElse(null));
     LogStorage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
     Broker broker =
         Broker.start(
@@ -164,7 +174,8 @@ public final class SimulatedCluster {
                       shard,
                       config.coordinator(),
                       RangeBudget.createDefault(),
-                      runtime.controlLoop());
+                      runtime.controlLoop(),
+                      runtime.findArchiveStore());
               return observed
                   ? shardObserver.observeShard(brokerId, shard, topicShard)
                   : topicShard;

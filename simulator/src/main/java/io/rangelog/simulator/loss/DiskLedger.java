@@ -1,5 +1,6 @@
 package io.rangelog.simulator.loss;
 
+import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StoredStream;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.Block;
@@ -14,18 +15,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /** Where each record was appended, and how much of each stream each broker holds. */
 final class DiskLedger implements StorageObserver {
   private final History history;
   private final LongSupplier clock;
+  private final LongPredicate isArchived;
   private final Map<SentRecord, List<StoredRecord>> appearancesByRecord = new HashMap<>();
   private final Map<Integer, Map<Long, Long>> heldPositionsByBrokerId = new HashMap<>();
   private final Map<Integer, Map<Long, StoredStream>> metadataByBrokerId = new HashMap<>();
+  private final Map<Long, Long> deletedEndsByStreamId = new HashMap<>();
   private long latestStreamId;
 
   DiskLedger(History history, LongSupplier clock) {
+    this(history, clock, _ -> false);
+  }
+
+  DiskLedger(History history, LongSupplier clock, LongPredicate isArchived) {
+    this.isArchived = isArchived;
     this.history = history;
     this.clock = clock;
   }
@@ -111,7 +120,17 @@ final class DiskLedger implements StorageObserver {
   @Override
   public void recordDelete(int brokerId, long streamId) {
     getHeldPositions(brokerId).remove(streamId);
-    getMetadata(brokerId).remove(streamId);
+    StoredStream metadata = getMetadata(brokerId).remove(streamId);
+    if (metadata != null
+        && metadata.getClosure().getRunsList().stream().noneMatch(SealedRun::getLost)
+        && isArchived.test(streamId)) {
+      deletedEndsByStreamId.merge(streamId, metadata.getClosure().getEndPosition(), Math::max);
+    }
+  }
+
+  /** Returns whether a broker has deleted a copy of {@code stored} while the archive had one. */
+  boolean wasReleased(StoredRecord stored) {
+    return stored.position() <= deletedEndsByStreamId.getOrDefault(stored.streamId(), 0L);
   }
 
   private Map<Long, StoredStream> getMetadata(int brokerId) {

@@ -152,7 +152,9 @@ record LossChecker(
           }
           reason = "no DATA_LOST covered it after a restore for " + listUninformedReads(stored);
         }
-        if (incident instanceof Incident.DiskLoss loss && loss.hasDestroyed(stored)) {
+        if (incident instanceof Incident.DiskLoss loss
+            && loss.hasDestroyed(stored)
+            && !ledger.wasReleased(stored)) {
           List<ReadLog> uninformedReads = listUninformedReads(stored);
           if (loss.isAccepted() && uninformedReads.isEmpty()) {
             return;

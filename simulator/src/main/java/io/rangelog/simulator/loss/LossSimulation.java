@@ -54,7 +54,7 @@ public final class LossSimulation {
     }
     traceHash = new TraceHash(scheduler);
     network.addObserver(traceHash);
-    ledger = new DiskLedger(history, scheduler::getNowNanos);
+    ledger = new DiskLedger(history, scheduler::getNowNanos, this::isArchived);
     cluster =
         new SimulatedCluster(
             scheduler, network, new ClusterModel(history, scheduler::getNowNanos), scenario);
@@ -114,6 +114,12 @@ public final class LossSimulation {
     scheduler.runFor(Draws.drawNanos(random, 3_000, 15_000));
     workload.stop();
     waitUntil("sends", () -> !workload.hasPendingSends());
+  }
+
+  private boolean isArchived(long streamId) {
+    return cluster.findArchive().stream()
+        .flatMap(archive -> archive.listKeys(streamId).stream())
+        .anyMatch(key -> key.contains("/manifests/"));
   }
 
   private void checkTopics() {

@@ -29,6 +29,7 @@ final class LossWorkload {
 
   private final RandomGenerator random;
   private final History history;
+  private final long seed;
   private final ClientSession adminSession;
   private final List<ClientHost> clientHosts;
   private final Map<HistoryTopic, List<ReadLog>> readsByTopic = new LinkedHashMap<>();
@@ -42,6 +43,7 @@ final class LossWorkload {
       Scheduler scheduler, SimulatedNetwork network, History history, SimulationScenario scenario) {
     this.random = scheduler.splitRandom();
     this.history = history;
+    this.seed = scenario.seed();
     ClientConfig.Builder config = ClientConfig.createBuilder(scenario.getSeedAddresses());
     this.adminSession = new ClientHost(scheduler, network, "admin", config).getSession();
     this.clientHosts =
@@ -102,7 +104,7 @@ final class LossWorkload {
         adminSession
             .client()
             .getAdmin()
-            .createTopicAsync(plan.topic().name(), plan.rangeCount(), plan.createSettings()),
+            .createTopicAsync(plan.topic().name(), plan.rangeCount(), plan.createSettings(seed)),
         _ -> startApplications(plan),
         failure -> {
           if (ClientSession.hasCode(failure, ErrorCode.TOPIC_ALREADY_EXISTS)) {

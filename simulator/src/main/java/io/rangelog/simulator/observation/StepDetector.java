@@ -63,7 +63,8 @@ public final class StepDetector implements ClusterListener, FrameObserver {
   @Override
   public void onStreamChange(StreamModel stream, TopicView.Stream previous) {
     TopicView.Stream current = stream.getMetadata();
-    if (!current.brokerIds().equals(previous.brokerIds())) {
+    if (!current.brokerIds().equals(previous.brokerIds())
+        || current.archiveId() != previous.archiveId()) {
       reportStep(ProtocolStep.REPLICAS_REPAIRED, stream);
     } else if (!current.replicas().equals(previous.replicas())) {
       reportStep(ProtocolStep.REPLICA_DISK_REPLACED, stream);
@@ -217,6 +218,9 @@ public final class StepDetector implements ClusterListener, FrameObserver {
 
   private void reportStep(ProtocolStep step, StreamModel stream) {
     List<Integer> brokerIds = new ArrayList<>(stream.getMetadata().brokerIds());
+    if (brokerIds.isEmpty()) {
+      brokerIds.addAll(stream.getInitialBrokerIds());
+    }
     // The leader is listed twice, because it is the most revealing target of a fault.
     brokerIds.add(brokerIds.getFirst());
     brokerIds.add(

@@ -198,8 +198,9 @@ public final class StreamModel {
   /** Returns whether a listed replica outside {@code brokerIds} holds every committed block. */
   boolean hasCopyOutside(Set<Integer> brokerIds) {
     long position = Math.min(computeCommittedPosition(), getEndPosition());
-    return metadata.brokerIds().stream()
-        .anyMatch(id -> !brokerIds.contains(id) && getDurablePosition(id) >= position);
+    return metadata.replicas().isEmpty()
+        || metadata.brokerIds().stream()
+            .anyMatch(id -> !brokerIds.contains(id) && getDurablePosition(id) >= position);
   }
 
   boolean hasBlockAt(long lastPosition) {

@@ -29,7 +29,21 @@ public record TopicView(
       List<ReplicaId> replicas,
       List<Integer> completeBrokerIds,
       long endPosition,
-      List<Tile> tiles) {
+      List<Tile> tiles,
+      long archiveId) {
+    public Stream(
+        long streamId,
+        List<ReplicaId> replicas,
+        List<Integer> completeBrokerIds,
+        long endPosition,
+        List<Tile> tiles) {
+      this(streamId, replicas, completeBrokerIds, endPosition, tiles, /* archiveId= */ 0);
+    }
+
+    public boolean isArchived() {
+      return archiveId != 0;
+    }
+
     public List<Integer> brokerIds() {
       return ReplicaId.getBrokerIds(replicas);
     }

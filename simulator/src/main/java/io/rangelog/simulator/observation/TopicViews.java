@@ -52,7 +52,8 @@ final class TopicViews {
         stream.replicas(),
         ReplicaId.getBrokerIds(stream.completeReplicas()),
         stream.endPosition(),
-        copyRuns(stream.runs()));
+        copyRuns(stream.runs()),
+        stream.archiveId());
   }
 
   private static List<Tile> copyRuns(List<Run> runs) {

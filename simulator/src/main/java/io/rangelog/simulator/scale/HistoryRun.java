@@ -73,7 +73,12 @@ final class HistoryRun {
   private boolean rackLost;
 
   static byte[] createSnapshot(int closedStreamCount) {
-    return SyntheticHistory.createSnapshot(ShardIds.createId(SHARD, 1), closedStreamCount);
+    return createSnapshot(closedStreamCount, /* isArchived= */ false);
+  }
+
+  static byte[] createSnapshot(int closedStreamCount, boolean isArchived) {
+    return SyntheticHistory.createSnapshot(
+        ShardIds.createId(SHARD, 1), closedStreamCount, isArchived);
   }
 
   /** Restores {@code snapshot}, takes a snapshot, starts a coordinator and fails a rack. */

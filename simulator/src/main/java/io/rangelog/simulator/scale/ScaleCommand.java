@@ -142,9 +142,13 @@ public final class ScaleCommand {
               names = "--closed-streams",
               defaultValue = "" + SyntheticHistory.WEEK_STREAM_COUNT,
               description = "The default is a week at the peak.")
-          int closedStreamCount) {
+          int closedStreamCount,
+      @Option(
+              names = "--archived",
+              description = "All streams are archived, and only a day of them has copies.")
+          boolean isArchived) {
     LogCapture.setSink(null);
-    byte[] snapshot = HistoryRun.createSnapshot(closedStreamCount);
+    byte[] snapshot = HistoryRun.createSnapshot(closedStreamCount, isArchived);
     printLine("Snapshot bytes: " + snapshot.length);
     for (int repetition = 0; repetition < 3; repetition++) {
       printLine(new HistoryRun().measureShard(snapshot).toString());

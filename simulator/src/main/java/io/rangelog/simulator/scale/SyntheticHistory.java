@@ -1,11 +1,14 @@
 package io.rangelog.simulator.scale;
 
+import io.rangelog.broker.coordinator.sealing.Changes;
+import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.broker.metadata.proto.NewStream;
@@ -61,12 +64,15 @@ final class SyntheticHistory {
   }
 
   /** Returns the snapshot of a shard whose only topic has {@code closedStreamCount} streams. */
-  static byte[] createSnapshot(long topicId, int closedStreamCount) {
+  static byte[] createSnapshot(long topicId, int closedStreamCount, boolean isArchived) {
     SyntheticHistory history = new SyntheticHistory(ShardIds.getShard(topicId), topicId);
     for (int index = 0; index < closedStreamCount; index++) {
       history.replaceOldestStream();
     }
     history.splitRanges();
+    if (isArchived) {
+      List.copyOf(history.topic.getClosedStreams()).forEach(history::archiveStream);
+    }
     return SnapshotEncoder.encode(history.metadata);
   }
 
@@ -94,6 +100,20 @@ final class SyntheticHistory {
                       .setStreamId(stream.getStreamId())
                       .setReplica(replica.toProto())
                       .setComplete(true)));
+    }
+  }
+
+  /** Releases the stream too, if it is past the default local retention. */
+  private void archiveStream(ClosedStream stream) {
+    long archiveId = random.nextInt(1, Integer.MAX_VALUE);
+    ArchiveChange.Builder change =
+        ArchiveChange.newBuilder().setStreamId(stream.streamId()).setArchiveId(archiveId);
+    change.getStartUploadBuilder().setStreamId(stream.streamId()).setArchiveId(archiveId);
+    applyChange(Change.newBuilder().setArchive(change));
+    change.getEndUploadBuilder().setVerified(true);
+    applyChange(Change.newBuilder().setArchive(change));
+    if (elapsedNanos - stream.closeElapsedNanos() > topic.getLocalRetentionNanos()) {
+      applyChange(Changes.createReplaceReplicas(stream, List.of()));
     }
   }
 

@@ -35,6 +35,14 @@ public record TopicPlan(
         keyCount);
   }
 
+  /** Adds the local retention of the run with {@code seed}, if that has an archive. */
+  public TopicSettings createSettings(long seed) {
+    TopicSettings.Builder settings = createSettings().toBuilder();
+    ArchivePlan.draw(seed)
+        .ifPresent(plan -> settings.setLocalRetentionMillis(plan.localRetentionMillis()));
+    return settings.build();
+  }
+
   public TopicSettings createSettings() {
     return TopicSettings.newBuilder()
         .setRetentionMillis(TimeUnit.NANOSECONDS.toMillis(topic.retentionNanos()))

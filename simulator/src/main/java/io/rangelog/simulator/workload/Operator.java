@@ -4,6 +4,7 @@ import io.rangelog.client.Admin;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.TopicPlan;
 import java.nio.charset.StandardCharsets;
@@ -21,13 +22,15 @@ final class Operator implements Application {
 
   private final RandomGenerator random;
   private final TopicPlan plan;
+  private final TopicSettings settings;
   private final Runnable onCreated;
   private final long maxGapNanos;
   private boolean created;
   private boolean calling;
   private boolean stopped;
 
-  Operator(RandomGenerator random, TopicPlan plan, Runnable onCreated) {
+  Operator(RandomGenerator random, TopicPlan plan, TopicSettings settings, Runnable onCreated) {
+    this.settings = settings;
     this.random = random;
     this.plan = plan;
     this.onCreated = onCreated;
@@ -38,7 +41,7 @@ final class Operator implements Application {
   public void start(ClientSession session) {
     Admin admin = session.client().getAdmin();
     session.handleResult(
-        admin.createTopicAsync(plan.topic().name(), plan.rangeCount(), plan.createSettings()),
+        admin.createTopicAsync(plan.topic().name(), plan.rangeCount(), settings),
         _ -> finishCreation(session),
         failure -> {
           // A call that timed out may have created the topic.

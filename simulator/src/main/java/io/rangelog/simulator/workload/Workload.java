@@ -60,7 +60,9 @@ public final class Workload {
           createHost(scheduler, network, "client" + index, drawConfig(random, scenario)));
     }
     for (TopicPlan plan : scenario.topics()) {
-      operators.add(new Operator(random, plan, () -> startApplications(plan)));
+      operators.add(
+          new Operator(
+              random, plan, plan.createSettings(scenario.seed()), () -> startApplications(plan)));
       probeHost.addApplication(operators.getLast());
     }
     if (Draws.drawChance(random, 0.3)) {

@@ -13,6 +13,7 @@ import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.checker.Checkers;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.SimulatedArchive;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.fault.ForeignCluster;
 import io.rangelog.simulator.history.History;
@@ -108,6 +109,10 @@ final class ScriptedRun {
 
   SimulatedNetwork getNetwork() {
     return network;
+  }
+
+  SimulatedArchive getArchive() {
+    return cluster.findArchive().orElseThrow();
   }
 
   FrameRules getFrameRules() {
@@ -292,13 +297,18 @@ final class ScriptedRun {
     waitUntil("pending operations", () -> getTopicView().pendingOperationCount() == 0);
   }
 
-  /** Waits until each retained, closed stream is whole on three running brokers. */
+  /** Waits until each retained, closed stream is archived, or whole on three running brokers. */
   void waitForRepair() {
     pollUntil(
         "three copies of each closed stream",
         () ->
             model.getStreams().stream()
-                .allMatch(stream -> !stream.isClosed() || stream.isRemoved() || isWhole(stream)));
+                .allMatch(
+                    stream ->
+                        !stream.isClosed()
+                            || stream.isRemoved()
+                            || stream.getMetadata().isArchived()
+                            || isWhole(stream)));
   }
 
   void runFor(Duration duration) {

@@ -19,6 +19,7 @@ import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.SimulatedArchive;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.observation.ClusterModel;
@@ -67,6 +68,10 @@ final class UncheckedCluster {
 
   List<BrokerHost> getBrokers(List<Integer> brokerIds) {
     return brokerIds.stream().map(cluster::getBroker).toList();
+  }
+
+  SimulatedArchive getArchive() {
+    return cluster.findArchive().orElseThrow();
   }
 
   SimulatedNetwork getNetwork() {

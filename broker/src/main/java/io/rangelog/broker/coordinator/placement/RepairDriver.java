@@ -164,6 +164,9 @@ public final class RepairDriver {
   }
 
   private void addIfDegraded(ClosedStream stream) {
+    if (stream.isArchived() && stream.replicas().stream().allMatch(this::keepsArchivedCopy)) {
+      return;
+    }
     boolean isDegraded =
         stream.replicas().size() != getExpectedCount(stream) || hasUnusedRack(stream.replicas());
     for (ReplicaId replica : stream.replicas()) {
@@ -233,6 +236,11 @@ public final class RepairDriver {
     BrokerTracker brokers = services.brokers();
     int expectedCount = getExpectedCount(stream);
     List<ReplicaId> survivors = getSurvivors(stream);
+    // An archived stream is copied only to save its last copy, whose release needs a further check.
+    if (stream.isArchived()
+        && (survivors.isEmpty() || survivors.stream().anyMatch(this::keepsArchivedCopy))) {
+      return stream.replicas().stream().filter(this::keepsArchivedCopy).toList();
+    }
     if (survivors.isEmpty()) {
       // A replaced disk may return with the only copy, or be declared lost, so it stays listed.
       return stream.replicas();
@@ -322,6 +330,14 @@ public final class RepairDriver {
     return Math.max(
         services.brokers().getView().getReplicationFactor(),
         Math.min(PlacementView.MAX_REPLICATION_FACTOR, stream.replicas().size()));
+  }
+
+  /** The copy of a broker that is only down stays listed until its release. */
+  private boolean keepsArchivedCopy(ReplicaId replica) {
+    BrokerTracker brokers = services.brokers();
+    return brokers.getCurrentReplica(replica).equals(replica)
+        && !brokers.isDeclaredLost(replica)
+        && !brokers.getView().isLeaving(replica.brokerId());
   }
 
   private boolean hasSpace(int brokerId) {

@@ -202,6 +202,10 @@ public final class StreamReplacer {
   private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {
     long ageNanos = getAgeNanos(stream);
     long maxAgeNanos = stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION;
+    if (stream.getTopic().getSettings().hasLocalRetentionMillis()
+        && !planner.isHistoryFull(stream.getTopic())) {
+      maxAgeNanos = Math.min(maxAgeNanos, stream.getTopic().getLocalRetentionNanos());
+    }
     if (ageNanos < config.rollAgeNanos() || !planner.isHistoryFull(stream.getTopic())) {
       maxAgeNanos = Math.min(maxAgeNanos, config.rollAgeNanos());
     }

@@ -43,6 +43,13 @@ public final class CopyInventory {
     return true;
   }
 
+  public List<CopyList.Copy> listCopies(List<Integer> brokerIds) {
+    return brokerIds.stream()
+        .flatMap(id -> getPages(id).stream())
+        .flatMap(page -> page.getCopiesList().stream())
+        .toList();
+  }
+
   List<CopyList> getPages(int brokerId) {
     return pagesByDisk.computeIfAbsent(
         services.brokers().getReplicaId(brokerId), _ -> new ArrayList<>());

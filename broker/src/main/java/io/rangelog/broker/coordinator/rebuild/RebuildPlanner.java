@@ -23,6 +23,7 @@ import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,10 +71,15 @@ public final class RebuildPlanner {
   public static List<Change.Builder> planChanges(
       Services services,
       CopyInventory inventory,
+      Collection<CopyList.Copy> archivedCopies,
       List<Integer> brokerIds,
       long forgottenPosition,
       Map<OpenStream, SurvivingCopies> copiesByStream) {
-    RebuildPlanner planner = new RebuildPlanner(services, brokerIds, forgottenPosition);
+    long highestPosition =
+        archivedCopies.stream()
+            .mapToLong(CopyList.Copy::getLastPosition)
+            .reduce(forgottenPosition, Math::max);
+    RebuildPlanner planner = new RebuildPlanner(services, brokerIds, highestPosition);
     for (Topic topic : services.metadata().getTopics()) {
       Map<Long, StreamEvidence> streams = planner.getStreams(topic.getTopicId());
       for (OpenStream stream : topic.getOpenStreams()) {
@@ -88,6 +94,9 @@ public final class RebuildPlanner {
     for (int brokerId : brokerIds) {
       inventory.getPages(brokerId).forEach(page -> planner.addPage(brokerId, page));
     }
+    planner.addPage(
+        StreamEvidence.ARCHIVE_HOLDER_ID,
+        CopyList.newBuilder().addAllCopies(archivedCopies).build());
     planner.planTopics();
     return planner.changes;
   }

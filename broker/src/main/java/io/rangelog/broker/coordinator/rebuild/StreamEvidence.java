@@ -29,6 +29,9 @@ final class StreamEvidence {
   /** The end of a span that no marker has ended. */
   static final long OPEN_END = Long.MAX_VALUE;
 
+  /** Stands for a broker ID where the copy is that of the archive. */
+  static final int ARCHIVE_HOLDER_ID = -1;
+
   private final long streamId;
   private final @Nullable OpenStream openStream;
   private final Map<Integer, Copy> copiesByBrokerId = new LinkedHashMap<>();
@@ -228,6 +231,7 @@ final class StreamEvidence {
     return copiesByBrokerId.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().getLastPosition()))
         .map(Map.Entry::getKey)
+        .filter(id -> id != ARCHIVE_HOLDER_ID)
         .toList();
   }
 

@@ -414,7 +414,7 @@ final class HealthScan {
     if (verdict.listsStoppedBroker()) {
       roles.setClosedStreamCount(roles.getClosedStreamCount() + 1);
     }
-    if (verdict.kind() != null && !stream.runs().isEmpty()) {
+    if (verdict.kind() != null && !stream.runs().isEmpty() && !stream.isArchived()) {
       FindingBuilder finding = scan.getFinding(verdict.kind()).addStream(verdict.missingIds());
       if (verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE && stoppedIds.isEmpty()) {
         finding.addWait(truncations.describeWait(stream, verdict.missingIds()));

@@ -122,6 +122,13 @@ public final class RequestValidator {
           "retention of %d ms is not between 1 ms and %d ms"
               .formatted(retentionMillis, MAX_RETENTION_MILLIS));
     }
+    long localMillis = settings.getLocalRetentionMillis();
+    if (settings.hasLocalRetentionMillis()
+        && (localMillis < 1 || localMillis > MAX_RETENTION_MILLIS)) {
+      return Optional.of(
+          "local retention of %d ms is not between 1 ms and %d ms"
+              .formatted(localMillis, MAX_RETENTION_MILLIS));
+    }
     if (settings.getRetentionBytes() < 0) {
       return Optional.of(
           "retention of %d bytes is negative".formatted(settings.getRetentionBytes()));

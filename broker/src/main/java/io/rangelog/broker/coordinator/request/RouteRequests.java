@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.coordinator.Responses;
 import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.archive.ArchiveRoutes;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Location;
 import io.rangelog.broker.metadata.OpenStream;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -40,9 +42,11 @@ public final class RouteRequests {
       long topicChangeCount, long endpointChangeCount, ControlResponse response) {}
 
   private final Services services;
+  private final ArchiveRoutes archiveRoutes;
   private final Map<Long, CachedRoutes> routesByTopicId = new HashMap<>();
 
-  public RouteRequests(Services services) {
+  public RouteRequests(Services services, ArchiveRoutes archiveRoutes) {
+    this.archiveRoutes = archiveRoutes;
     this.services = services;
   }
 
@@ -154,7 +158,14 @@ public final class RouteRequests {
         if (!location.expired()
             && !location.lost()
             && streamIndexes.putIfAbsent(location.streamId(), streamIndexes.size()) == null) {
-          response.addStreams(createRoute(location.streamId()));
+          Optional<String> damage = archiveRoutes.findDamage(location.streamId());
+          if (damage.isPresent()) {
+            return Responses.createFailure(
+                StatusCode.ARCHIVE_DAMAGED,
+                "archived records of topic '%s' cannot be read: %s"
+                    .formatted(topic.getName(), damage.get()));
+          }
+          response.addStreams(createRoute(location.streamId(), entry.interval()));
         }
         response.addLocations(
             Locations.Location.newBuilder()
@@ -184,13 +195,14 @@ public final class RouteRequests {
     return ControlResponse.newBuilder().setLocations(response).build();
   }
 
-  private StreamRoute createRoute(long streamId) {
+  private StreamRoute createRoute(long streamId, HashInterval interval) {
     OpenStream openStream = services.metadata().findOpenStream(streamId);
     if (openStream != null) {
       return services.brokers().createRoute(openStream);
     }
-    List<Integer> brokerIds =
-        rankReplicas(requireNonNull(services.metadata().findClosedStream(streamId)));
+    ClosedStream stream = requireNonNull(services.metadata().findClosedStream(streamId));
+    List<Integer> readerIds = archiveRoutes.prepareReaders(stream, interval);
+    List<Integer> brokerIds = readerIds.isEmpty() ? rankReplicas(stream) : readerIds;
     return StreamRoute.newBuilder()
         .setStreamId(streamId)
         .addAllReplicas(services.brokers().getEndpoints(brokerIds))

@@ -79,6 +79,8 @@ public final class TopicDescriber {
             .setRecoveryCount(seals.getRecoveryCount())
             .setPendingOperationCount(topic.getPendingOperations().size())
             .setOpenStreamCount(topic.getOpenStreams().size())
+            .setArchivedSizeBytes(topic.getArchivedSizeBytes())
+            .setReleasedSizeBytes(topic.getReleasedSizeBytes())
             .setSizeBytes(getSizeBytes(topic));
     List<Run> lostRuns = topic.getLostRuns();
     lostRuns.stream()

@@ -18,6 +18,7 @@ public final class Changes {
         .setReplaceReplicas(
             Change.ReplaceReplicas.newBuilder()
                 .setStreamId(stream.streamId())
+                .setExpectedArchiveId(stream.archiveId())
                 .addAllExpectedReplicas(ReplicaId.toProtos(stream.replicas()))
                 .addAllReplicas(ReplicaId.toProtos(replicas)));
   }

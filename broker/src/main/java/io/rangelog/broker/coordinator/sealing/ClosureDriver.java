@@ -127,7 +127,7 @@ public final class ClosureDriver {
   }
 
   public void onReplicaStatus(ClosedStream stream, ReplicaId sender, ReplicaStatus status) {
-    if (status.getState() == ReplicaStatus.State.ABSENT) {
+    if (status.getState() == ReplicaStatus.State.ABSENT || stream.isReleased()) {
       return;
     }
     boolean isComplete = status.getState() == ReplicaStatus.State.COMPLETE;

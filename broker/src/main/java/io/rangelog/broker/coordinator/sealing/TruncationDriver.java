@@ -138,7 +138,9 @@ public final class TruncationDriver {
   private void resetCopies(long streamId) {
     copiesByStreamId.remove(streamId);
     ClosedStream stream = services.metadata().findClosedStream(streamId);
-    if (stream != null && stream.replicas().stream().allMatch(services.brokers()::isLossAccepted)) {
+    if (stream != null
+        && !stream.isArchived()
+        && stream.replicas().stream().allMatch(services.brokers()::isLossAccepted)) {
       // No listed disk is left to send a report.
       copiesByStreamId.put(streamId, new SurvivingCopies(services.brokers(), stream.replicas()));
     }
@@ -206,6 +208,9 @@ public final class TruncationDriver {
   }
 
   private boolean mayTruncate(ClosedStream stream, long endPosition) {
+    if (stream.isArchived()) {
+      return false;
+    }
     if (endPosition == 0) {
       return mayBeDeleted(stream) || isShortCopyAccepted(stream, endPosition);
     }

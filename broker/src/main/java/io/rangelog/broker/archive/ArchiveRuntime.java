@@ -1,0 +1,20 @@
+package io.rangelog.broker.archive;
+
+import io.rangelog.archive.ArchiveSizes;
+import io.rangelog.runtime.EventLoop;
+import java.util.List;
+
+/**
+ * The object store of one broker, and the threads that encode and decode its objects.
+ *
+ * @param probeIntervalNanos between checks of a store that works
+ */
+public record ArchiveRuntime(
+    ArchiveStore store,
+    EventLoop uploadLoop,
+    List<EventLoop> readLoops,
+    ArchiveSizes sizes,
+    long probeIntervalNanos) {
+  /** Each read loop decodes one row group at a time, so this bounds their memory. */
+  public static final int MAX_READ_LOOP_COUNT = 4;
+}

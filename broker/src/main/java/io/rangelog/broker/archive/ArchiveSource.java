@@ -1,0 +1,173 @@
+package io.rangelog.broker.archive;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangelog.archive.ArchiveReader;
+import io.rangelog.archive.PageSelection;
+import io.rangelog.broker.delivery.BlockSource;
+import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one archived stream. A result has whole row groups, even beyond the requested
+ * size, because a part of one costs as much to read. The chunk cache keeps the rest.
+ */
+final class ArchiveSource implements BlockSource {
+  /** A narrow slice or a key reads this many row groups at once, to hide the store's latency. */
+  private static final int MAX_ROW_GROUPS_PER_READ = 8;
+
+  private final ArchiveRuntime runtime;
+
+  private final ArchiveRef archive;
+  private final IntervalSet ownedIntervals;
+  private final Consumer<Throwable> failureListener;
+
+  /** One per read loop, which alone uses it. */
+  private final @Nullable ArchiveReader[] readers;
+
+  private volatile long lastUseNanos;
+
+  /** {@code failureListener} is called on a read loop. */
+  ArchiveSource(
+      ArchiveRuntime runtime,
+      ArchiveRef archive,
+      IntervalSet ownedIntervals,
+      Consumer<Throwable> failureListener) {
+    this.runtime = runtime;
+
+    this.archive = archive;
+    this.ownedIntervals = ownedIntervals;
+    this.failureListener = failureListener;
+    this.readers = new ArchiveReader[runtime.readLoops().size()];
+  }
+
+  long getLastUseNanos() {
+    return lastUseNanos;
+  }
+
+  void markUsed(EventLoop loop) {
+    lastUseNanos = loop.getMonotonicNanos();
+  }
+
+  @Override
+  public <T> void readBlocks(
+      BlockSource.Request request,
+      Function<BlockSource.Result, T> converter,
+      EventLoop loop,
+      Consumer<T> callback) {
+    markUsed(loop);
+    int loopIndex = loop.getRandom().nextInt(readers.length);
+    EventLoop readLoop = runtime.readLoops().get(loopIndex);
+    Consumer<BlockSource.Result> onResult =
+        result -> {
+          T converted = converter.apply(result);
+          loop.execute(() -> callback.accept(converted));
+        };
+    readLoop.execute(
+        () ->
+            ArchiveStore.deliverOutcome(
+                openReader(loopIndex).thenCompose(reader -> readRowGroups(reader, request)),
+                readLoop,
+                onResult,
+                failure -> {
+                  failureListener.accept(failure);
+                  onResult.accept(BlockSource.Result.UNAVAILABLE);
+                }));
+  }
+
+  private CompletableFuture<ArchiveReader> openReader(int loopIndex) {
+    ArchiveReader reader = readers[loopIndex];
+    return reader != null
+        ? completedFuture(reader)
+        : runtime
+            .store()
+            .openStream(runtime.readLoops().get(loopIndex), archive)
+            .thenApply(opened -> readers[loopIndex] = opened);
+  }
+
+  private CompletableFuture<BlockSource.Result> readRowGroups(
+      ArchiveReader reader, BlockSource.Request request) {
+    int firstIndex = reader.findRowGroup(request.afterPosition());
+    int lastIndex = reader.findRowGroup(request.throughPosition() - 1);
+    if (lastIndex == reader.getManifest().getRowGroupsCount()) {
+      throw new MalformedDataException(
+          "archive " + archive + " ends before position " + request.throughPosition());
+    }
+    List<Integer> indexes = IntStream.rangeClosed(firstIndex, lastIndex).boxed().toList();
+    IntervalSet intervals = request.intervals();
+    return intervals.isSingleHash()
+        ? reader
+            .findRowGroupsOfKey(intervals.getIntervals().getFirst().first())
+            .thenCompose(
+                matches ->
+                    readCandidates(reader, request, indexes.stream().filter(matches::get).toList()))
+        : readCandidates(reader, request, indexes);
+  }
+
+  /**
+   * Reads the first of the row groups that may have records, within the size of one whole group.
+   */
+  private CompletableFuture<BlockSource.Result> readCandidates(
+      ArchiveReader reader, BlockSource.Request request, List<Integer> indexes) {
+    double share =
+        countHashes(request.intervals().intersect(ownedIntervals)) / countHashes(ownedIntervals);
+    int maxCount = Math.clamp((long) (0.5 / share), 1, MAX_ROW_GROUPS_PER_READ);
+    return joinResults(
+            indexes.stream()
+                .limit(maxCount)
+                .map(index -> reader.selectPages(index, request.intervals()))
+                .toList())
+        .thenCompose(selections -> joinResults(readWithinLimit(selections)))
+        .thenApply(
+            groups -> {
+              long throughPosition =
+                  groups.size() == indexes.size()
+                      ? request.throughPosition()
+                      : reader
+                          .getManifest()
+                          .getRowGroups(indexes.get(groups.size()))
+                          .getAfterPosition();
+              List<Block> blocks =
+                  groups.stream()
+                      .flatMap(List::stream)
+                      .filter(block -> block.getLastPosition() > request.afterPosition())
+                      .filter(block -> block.getRecordPosition(0) <= throughPosition)
+                      .toList();
+              return new BlockSource.Result(blocks, request.afterPosition(), throughPosition);
+            });
+  }
+
+  private List<CompletableFuture<List<Block>>> readWithinLimit(List<PageSelection> selections) {
+    List<CompletableFuture<List<Block>>> reads = new ArrayList<>();
+    long sizeBytes = 0;
+    for (PageSelection selection : selections) {
+      sizeBytes += selection.getSizeBytes();
+      if (!reads.isEmpty() && sizeBytes > runtime.sizes().rowGroupBytes()) {
+        break;
+      }
+      reads.add(selection.readRecords());
+    }
+    return reads;
+  }
+
+  private static <T> CompletableFuture<List<T>> joinResults(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+  }
+
+  private static double countHashes(IntervalSet intervals) {
+    return intervals.getIntervals().stream()
+        .mapToDouble(interval -> 2.0 * ((interval.last() - interval.first()) >>> 1) + 1)
+        .sum();
+  }
+}

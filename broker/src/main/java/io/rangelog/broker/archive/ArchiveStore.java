@@ -1,0 +1,189 @@
+package io.rangelog.broker.archive;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.rangelog.archive.ArchiveReader;
+import io.rangelog.archive.StoreClient;
+import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.ShardIds;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MissingObjectException;
+import io.rangelog.runtime.ObjectStoreQueue;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The keys of one cluster in the object store. Thread-safe. */
+public final class ArchiveStore {
+  private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final long RETRY_DELAY_NANOS = 100_000_000;
+  private static final Pattern MANIFEST_NAME = Pattern.compile(".*/([0-9a-f]{16})-([0-9a-f]{8})");
+
+  private final ObjectStoreQueue queue;
+  private volatile LongSupplier clusterId = () -> ClusterIds.NONE;
+  private final LongAdder requestCount = new LongAdder();
+  private final LongAdder failureCount = new LongAdder();
+  private final LongAdder readBytes = new LongAdder();
+
+  public ArchiveStore(ObjectStoreQueue queue) {
+    this.queue = queue;
+  }
+
+  /** Must precede all requests. */
+  public void setClusterIdSupplier(LongSupplier supplier) {
+    clusterId = supplier;
+  }
+
+  /** Returns a client that repeats a failed request a few times. */
+  public StoreClient createClient(EventLoop loop) {
+    return new StoreClient() {
+      @Override
+      public <T> CompletableFuture<T> submit(ObjectStoreQueue.Request<T> request) {
+        return submitRequest(loop, request, 1);
+      }
+    };
+  }
+
+  public CompletableFuture<ArchiveReader> openStream(EventLoop loop, ArchiveRef archive) {
+    return ArchiveReader.openStream(createClient(loop), getManifestKey(archive));
+  }
+
+  /** Returns the archives of one shard and generation that have a manifest. */
+  public CompletableFuture<List<ArchiveRef>> listArchives(
+      EventLoop loop, int shard, int generation) {
+    String prefix = getManifestPrefix(shard, generation);
+    return createClient(loop)
+        .submit(
+            store ->
+                store.listKeys(prefix).stream()
+                    .sorted()
+                    .map(MANIFEST_NAME::matcher)
+                    .filter(Matcher::matches)
+                    .map(
+                        name ->
+                            ArchiveRef.fromParts(
+                                HexFormat.fromHexDigitsToLong(name.group(1)),
+                                generation,
+                                HexFormat.fromHexDigits(name.group(2))))
+                    .toList());
+  }
+
+  /** Deletes the manifest first, so that no manifest describes deleted objects. */
+  public CompletableFuture<Integer> deleteArchive(
+      EventLoop loop, String topicName, long topicId, ArchiveRef archive) {
+    String manifestKey = getManifestKey(archive);
+    String objectPrefix = getObjectPrefix(topicName, topicId, archive);
+    return createClient(loop)
+        .submit(
+            store -> {
+              store.deleteObject(manifestKey);
+              List<String> keys = store.listKeys(objectPrefix);
+              for (String key : keys) {
+                store.deleteObject(key);
+              }
+              return keys.size();
+            });
+  }
+
+  public long getRequestCount() {
+    return requestCount.sum();
+  }
+
+  /** Counts the requests that failed for another reason than a missing object. */
+  public long getFailureCount() {
+    return failureCount.sum();
+  }
+
+  public long getReadBytes() {
+    return readBytes.sum();
+  }
+
+  /** Returns whether {@code failure} shows that an object is damaged or missing. */
+  public static boolean isDamage(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    return cause instanceof MalformedDataException || cause instanceof MissingObjectException;
+  }
+
+  public static String describeFailure(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    return cause.getClass() == IOException.class || isDamage(cause)
+        ? String.valueOf(cause.getMessage())
+        : cause.toString();
+  }
+
+  /**
+   * Passes the outcome of {@code future} to a task of {@code loop}. A callback of the future itself
+   * would hide an exception that it throws.
+   */
+  public static <T> void deliverOutcome(
+      CompletableFuture<T> future,
+      EventLoop loop,
+      Consumer<T> onResult,
+      Consumer<Throwable> onFailure) {
+    var _ =
+        future.whenComplete(
+            (result, failure) ->
+                loop.execute(
+                    failure == null
+                        ? () -> onResult.accept(result)
+                        : () -> onFailure.accept(failure)));
+  }
+
+  String getManifestKey(ArchiveRef archive) {
+    return getManifestPrefix(ShardIds.getShard(archive.streamId()), archive.getGeneration())
+        + archive;
+  }
+
+  String getObjectPrefix(String topicName, long topicId, ArchiveRef archive) {
+    return "%s%08x/topics/%s/%016x/%s/"
+        .formatted(getClusterPrefix(), archive.getGeneration(), topicName, topicId, archive);
+  }
+
+  String getClusterPrefix() {
+    return ClusterIds.formatId(clusterId.getAsLong()) + "/";
+  }
+
+  private String getManifestPrefix(int shard, int generation) {
+    return "%s%08x/manifests/%02x/".formatted(getClusterPrefix(), generation, shard);
+  }
+
+  private <T> CompletableFuture<T> submitRequest(
+      EventLoop loop, ObjectStoreQueue.Request<T> request, int attemptNumber) {
+    requestCount.increment();
+    return queue
+        .submit(loop, request)
+        .thenApply(
+            result -> {
+              readBytes.add(result instanceof byte[] bytes ? bytes.length : 0);
+              return result;
+            })
+        .exceptionallyCompose(
+            failure -> {
+              if (isDamage(failure)) {
+                return failedFuture(failure);
+              }
+              failureCount.increment();
+              if (attemptNumber == MAX_ATTEMPT_COUNT) {
+                return failedFuture(failure);
+              }
+              CompletableFuture<Boolean> delay = new CompletableFuture<>();
+              loop.schedule(attemptNumber * RETRY_DELAY_NANOS, () -> delay.complete(true));
+              return delay.thenCompose(_ -> submitRequest(loop, request, attemptNumber + 1));
+            });
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+}

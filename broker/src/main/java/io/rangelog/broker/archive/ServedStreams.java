@@ -1,0 +1,120 @@
+package io.rangelog.broker.archive;
+
+import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.delivery.BlockSource;
+import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.delivery.Ownership;
+import io.rangelog.broker.delivery.StreamView;
+import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.StreamClosure;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.broker.security.AccessControl;
+import io.rangelog.protocol.IntervalSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The archived streams to which coordinators have routed consumers. Only the data loop uses this.
+ */
+final class ServedStreams {
+  /** A consumer that returns later is redirected, and its next lookup repeats the command. */
+  private static final long IDLE_TIMEOUT_NANOS = JobQueue.COMMAND_TIMEOUT_NANOS;
+
+  private record Entry(StreamCommand.Archive command, ArchiveSource source) {}
+
+  private final DataContext context;
+  private final ArchiveRuntime runtime;
+
+  private final ArchiveProbe probe;
+  private final DeliveryService delivery;
+  private final @Nullable AccessControl accessControl;
+  private final BiConsumer<ArchiveRef, Throwable> failureListener;
+  private final Map<Long, Entry> entriesByStreamId = new LinkedHashMap<>();
+
+  /** {@code failureListener} is called on a read loop. */
+  ServedStreams(
+      DataContext context,
+      ArchiveRuntime runtime,
+      ArchiveProbe probe,
+      DeliveryService delivery,
+      @Nullable AccessControl accessControl,
+      BiConsumer<ArchiveRef, Throwable> failureListener) {
+    this.context = context;
+    this.runtime = runtime;
+
+    this.probe = probe;
+    this.delivery = delivery;
+    this.accessControl = accessControl;
+    this.failureListener = failureListener;
+  }
+
+  void serveStream(StreamDescriptor stream, StreamCommand.Archive command) {
+    long streamId = stream.getStreamId();
+    if (accessControl != null) {
+      accessControl.addStream(streamId, stream.getTopicId());
+    }
+    Entry entry = entriesByStreamId.get(streamId);
+    if (entry == null || !entry.command().equals(command)) {
+      entry = publishStream(new ArchiveRef(streamId, command.getArchiveId()), command);
+      entriesByStreamId.put(streamId, entry);
+    }
+    entry.source().markUsed(context.loop());
+  }
+
+  void onTick() {
+    long minUseNanos = context.loop().getMonotonicNanos() - IDLE_TIMEOUT_NANOS;
+    List<Long> idleStreamIds =
+        entriesByStreamId.entrySet().stream()
+            .filter(entry -> entry.getValue().source().getLastUseNanos() < minUseNanos)
+            .map(Map.Entry::getKey)
+            .toList();
+    for (long streamId : idleStreamIds) {
+      entriesByStreamId.remove(streamId);
+      delivery.overrideView(streamId, null);
+      if (accessControl != null && context.storage().findStream(streamId) == null) {
+        accessControl.removeStream(streamId);
+      }
+    }
+  }
+
+  private Entry publishStream(ArchiveRef archive, StreamCommand.Archive command) {
+    StreamClosure closure = command.getClosure();
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    ArchiveSource source =
+        new ArchiveSource(
+            runtime,
+            archive,
+            IntervalSet.fromProto(
+                closure.getRunsList().stream().map(SealedRun::getInterval).toList()),
+            failure -> {
+              hasFailed.set(true);
+              failureListener.accept(archive, failure);
+            });
+    if (command.getAction() == StreamCommand.Archive.Action.SERVE_KEYS) {
+      BlockSource keySource =
+          new KeyReadSource(
+              source,
+              delivery.getLocalSource(),
+              () -> probe.getCheck().getWorking() && !hasFailed.get());
+      delivery.overrideView(
+          archive.streamId(),
+          local -> local.complete() ? local.withRemoteSource(keySource) : local);
+    } else {
+      StreamView view =
+          new StreamView(
+              Ownership.fromSealedRuns(closure.getRunsList()),
+              closure.getEndPosition(),
+              /* complete= */ true,
+              /* advancing= */ true,
+              source);
+      delivery.overrideView(archive.streamId(), _ -> view);
+    }
+    return new Entry(command, source);
+  }
+}

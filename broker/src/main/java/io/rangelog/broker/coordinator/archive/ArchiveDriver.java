@@ -1,0 +1,132 @@
+package io.rangelog.broker.coordinator.archive;
+
+import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.ArchiveUpload;
+import io.rangelog.broker.proto.ArchiveStatus;
+import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.proto.ControlResponse;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Routes a coordinator's events to the parts that manage the archive, once the cluster has one. */
+public final class ArchiveDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveDriver.class);
+  private static final int MAX_SCANNED_STREAMS_PER_INTERVAL = 32_768;
+
+  private final Services services;
+  private final BooleanSupplier isFinalized;
+  private final ArchiveBrokers brokers;
+  private final UploadDriver uploads;
+  private final ReleaseDriver releases;
+  private final ArchiveVerifier verifier;
+  private final ReplayDriver replays;
+  private final Optional<ObjectDeleter> deleter;
+  private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
+  private boolean enabled;
+
+  /** {@code store} is null if the coordinator's own broker has no archive. */
+  public ArchiveDriver(
+      Services services,
+      AssignmentDriver assignments,
+      @Nullable ArchiveStore store,
+      BooleanSupplier isFinalized) {
+    this.services = services;
+    this.isFinalized = isFinalized;
+    brokers = new ArchiveBrokers(services);
+    releases = new ReleaseDriver(services);
+    verifier = releases.getVerifier();
+    uploads = new UploadDriver(services, verifier::isDamaged);
+    replays = new ReplayDriver(services, assignments);
+    deleter = Optional.ofNullable(store).map(present -> new ObjectDeleter(services, present));
+  }
+
+  public ArchiveRoutes createRoutes() {
+    return new ArchiveRoutes(services, verifier);
+  }
+
+  public void onInterval() {
+    if (!enabled && isFinalized.getAsBoolean() && brokers.isArchiveInUse()) {
+      enabled = true;
+      for (Topic topic : services.metadata().getTopics()) {
+        topic.getClosedStreams().stream()
+            .filter(stream -> !stream.isReleased())
+            .forEach(unscannedStreams::add);
+      }
+    }
+    if (!enabled) {
+      return;
+    }
+    for (int i = Math.min(unscannedStreams.size(), MAX_SCANNED_STREAMS_PER_INTERVAL); i > 0; i--) {
+      onStreamChanged(unscannedStreams.remove());
+    }
+    uploads.onInterval();
+    verifier.onInterval();
+    releases.onInterval();
+    replays.onInterval();
+    if (!brokers.listWorkingIds().isEmpty()) {
+      deleter.ifPresent(ObjectDeleter::startDeletions);
+    }
+    verifier.listDamagedStreams().forEach(this::truncateIfAccepted);
+  }
+
+  public void onStreamChanged(ClosedStream stream) {
+    if (enabled) {
+      uploads.addIfUnarchived(stream);
+      releases.addIfReleasable(stream);
+    }
+  }
+
+  public void onStatus(ArchiveStatus status) {
+    ClosedStream stream = services.metadata().findClosedStream(status.getStreamId());
+    ArchiveUpload upload = services.metadata().getArchiveLedger().findUpload(status.getStreamId());
+    if (upload != null && upload.getArchiveId() == status.getArchiveId()) {
+      uploads.onStatus(upload, status);
+    } else if (stream != null
+        && stream.isArchived()
+        && stream.archiveId() == status.getArchiveId()) {
+      verifier.onStatus(stream, status);
+      uploads.addIfUnarchived(stream);
+    }
+  }
+
+  public void onReplicaStatus(ClosedStream stream, ReplicaId sender, ReplicaStatus status) {
+    if (stream.isArchived()) {
+      releases.onReplicaStatus(stream, sender, status);
+    }
+  }
+
+  /** Adds to a shard's health report what is wrong with the archive. */
+  public ControlResponse addFindings(ControlResponse response) {
+    if (!enabled || !response.hasHealth()) {
+      return response;
+    }
+    ArchiveFindings findings = new ArchiveFindings(services, response.getHealth().toBuilder());
+    findings.addBrokerErrors();
+    uploads
+        .findError()
+        .or(() -> deleter.flatMap(ObjectDeleter::findError))
+        .ifPresent(findings::addJobError);
+    findings.addDamage(verifier);
+    return response.toBuilder().setHealth(findings.health()).build();
+  }
+
+  private void truncateIfAccepted(ClosedStream stream) {
+    List<Integer> aliveIds = brokers.listAliveIds();
+    if (ArchiveFindings.isLossAccepted(services, stream) && !aliveIds.isEmpty()) {
+      LOG.warn("Giving up the records of the damaged archive {}, as accepted", stream.getArchive());
+      services
+          .proposer()
+          .propose(ArchiveProposals.createLoss(services, stream, brokers.selectRandomId(aliveIds)));
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.rangelog.broker.coordinator.archive;
+
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.policy.PlacementView;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.protocol.HashInterval;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Chooses the brokers that serve an archived stream, and tells them to. */
+public final class ArchiveRoutes {
+  private final Services services;
+  private final ArchiveBrokers brokers;
+  private final ArchiveVerifier verifier;
+
+  ArchiveRoutes(Services services, ArchiveVerifier verifier) {
+    this.services = services;
+    this.brokers = new ArchiveBrokers(services);
+    this.verifier = verifier;
+  }
+
+  /** Describes the damage of a stream that exists only in the archive. */
+  public Optional<String> findDamage(long streamId) {
+    return Optional.ofNullable(services.metadata().findClosedStream(streamId))
+        .filter(stream -> stream.isReleased() && verifier.isDamaged(stream))
+        .map(verifier::getError);
+  }
+
+  /**
+   * Returns the brokers that read {@code interval} from the archive, or none if the stream's
+   * replicas serve it. Those are told to use the archive's index for a single key.
+   */
+  public List<Integer> prepareReaders(ClosedStream stream, HashInterval interval) {
+    if (!stream.isArchived() || verifier.isDamaged(stream)) {
+      return List.of();
+    }
+    List<Integer> holderIds = services.brokers().listHolderIds(stream);
+    if (holderIds.isEmpty()) {
+      List<Integer> readerIds = selectReaders(stream.streamId(), interval);
+      sendCommands(readerIds, stream, StreamCommand.Archive.Action.SERVE);
+      return readerIds;
+    }
+    // A scan of a small copy ends before the store has answered.
+    if (interval.first() == interval.last()
+        && stream.sizeBytes() >= services.config().maintenance().rollSizeBytes() / 64) {
+      sendCommands(
+          holderIds.stream().filter(brokers::isWorking).toList(),
+          stream,
+          StreamCommand.Archive.Action.SERVE_KEYS);
+    }
+    return List.of();
+  }
+
+  /**
+   * Prefers one broker per rack. Readers of one slice get the same brokers and share their caches,
+   * and the slices of a group spread over all brokers.
+   */
+  private List<Integer> selectReaders(long streamId, HashInterval interval) {
+    List<Integer> brokerIds = new ArrayList<>(brokers.listWorkingIds());
+    if (brokerIds.isEmpty()) {
+      // A lookup without a route would fail for the consumer's other keys too.
+      brokerIds.addAll(brokers.listAliveIds());
+    }
+    Collections.shuffle(brokerIds, new SplittableRandom(streamId ^ interval.first()));
+    Set<String> racks = new HashSet<>();
+    List<Integer> spreadIds =
+        brokerIds.stream()
+            .filter(id -> racks.add(services.brokers().getView().getRack(id)))
+            .toList();
+    return Stream.concat(spreadIds.stream(), brokerIds.stream())
+        .distinct()
+        .limit(PlacementView.MAX_REPLICATION_FACTOR)
+        .toList();
+  }
+
+  private void sendCommands(
+      List<Integer> brokerIds, ClosedStream stream, StreamCommand.Archive.Action action) {
+    for (int brokerId : brokerIds) {
+      services
+          .sender()
+          .sendArchiveCommand(
+              brokerId,
+              stream,
+              StreamCommand.Archive.newBuilder()
+                  .setAction(action)
+                  .setArchiveId(stream.archiveId()));
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.rangelog.broker.coordinator.archive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.proto.ArchiveStatus;
+import io.rangelog.broker.proto.StreamCommand;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has brokers check the objects of archived streams, and remembers which are damaged or missing.
+ */
+final class ArchiveVerifier {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveVerifier.class);
+  private static final int MAX_CHECKS_PER_BROKER = 4;
+
+  private record Check(int brokerId, long jobId, long replyNanos) {}
+
+  private record Damage(String error, long checkNanos) {}
+
+  private final Services services;
+  private final ArchiveBrokers brokers;
+  private final long timeoutNanos;
+  private final Consumer<ClosedStream> onVerified;
+  private final Map<ArchiveRef, Check> checksByArchive = new LinkedHashMap<>();
+  private final Map<ArchiveRef, Damage> damageByArchive = new LinkedHashMap<>();
+
+  ArchiveVerifier(Services services, Consumer<ClosedStream> onVerified) {
+    this.services = services;
+    this.brokers = new ArchiveBrokers(services);
+    this.timeoutNanos = services.config().seal().prepareTimeoutNanos();
+    this.onVerified = onVerified;
+  }
+
+  boolean isDamaged(ClosedStream stream) {
+    return damageByArchive.containsKey(stream.getArchive());
+  }
+
+  String getError(ClosedStream damagedStream) {
+    return requireNonNull(damageByArchive.get(damagedStream.getArchive())).error();
+  }
+
+  List<ClosedStream> listDamagedStreams() {
+    return damageByArchive.keySet().stream()
+        .map(this::findStream)
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /**
+   * Returns false if no broker can take a further check. A recent check of damage is not repeated.
+   */
+  boolean requestCheck(ClosedStream stream) {
+    Damage damage = damageByArchive.get(stream.getArchive());
+    if (checksByArchive.containsKey(stream.getArchive())
+        || (damage != null && services.getElapsedNanos() - damage.checkNanos() < timeoutNanos)) {
+      return true;
+    }
+    List<Integer> brokerIds = brokers.listWorkingIds();
+    if (checksByArchive.size() >= brokerIds.size() * MAX_CHECKS_PER_BROKER) {
+      return false;
+    }
+    Check check =
+        new Check(
+            brokers.selectRandomId(brokerIds),
+            services.loop().getRandom().nextLong(),
+            services.getElapsedNanos());
+    checksByArchive.put(stream.getArchive(), check);
+    sendCommand(stream, check);
+    return true;
+  }
+
+  void onInterval() {
+    long minReplyNanos = services.getElapsedNanos() - timeoutNanos;
+    checksByArchive
+        .entrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().replyNanos() < minReplyNanos
+                    || findStream(entry.getKey()).isEmpty());
+    checksByArchive.forEach(
+        (archive, check) -> sendCommand(findStream(archive).orElseThrow(), check));
+    damageByArchive.keySet().removeIf(archive -> findStream(archive).isEmpty());
+    // An operator may have restored the objects.
+    listDamagedStreams().forEach(this::requestCheck);
+  }
+
+  void onStatus(ClosedStream stream, ArchiveStatus status) {
+    ArchiveRef archive = stream.getArchive();
+    Check check = checksByArchive.get(archive);
+    if (status.getJobId() == 0) {
+      requestCheck(stream);
+    }
+    if (check == null || check.jobId() != status.getJobId()) {
+      return;
+    }
+    checksByArchive.remove(archive);
+    switch (status.getState()) {
+      case RUNNING ->
+          checksByArchive.put(
+              archive, new Check(check.brokerId(), check.jobId(), services.getElapsedNanos()));
+      case SUCCEEDED -> {
+        damageByArchive.remove(archive);
+        onVerified.accept(stream);
+      }
+      case DAMAGED -> {
+        if (damageByArchive.put(archive, new Damage(status.getError(), services.getElapsedNanos()))
+            == null) {
+          LOG.warn("Archive {} is damaged: {}", archive, status.getError());
+        }
+      }
+      case FAILED, UNRECOGNIZED -> {}
+    }
+  }
+
+  private Optional<ClosedStream> findStream(ArchiveRef archive) {
+    return Optional.ofNullable(services.metadata().findClosedStream(archive.streamId()))
+        .filter(stream -> stream.archiveId() == archive.archiveId());
+  }
+
+  private void sendCommand(ClosedStream stream, Check check) {
+    services
+        .sender()
+        .sendArchiveCommand(
+            check.brokerId(),
+            stream,
+            StreamCommand.Archive.newBuilder()
+                .setAction(StreamCommand.Archive.Action.VERIFY)
+                .setArchiveId(stream.archiveId())
+                .setJobId(check.jobId()));
+  }
+}

@@ -1,0 +1,17 @@
+package io.rangelog.protocol;
+
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.concurrent.TimeUnit;
+
+/** The values of the settings that a topic may lack. */
+public final class TopicDefaults {
+  private static final long LOCAL_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
+
+  private TopicDefaults() {}
+
+  public static long getLocalRetentionMillis(TopicSettings settings) {
+    return settings.hasLocalRetentionMillis()
+        ? settings.getLocalRetentionMillis()
+        : LOCAL_RETENTION_MILLIS;
+  }
+}

@@ -1,0 +1,118 @@
+package io.rangelog.simulator.fault;
+
+import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulator.cluster.SimulatedArchive;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.observation.ClusterListener;
+import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.observation.TopicView;
+import io.rangelog.simulator.scenario.Draws;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Makes the object store slow, unreliable or unreachable, and loses or damages the objects of
+ * uploads. It also checks that no stream's copies are released without an intact archive.
+ */
+public final class ArchiveFaults implements ClusterListener {
+  private final Scheduler scheduler;
+  private final SimulatedArchive archive;
+  private final Consumer<String> counter;
+  private final RandomGenerator random;
+  private final Set<String> damagedKeys = new HashSet<>();
+  private final Set<String> recordedKeys = new HashSet<>();
+  private long endNanos;
+
+  /** {@code counter} receives the name of each event. */
+  public ArchiveFaults(Scheduler scheduler, SimulatedArchive archive, Consumer<String> counter) {
+    this.scheduler = scheduler;
+    this.archive = archive;
+    this.counter = counter;
+    this.random = scheduler.splitRandom();
+    // A repeated or late write repairs an object.
+    archive.getStore().setPutListener(damagedKeys::remove);
+  }
+
+  public void start(long durationNanos) {
+    endNanos = scheduler.getNowNanos() + durationNanos;
+    startNextPhase();
+  }
+
+  @Override
+  public void onStreamChange(StreamModel stream, TopicView.Stream previous) {
+    TopicView.Stream current = stream.getMetadata();
+    if (!current.isArchived() || stream.isRemoved()) {
+      return;
+    }
+    String name = new ArchiveRef(current.streamId(), current.archiveId()).toString();
+    List<String> keys =
+        archive.listKeys(current.streamId()).stream().filter(key -> key.contains(name)).toList();
+    boolean isDamaged = damagedKeys.stream().anyMatch(key -> key.contains(name));
+    if (!isDamaged && keys.stream().noneMatch(key -> key.endsWith(name))) {
+      throw new Violation(Property.P1, "%s is recorded as archived without a manifest", stream);
+    }
+    if (current.replicas().isEmpty() && !previous.replicas().isEmpty()) {
+      counter.accept("streams released");
+      if (isDamaged) {
+        throw new Violation(Property.P1, "%s is released, but its archive is damaged", stream);
+      }
+    }
+    if (current.archiveId() != previous.archiveId()) {
+      counter.accept(previous.isArchived() ? "streams archived again" : "streams archived");
+      recordedKeys.addAll(keys);
+      if (scheduler.getNowNanos() < endNanos && Draws.drawChance(random, 0.1)) {
+        damageObject(keys);
+      }
+    }
+  }
+
+  private void startNextPhase() {
+    archive.endFaults();
+    long remainingNanos = endNanos - scheduler.getNowNanos();
+    if (remainingNanos <= 0) {
+      return;
+    }
+    switch (random.nextInt(8)) {
+      case 0 -> startFailures("fault STORE_OUTAGE", 1);
+      case 1, 2 -> startFailures("fault STORE_TIMEOUTS", random.nextDouble(0.6));
+      case 3 -> {
+        counter.accept("fault SLOW_STORE");
+        archive.getStore().setDelayNanos(0, Draws.drawNanos(random, 100, 15_000));
+      }
+      // Later damage to a recorded archive could follow its last check, and would then be a loss.
+      case 4 ->
+          damageObject(
+              archive.listStreamKeys().stream()
+                  .filter(key -> !recordedKeys.contains(key))
+                  .toList());
+      default -> {}
+    }
+    scheduler.schedule(
+        Math.min(remainingNanos, Draws.drawNanos(random, 200, 15_000)), this::startNextPhase);
+  }
+
+  private void startFailures(String name, double probability) {
+    counter.accept(name);
+    archive.getStore().setFailureProbability(probability);
+  }
+
+  private void damageObject(List<String> keys) {
+    List<String> intactKeys = keys.stream().filter(key -> !damagedKeys.contains(key)).toList();
+    if (intactKeys.isEmpty()) {
+      return;
+    }
+    counter.accept("fault DAMAGED_OBJECT");
+    String key = Draws.drawElement(random, intactKeys);
+    damagedKeys.add(key);
+    if (random.nextBoolean()) {
+      archive.getStore().deleteObject(key);
+    } else {
+      archive.getStore().damageObject(key, random.nextInt());
+    }
+  }
+}

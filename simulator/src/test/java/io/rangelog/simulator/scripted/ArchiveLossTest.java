@@ -1,0 +1,154 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.SendResult;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedLoop;
+import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.scenario.ArchivePlan;
+import io.rangelog.storage.LogStorage;
+import io.rangelog.storage.StorageConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Losses and restores after records have left the brokers. */
+class ArchiveLossTest {
+  @SeededTest
+  void missingObjectGivesAnErrorUntilItReturns(long seed) throws IOException {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    releaseRecord(cluster, 0);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    String key = cluster.getArchive().listStreamKeys().getFirst();
+    byte[] content = store.getObject(key);
+    store.deleteObject(key);
+
+    assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
+        .hasMessageContainingAll("ARCHIVE_DAMAGED", key);
+
+    store.putObject(key, content);
+    cluster.runForSeconds(15);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
+    assertThat(cluster.getHealth().getFindingsList()).isEmpty();
+  }
+
+  @SeededTest
+  void damagedObjectBecomesALossOnlyOnceThatIsAccepted(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    releaseRecord(cluster, 0);
+    List<String> keys = cluster.getArchive().listStreamKeys();
+    releaseRecord(cluster, 1);
+    keys.forEach(key -> cluster.getArchive().getStore().damageObject(key, 30));
+    assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
+        .hasMessageContaining("ARCHIVE_DAMAGED");
+    cluster.runForSeconds(30);
+    Health.Finding finding = cluster.getHealth().getFindings(0);
+    assertThat(finding.getKind()).isEqualTo(Health.Finding.Kind.HISTORY_UNAVAILABLE);
+
+    cluster.await(
+        cluster.getAdmin().declareBrokerLostAsync(finding.getWait().getBrokerIds(0), true));
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly(DATA_LOST, "1", "0");
+  }
+
+  @SeededTest
+  void restoreReadsStreamsThatWereReleasedBeforeTheBackupAndDeletesNoObject(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    releaseRecord(cluster, 0);
+    Map<BrokerHost, SimulatedDisk.Snapshot> backup =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    releaseRecord(cluster, 1);
+    List<String> originalKeys = cluster.getArchive().listStreamKeys();
+    UncheckedCluster.startOnNewMachines(backup);
+    cluster.declareRestore();
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    releaseRecord(cluster, 1);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST, "1");
+
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.runForSeconds(20);
+    assertThat(cluster.getArchive().listStreamKeys()).isEqualTo(originalKeys);
+  }
+
+  @SeededTest
+  void rebuildFindsStreamsThatLostLogEntriesHaveReleased(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    List<Integer> memberIds = cluster.listShardMemberIds();
+    List<Integer> otherIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, otherIds);
+    cluster.handOff(Keys.UPPER, otherIds);
+    releaseRecord(cluster, 0);
+    releaseRecord(cluster, 1);
+    cluster.getBrokers(memberIds).forEach(BrokerHost::wipeDisk);
+    cluster.getBrokers(memberIds).forEach(BrokerHost::configureClusterId);
+    cluster.runForSeconds(10);
+    for (int brokerId : memberIds) {
+      cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true));
+    }
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void producerStateThatNoBrokerHasIsReadFromTheArchive(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    releaseRecord(cluster, 0);
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    cluster.getBrokers().forEach(broker -> deleteProducerState(cluster, broker));
+    cluster.getBrokers().forEach(BrokerHost::start);
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1");
+  }
+
+  private static void deleteProducerState(UncheckedCluster cluster, BrokerHost broker) {
+    SimulatedProcess process = cluster.createHost().getProcess();
+    SimulatedLoop loop = process.createLoop("editor");
+    LogStorage storage =
+        LogStorage.open(
+            StorageConfig.createForSimulation(16), broker.getDisk().mount(loop, _ -> {}), loop);
+    List<String> names =
+        storage.getRecoveredStateLogNames().stream()
+            .filter(name -> name.startsWith("producers-"))
+            .toList();
+    storage.openStateLog(names.getFirst(), loop).delete();
+    CompletableFuture<Boolean> synced = new CompletableFuture<>();
+    storage.sync(() -> synced.complete(true));
+    cluster.await(synced);
+    process.crash();
+    broker.crash();
+  }
+
+  private static UncheckedCluster startCluster(long seed, int brokerCount) {
+    return new UncheckedCluster(
+        new RunBuilder(ArchivePlan.FIRST_SEED + seed)
+            .setBrokerCount(brokerCount)
+            .setRepairDelay(Duration.ofSeconds(5)),
+        TopicSettings.newBuilder().setLocalRetentionMillis(2_000).build());
+  }
+
+  /** Sends one record, and waits until it exists only in the archive. */
+  private static void releaseRecord(UncheckedCluster cluster, int sequence) {
+    assertThat(cluster.sendRecord(sequence, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    cluster.runForSeconds(20);
+    TopicState topic = cluster.await(cluster.getAdmin().describeTopicAsync(TOPIC, false));
+    assertThat(topic.getReleasedSizeBytes()).isEqualTo(topic.getSizeBytes()).isPositive();
+  }
+}

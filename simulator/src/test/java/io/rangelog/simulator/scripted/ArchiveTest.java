@@ -1,0 +1,172 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.scenario.ArchivePlan;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Uploads, releases and deletions under all checkers. */
+class ArchiveTest {
+  @SeededTest
+  void releasedHistoryIsOnNoDiskAndIsReadFromAnyCursor(long seed) {
+    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
+    TestConsumer slowConsumer = run.startConsumer(0);
+    slowConsumer.setMaxRecordCount(10);
+    StreamModel stream = closeStream(run);
+    setLocalRetention(run, Duration.ofSeconds(5));
+
+    waitForRelease(run, stream);
+    slowConsumer.setMaxRecordCount(Integer.MAX_VALUE);
+
+    assertThat(run.finish()).hasSize(200);
+    assertThat(listProblems(run)).isEmpty();
+  }
+
+  @SeededTest
+  void outageOfTheStoreKeepsCopiesAndIsReported(long seed) {
+    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
+    StreamModel archived = closeStream(run);
+    waitForArchive(run, archived);
+    run.getArchive().getStore().setFailureProbability(1);
+    setLocalRetention(run, Duration.ofSeconds(5));
+    TestProducer producer = run.startProducer("live");
+    TestConsumer consumer = run.startConsumer(0);
+    producer.startTraffic(Keys.ALL, Duration.ofMillis(100));
+    run.runFor(Duration.ofSeconds(30));
+
+    assertThat(run.getModel().getStreams())
+        .filteredOn(StreamModel::isClosed)
+        .hasSizeGreaterThan(2)
+        .allMatch(stream -> stream.getMetadata().replicas().size() == 3);
+    assertThat(listProblems(run))
+        .anyMatch(
+            finding ->
+                finding.getKind() == Health.Finding.Kind.ARCHIVE_FAILING
+                    && finding.getError().contains("injected timeout"));
+    producer.stopTraffic();
+    run.runFor(Duration.ofSeconds(1));
+    TestConsumer.assertMaxDelay(List.of(consumer), producer, Duration.ofMillis(500));
+
+    run.getArchive().endFaults();
+    waitForRelease(run, archived);
+    run.finish();
+  }
+
+  @SeededTest
+  void damagedArchiveIsUploadedAgainBeforeTheRelease(long seed) {
+    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
+    StreamModel stream = closeStream(run);
+    waitForArchive(run, stream);
+    long damagedId = stream.getMetadata().archiveId();
+    List<String> damagedKeys = run.getArchive().listKeys(stream.getStreamId());
+    run.getArchive().getStore().damageObject(damagedKeys.getFirst(), 100);
+    setLocalRetention(run, Duration.ofSeconds(5));
+
+    waitForRelease(run, stream);
+
+    assertThat(stream.getMetadata().archiveId()).isNotEqualTo(damagedId);
+    run.pollUntil(
+        "deletion", () -> Collections.disjoint(run.getArchive().listStreamKeys(), damagedKeys));
+    assertThat(run.finish()).hasSize(200);
+  }
+
+  @SeededTest
+  void uploadOfACrashedBrokerIsRepeatedAndLeavesNoObject(long seed) {
+    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
+    StreamModel stream = closeStream(run);
+    run.waitUntil("an object", () -> !run.getArchive().listKeys(stream.getStreamId()).isEmpty());
+    List<String> abandonedKeys = run.getArchive().listKeys(stream.getStreamId());
+    assertThat(stream.getMetadata().isArchived()).isFalse();
+    for (int brokerId : stream.getInitialBrokerIds()) {
+      run.getBroker(brokerId).crash();
+      run.getBroker(brokerId).start();
+    }
+
+    waitForArchive(run, stream);
+
+    run.pollUntil(
+        "deletion", () -> Collections.disjoint(run.getArchive().listStreamKeys(), abandonedKeys));
+    assertThat(run.finish()).hasSize(200);
+  }
+
+  @SeededTest
+  void replacedDiskReceivesNoArchivedStream(long seed) {
+    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
+    StreamModel stream = closeStream(run);
+    waitForArchive(run, stream);
+    List<Integer> holderIds = stream.getInitialBrokerIds();
+    run.getBroker(holderIds.getFirst()).wipeDisk();
+    run.getBroker(holderIds.getFirst()).start();
+    run.runFor(Duration.ofSeconds(30));
+
+    assertThat(listHolderIds(run, stream))
+        .containsExactlyInAnyOrderElementsOf(holderIds.subList(1, 3));
+    assertThat(listProblems(run)).isEmpty();
+    assertThat(run.finish()).hasSize(200);
+  }
+
+  @SeededTest
+  void expiryAndTopicDeletionRemoveAllObjects(long seed) {
+    ScriptedRun run =
+        startRun(
+            new RunBuilder(ArchivePlan.FIRST_SEED + seed).setRetention(Duration.ofSeconds(30)));
+    StreamModel expiring = closeStream(run);
+    waitForArchive(run, expiring);
+    run.waitUntil("expiry", expiring::isRemoved);
+    assertThat(run.getArchive().listKeys(expiring.getStreamId())).isNotEmpty();
+    run.pollUntil("deletion", () -> run.getArchive().listKeys(expiring.getStreamId()).isEmpty());
+
+    waitForArchive(run, closeStream(run));
+    run.getModel().getHistory().addDeletionRequest(run.getTopic().name());
+    run.await(run.getAdmin().deleteTopicAsync(run.getTopic().name()));
+    run.getBroker(run.getCoordinatorId()).crash();
+
+    run.pollUntil("deletion", () -> run.getArchive().listStreamKeys().isEmpty());
+  }
+
+  private static ScriptedRun startRun(RunBuilder builder) {
+    return builder.setRepairDelay(Duration.ofSeconds(5)).setSnapshotThresholdBytes(256).start();
+  }
+
+  /** Appends 200 records to the topic's stream, and closes it. */
+  private static StreamModel closeStream(ScriptedRun run) {
+    StreamModel stream = run.getOwner(Keys.LOWER);
+    run.startProducer("producer-" + stream.getStreamId()).sendBacklog(50);
+    run.handOff(Keys.LOWER, stream.getInitialBrokerIds().reversed());
+    return stream;
+  }
+
+  private static void setLocalRetention(ScriptedRun run, Duration retention) {
+    TopicSettings settings =
+        TopicSettings.newBuilder().setLocalRetentionMillis(retention.toMillis()).build();
+    run.await(run.getAdmin().alterTopicAsync(run.getTopic().name(), settings));
+  }
+
+  private static void waitForArchive(ScriptedRun run, StreamModel stream) {
+    run.waitUntil("the archive of " + stream, () -> stream.getMetadata().isArchived());
+  }
+
+  private static void waitForRelease(ScriptedRun run, StreamModel stream) {
+    run.pollUntil("the release of " + stream, () -> listHolderIds(run, stream).isEmpty());
+  }
+
+  private static List<Integer> listHolderIds(ScriptedRun run, StreamModel stream) {
+    return IntStream.range(0, run.getScenario().brokerCount())
+        .filter(id -> stream.getDurablePosition(id) > 0)
+        .boxed()
+        .toList();
+  }
+
+  private static List<Health.Finding> listProblems(ScriptedRun run) {
+    Health health = run.await(run.getAdmin().getHealthWithoutAsync(List.of()));
+    return Stream.concat(health.getFindingsList().stream(), health.getAdvisoriesList().stream())
+        .toList();
+  }
+}
