@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ public final class DeliveryChecker {
       String workerName,
       TopicLedger ledger,
       IntervalSet keyHashes,
+      OptionalInt headerValueIndex,
       StartBounds bounds,
       Violations violations) {
     this.workerName = workerName;
@@ -72,7 +74,7 @@ public final class DeliveryChecker {
     progressByLane = new LaneProgress[ledger.getLaneCount()];
     for (int i = 0; i < progressByLane.length; i++) {
       Lane lane = ledger.getLanes().get(i);
-      if (keyHashes.contains(lane.getCell().first())) {
+      if (lane.isSelected(keyHashes, headerValueIndex)) {
         ownLanes.add(new LaneProgress(lane, bounds.getExcludedBelow(i), bounds.getRequiredFrom(i)));
         progressByLane[i] = ownLanes.getLast();
       }

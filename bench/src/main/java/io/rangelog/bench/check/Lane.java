@@ -2,9 +2,14 @@ package io.rangelog.bench.check;
 
 import io.rangelog.bench.driver.SendOutcome;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The sends of one generator thread into one cell, and their outcomes. Thread-safe. */
+/**
+ * The sends of one generator thread into one cell with one header value, and their outcomes.
+ * Thread-safe.
+ */
 public final class Lane {
   /** A lane's sends, for another process. Those in neither set were acknowledged. */
   public record Outcomes(
@@ -12,6 +17,7 @@ public final class Lane {
 
   private final int id;
   private final HashInterval cell;
+  private final int headerValueIndex;
   private final AtomicLong sentCount = new AtomicLong();
   private SequenceSet resolved = new SequenceSet();
   private final SequenceSet notStored = new SequenceSet();
@@ -20,9 +26,10 @@ public final class Lane {
   private long failedCount;
   private volatile long resolvedPrefixLength;
 
-  Lane(int id, HashInterval cell) {
+  Lane(int id, HashInterval cell, int headerValueIndex) {
     this.id = id;
     this.cell = cell;
+    this.headerValueIndex = headerValueIndex;
   }
 
   public int getId() {
@@ -82,8 +89,10 @@ public final class Lane {
     failedCount = outcomes.notStored().addToSet(notStored) + outcomes.unknown().addToSet(unknown);
   }
 
-  HashInterval getCell() {
-    return cell;
+  /** Returns whether a consumer of {@code keyHashes} with this filter receives the lane. */
+  boolean isSelected(IntervalSet keyHashes, OptionalInt filterValueIndex) {
+    return keyHashes.contains(cell.first())
+        && filterValueIndex.orElse(headerValueIndex) == headerValueIndex;
   }
 
   synchronized long getPendingCount() {

@@ -1,5 +1,6 @@
 package io.rangelog.bench.check;
 
+import io.rangelog.bench.scenario.KeyHeader;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -13,7 +14,8 @@ import java.util.TreeSet;
 public final class TopicLedger {
   private final int firstLaneId;
   private final int generatorCount;
-  private final IntervalMap<Integer> cellIndexes = new IntervalMap<>();
+  private final KeyHeader header;
+  private final IntervalMap<Integer> firstLaneIndexes = new IntervalMap<>();
   private final List<Lane> lanes = new ArrayList<>();
 
   /**
@@ -21,9 +23,11 @@ public final class TopicLedger {
    *
    * @param firstLaneId the first of consecutive lane IDs that no other topic uses
    */
-  public TopicLedger(int firstLaneId, int generatorCount, Collection<IntervalSet> slices) {
+  public TopicLedger(
+      int firstLaneId, int generatorCount, KeyHeader header, Collection<IntervalSet> slices) {
     this.firstLaneId = firstLaneId;
     this.generatorCount = generatorCount;
+    this.header = header;
     TreeSet<Long> firstHashes = new TreeSet<>(Long::compareUnsigned);
     firstHashes.add(0L);
     for (IntervalSet slice : slices) {
@@ -35,16 +39,16 @@ public final class TopicLedger {
     for (long first : firstHashes) {
       Long next = firstHashes.higher(first);
       HashInterval cell = new HashInterval(first, next == null ? -1 : next - 1);
-      cellIndexes.put(cell, lanes.size() / generatorCount);
-      for (int i = 0; i < generatorCount; i++) {
-        lanes.add(new Lane(firstLaneId + lanes.size(), cell));
+      firstLaneIndexes.put(cell, lanes.size());
+      for (int i = 0; i < generatorCount * Math.max(1, header.valueCount()); i++) {
+        lanes.add(new Lane(firstLaneId + lanes.size(), cell, i / generatorCount));
       }
     }
   }
 
   public Lane findLane(int generatorIndex, long keyHash) {
-    int cellIndex = Objects.requireNonNull(cellIndexes.get(keyHash));
-    return lanes.get(cellIndex * generatorCount + generatorIndex);
+    int firstIndex = Objects.requireNonNull(firstLaneIndexes.get(keyHash));
+    return lanes.get(firstIndex + header.findValueIndex(keyHash) * generatorCount + generatorIndex);
   }
 
   /** Returns the index of the generator thread, among all processes, that writes a lane. */

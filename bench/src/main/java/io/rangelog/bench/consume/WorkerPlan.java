@@ -49,9 +49,12 @@ public record WorkerPlan(
               checkerIndex++;
             }
             String name = spec.name() + "[" + service + "] worker " + worker + " on " + topicName;
+            KeySlice slice = slices.get(index);
+            if (spec.filterCount() > 0) {
+              slice = slice.withFilter(service % spec.filterCount());
+            }
             plans.add(
-                new WorkerPlan(
-                    name, checkerIndex, spec, topicIndex, slices.get(index), keyHashes.get(index)));
+                new WorkerPlan(name, checkerIndex, spec, topicIndex, slice, keyHashes.get(index)));
           }
         }
       }

@@ -56,7 +56,12 @@ public final class RangelogDriver implements SharedClusterDriver {
   @Override
   public Topic openTopic(TopicSpec spec) {
     return new RangelogTopic(
-        spec.name() + topicSuffix, adminClient, producerClients, consumerClients, consumerOptions);
+        spec.name() + topicSuffix,
+        spec,
+        adminClient,
+        producerClients,
+        consumerClients,
+        consumerOptions);
   }
 
   @Override

@@ -4,26 +4,42 @@ import io.rangelog.bench.driver.Driver.Seal;
 import io.rangelog.bench.driver.Driver.StartPoint;
 import io.rangelog.bench.driver.Driver.TopicCounts;
 import io.rangelog.bench.scenario.Event;
+import io.rangelog.bench.scenario.KeyHeader;
+import io.rangelog.bench.scenario.TopicSpec;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.GroupOptions;
+import io.rangelog.client.Header;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendException;
+import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicState;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One Rangelog topic. A key slice is two levels of {@link Cursor#split}. */
 final class RangelogTopic implements Driver.Topic {
   private final String name;
+  private final TopicSpec spec;
+  private final List<List<Header>> headersByValueIndex;
+  // Keeps the named producers of several generator processes apart.
+  private final String producerIdPrefix = "scanner-" + UUID.randomUUID() + "-";
+  private final AtomicInteger namedProducerCount = new AtomicInteger();
   private final RangelogClient adminClient;
   private final List<RangelogClient> producerClients;
   private final List<RangelogClient> consumerClients;
@@ -32,11 +48,20 @@ final class RangelogTopic implements Driver.Topic {
 
   RangelogTopic(
       String name,
+      TopicSpec spec,
       RangelogClient adminClient,
       List<RangelogClient> producerClients,
       List<RangelogClient> consumerClients,
       ConsumerOptions consumerOptions) {
     this.name = name;
+    this.spec = spec;
+    headersByValueIndex =
+        IntStream.range(0, spec.header().valueCount())
+            .mapToObj(KeyHeader::formatValue)
+            .map(
+                value ->
+                    List.of(new Header(KeyHeader.NAME, value.getBytes(StandardCharsets.UTF_8))))
+            .toList();
     this.adminClient = adminClient;
     this.producerClients = producerClients;
     this.consumerClients = consumerClients;
@@ -46,13 +71,18 @@ final class RangelogTopic implements Driver.Topic {
 
   @Override
   public DriverProducer createProducer(int clientIndex) {
-    Producer producer = producerClients.get(clientIndex).createProducer(name);
-    return (key, value, callback) -> {
-      CompletableFuture<?> _ =
-          producer
-              .send(key, value)
-              .whenComplete((_, failure) -> callback.handleOutcome(getOutcome(failure), failure));
-    };
+    RangelogClient client = producerClients.get(clientIndex);
+    if (!spec.hasNamedProducers()) {
+      Producer producer = client.createProducer(name);
+      return (key, value, callback) ->
+          reportOutcome(producer.send(key, value, findHeaders(key)), callback);
+    }
+    SequencedProducer producer =
+        client.createProducer(name, producerIdPrefix + namedProducerCount.getAndIncrement());
+    AtomicLong nextSequence = new AtomicLong();
+    return (key, value, callback) ->
+        reportOutcome(
+            producer.send(nextSequence.getAndIncrement(), key, value, findHeaders(key)), callback);
   }
 
   @Override
@@ -73,7 +103,7 @@ final class RangelogTopic implements Driver.Topic {
           case StartPoint.AfterCursor(String text) -> StartPosition.after(Cursor.parse(text));
         };
     return new RangelogConsumer(
-        client.createConsumer(name, position, createOptions(prefetchBytes)));
+        client.createConsumer(name, position, createOptions(slice, prefetchBytes)));
   }
 
   @Override
@@ -82,7 +112,7 @@ final class RangelogTopic implements Driver.Topic {
     GroupOptions options =
         GroupOptions.createDefault()
             .withWorkerName(member.workerName())
-            .withConsumerOptions(createOptions(prefetchBytes));
+            .withConsumerOptions(createOptions(slice, prefetchBytes));
     return new RangelogGroupConsumer(
         consumerClients.get(clientIndex).joinGroup(name, member.groupName(), options), member);
   }
@@ -122,8 +152,24 @@ final class RangelogTopic implements Driver.Topic {
         .toList();
   }
 
-  private ConsumerOptions createOptions(int prefetchBytes) {
-    return prefetchBytes == 0 ? consumerOptions : consumerOptions.withPrefetchBytes(prefetchBytes);
+  private ConsumerOptions createOptions(KeySlice slice, int prefetchBytes) {
+    ConsumerOptions options = consumerOptions;
+    if (slice.headerValueIndex().isPresent()) {
+      String value = KeyHeader.formatValue(slice.headerValueIndex().getAsInt());
+      options = options.withFilter(HeaderFilter.matchValues(KeyHeader.NAME, value));
+    }
+    return prefetchBytes == 0 ? options : options.withPrefetchBytes(prefetchBytes);
+  }
+
+  private List<Header> findHeaders(byte[] key) {
+    return headersByValueIndex.isEmpty()
+        ? List.of()
+        : headersByValueIndex.get(spec.header().findValueIndex(Hashes.hashKey(key)));
+  }
+
+  private static void reportOutcome(CompletableFuture<?> send, DriverProducer.Callback callback) {
+    CompletableFuture<?> _ =
+        send.whenComplete((_, failure) -> callback.handleOutcome(getOutcome(failure), failure));
   }
 
   private StartPosition restrictStart(RangelogClient client, StartPosition start, KeySlice slice) {

@@ -444,7 +444,9 @@ public final class ScenarioRun {
               .filter(plan -> plan.topicIndex() == ledgers.size())
               .map(WorkerPlan::keyHashes)
               .toList();
-      ledgers.add(new TopicLedger(firstLaneId, threadCount, slices));
+      ledgers.add(
+          new TopicLedger(
+              firstLaneId, threadCount, scenario.topics().get(ledgers.size()).header(), slices));
       firstLaneId += ledgers.getLast().getLaneCount();
     }
     return ledgers;

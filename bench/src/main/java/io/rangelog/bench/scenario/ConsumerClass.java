@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Services that behave alike. Service s reads slice {@code s % sliceCount} of each of its topics,
  * and divides that slice among its workers. Zero turns a limit, lag or restart off.
  *
+ * @param filterCount service s filters for the header value {@code s % filterCount}; 0 for no
+ *     filter
  * @param startTime the time that {@link Start#TIME} seeks to
  * @param maxRecordsPerSecond the rate limit of each worker
  * @param lag how far each worker stays behind the records' scheduled times
@@ -20,6 +22,7 @@ public record ConsumerClass(
     int serviceCount,
     int sliceCount,
     int workerCount,
+    int filterCount,
     Start start,
     Duration startTime,
     Duration joinTime,
@@ -49,6 +52,7 @@ public record ConsumerClass(
     int services = 1;
     int slices = 1;
     int workers = 1;
+    int filters;
     Start start = Start.EARLIEST;
     @Nullable Duration startTime;
     Duration joinAt = Duration.ZERO;
@@ -73,6 +77,10 @@ public record ConsumerClass(
           start == Start.TIME ? fields.requireValue("startTime", startTime) : Duration.ZERO;
       fields.check(seekTime.compareTo(joinTime) <= 0, "startTime", "must not be after joinAt");
       for (int index : topicIndexes) {
+        fields.check(
+            filters <= allTopics.get(index).header().valueCount(),
+            "filters",
+            "must not be above the topic's headerValues");
         Duration retention = allTopics.get(index).retention();
         fields.check(
             start == Start.LATEST
@@ -102,6 +110,7 @@ public record ConsumerClass(
           fields.requireInteger("services", services, 1, 100_000),
           fields.requireInteger("slices", slices, 1, 4096),
           fields.requireInteger("workers", workers, 1, 4096),
+          fields.requireInteger("filters", filters, 0, Integer.MAX_VALUE),
           start,
           seekTime,
           joinTime,

@@ -23,6 +23,8 @@ public record TopicSpec(
     @Nullable Double splitRecordsPerSecond,
     @Nullable Duration retention,
     @Nullable Integer producerIdCount,
+    boolean hasNamedProducers,
+    KeyHeader header,
     List<KeySpec> keys,
     int keyBytes,
     ValueFormat valueFormat,
@@ -64,6 +66,8 @@ public record TopicSpec(
     @Nullable Double splitRate;
     @Nullable Duration retention;
     @Nullable Integer producerIds;
+    boolean namedProducers;
+    int headerValues;
     @Nullable List<KeysJson> keys;
     int keyBytes = MIN_KEY_BYTES;
     ValueFormat valueFormat = ValueFormat.RANDOM;
@@ -116,6 +120,8 @@ public record TopicSpec(
                     ? null
                     : fields.requireInteger(
                         "producerIds", producerIds, 1, LoadSpec.MAX_PRODUCER_ID_COUNT),
+                namedProducers,
+                new KeyHeader(fields.requireInteger("headerValues", headerValues, 0, 1000)),
                 keySpecs,
                 keyBytes,
                 valueFormat,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.bench.check.Violations.Kind;
 import io.rangelog.bench.driver.RecordBytes;
 import io.rangelog.bench.driver.SendOutcome;
+import io.rangelog.bench.scenario.KeyHeader;
 import io.rangelog.bench.scenario.TopicSpec.ValueFormat;
 import io.rangelog.protocol.IntervalSet;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -142,11 +144,16 @@ class DeliveryCheckerTest {
   private static Set<Kind> runChecker(
       List<Sent> sent, List<Sent> delivered, Consumer<DeliveryChecker> setup) {
     Violations violations = new Violations(_ -> {});
-    TopicLedger ledger = new TopicLedger(0, 1, List.of());
+    TopicLedger ledger = new TopicLedger(0, 1, KeyHeader.ABSENT, List.of());
     Lane lane = ledger.findLane(0, 0);
     DeliveryChecker checker =
         new DeliveryChecker(
-            "worker", ledger, IntervalSet.ALL, StartBounds.createEarliest(ledger), violations);
+            "worker",
+            ledger,
+            IntervalSet.ALL,
+            OptionalInt.empty(),
+            StartBounds.createEarliest(ledger),
+            violations);
     RunVerifier verifier = new RunVerifier(List.of(ledger), violations);
     setup.accept(checker);
     verifier.addChecker(checker);

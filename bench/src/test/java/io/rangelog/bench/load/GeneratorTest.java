@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.rangelog.bench.check.Stamp;
+import io.rangelog.bench.scenario.KeyHeader;
 import io.rangelog.bench.scenario.KeySpec;
 import io.rangelog.bench.scenario.LoadSpec;
 import io.rangelog.bench.scenario.LoadSpec.Arrivals;
@@ -102,6 +103,8 @@ class GeneratorTest {
                 null,
                 null,
                 null,
+                false,
+                KeyHeader.ABSENT,
                 List.of(),
                 16,
                 ValueFormat.PARCEL_JSON,

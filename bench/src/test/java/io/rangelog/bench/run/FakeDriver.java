@@ -8,6 +8,7 @@ import io.rangelog.bench.driver.RecordBytes;
 import io.rangelog.bench.driver.SendOutcome;
 import io.rangelog.bench.measure.RunClock;
 import io.rangelog.bench.scenario.Event;
+import io.rangelog.bench.scenario.KeyHeader;
 import io.rangelog.bench.scenario.TopicSpec;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Hashes;
@@ -21,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * An in-memory log with one planted fault. Like the real one it reorders different keys: blocks are
@@ -41,6 +43,8 @@ final class FakeDriver implements Driver {
     LATEST_STARTS_AT_EARLIEST,
     TIME_STARTS_AT_LATEST,
     IGNORE_SLICE,
+    IGNORE_FILTER,
+    FILTER_PASSES_NOTHING,
     OVERLAPPING_SLICES,
     POLL_ERROR,
     NEVER_ACKNOWLEDGE,
@@ -75,7 +79,7 @@ final class FakeDriver implements Driver {
 
   @Override
   public Topic createTopic(TopicSpec spec) {
-    FakeTopic topic = new FakeTopic();
+    FakeTopic topic = new FakeTopic(spec.header());
     var _ = committer.scheduleWithFixedDelay(topic::commitBlock, 2, 2, TimeUnit.MILLISECONDS);
     return topic;
   }
@@ -104,6 +108,11 @@ final class FakeDriver implements Driver {
     private int blockCount;
     private int recordCount;
     private boolean hasSwapped;
+    private final KeyHeader header;
+
+    FakeTopic(KeyHeader header) {
+      this.header = header;
+    }
 
     @Override
     public synchronized DriverProducer createProducer(int clientIndex) {
@@ -149,7 +158,13 @@ final class FakeDriver implements Driver {
                     - (fault == Fault.RESUME_EARLY ? 1 : 0);
           };
       IntervalSet keyHashes = fault == Fault.IGNORE_SLICE ? IntervalSet.ALL : getKeyHashes(slice);
-      return new FakeConsumer(clientIndex, keyHashes, (int) Math.max(0, logIndex));
+      LongPredicate isSelected = keyHashes::contains;
+      if (slice.headerValueIndex().isPresent() && fault != Fault.IGNORE_FILTER) {
+        int valueIndex =
+            fault == Fault.FILTER_PASSES_NOTHING ? -1 : slice.headerValueIndex().getAsInt();
+        isSelected = isSelected.and(hash -> header.findValueIndex(hash) == valueIndex);
+      }
+      return new FakeConsumer(clientIndex, isSelected, (int) Math.max(0, logIndex));
     }
 
     @Override
@@ -226,14 +241,14 @@ final class FakeDriver implements Driver {
     /** Its cursor is the log index of the next record. */
     private final class FakeConsumer implements DriverConsumer {
       private final int clientIndex;
-      private final IntervalSet keyHashes;
+      private final LongPredicate isSelected;
       private final List<Stored> batch = new ArrayList<>();
       private final List<Integer> batchLogIndexes = new ArrayList<>();
       private int logIndex;
 
-      FakeConsumer(int clientIndex, IntervalSet keyHashes, int logIndex) {
+      FakeConsumer(int clientIndex, LongPredicate isSelected, int logIndex) {
         this.clientIndex = clientIndex;
-        this.keyHashes = keyHashes;
+        this.isSelected = isSelected;
         this.logIndex = logIndex;
       }
 
@@ -247,7 +262,7 @@ final class FakeDriver implements Driver {
         synchronized (FakeTopic.this) {
           for (; logIndex < getVisibleCount() && batch.size() < maxRecordCount; logIndex++) {
             Stored record = log.get(logIndex);
-            if (keyHashes.contains(record.hash()) && !(record.isHidden() && clientIndex == 0)) {
+            if (isSelected.test(record.hash()) && !(record.isHidden() && clientIndex == 0)) {
               batch.add(record);
               batchLogIndexes.add(logIndex);
             }

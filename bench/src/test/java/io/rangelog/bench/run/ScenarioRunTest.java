@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -209,6 +210,22 @@ class ScenarioRunTest {
     assertThat(summary.toString(UTF_8))
         .contains("LAGGING", "did not catch up")
         .doesNotContain("PASSED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NONE,", "IGNORE_FILTER, OUTSIDE_SLICE", "FILTER_PASSES_NOTHING, LOST", "DROP, LOST"})
+  void checksFilteredServices(Fault fault, Kind expected) throws Exception {
+    String json =
+        """
+        {"name": "test", "duration": "100ms", "drainTimeout": "%s",
+         "load": {"rate": [{"recordsPerSecond": 10000}]},
+         "topics": [{"name": "parcels", "headerValues": 3}],
+         "consumers": {"classes": [{"name": "alerts", "services": 3, "workers": 2, "filters": 3}]}}
+        """
+            .formatted(expected == Kind.LOST ? "500ms" : "30s");
+
+    assertThat(runScenario(fault, json).verification().violationCounts().keySet())
+        .isEqualTo(expected == null ? Set.of() : Set.of(expected));
   }
 
   @Test

@@ -26,7 +26,7 @@ class ScenarioIT {
   }
 
   @Test
-  void groupsWithRestartingWorkersHaveNoViolation() {
+  void filteredGroupsWithRestartingWorkersHaveNoViolation() {
     JsonNode report =
         CommandResult.runCommand(
                 "bench",
@@ -37,6 +37,9 @@ class ScenarioIT {
                 "--rate-scale=0.2",
                 "--set=cluster.coresPerBroker=0",
                 "--set=consumers.clients=2",
+                "--set=topics[0].namedProducers=true",
+                "--set=topics[0].headerValues=4",
+                "--set=consumers.classes[1].filters=2",
                 "--set=consumers.classes[1].services=3",
                 "--set=consumers.classes[1].restartEvery=2s")
             .requireSuccess()

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Header;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.examples.testing.ExampleFixture;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.nio.file.Path;
@@ -154,15 +156,20 @@ class RangelogSourceIT {
   }
 
   @Test
-  void boundedSourceReturnsExactlyItsRecords() throws Exception {
+  void boundedSourceReturnsExactlyTheRecordsOfItsFilter() throws Exception {
     produceWhileRangesChange(3000);
-    RangelogSource<String> source = createBuilder().setBounded(true).build();
+    RangelogSource<String> source =
+        createBuilder()
+            .setBounded(true)
+            .setConsumerOptions(
+                () -> ConsumerOptions.createDefault().withFilter(HeaderFilter.parse("kind=3")))
+            .build();
 
     assertThat(
             createStream(source, 4, null).executeAndCollect(10_000).stream()
                 .map(Integer::valueOf)
                 .sorted())
-        .isEqualTo(IntStream.range(0, 3000).boxed().toList());
+        .isEqualTo(IntStream.range(0, 3000).filter(number -> number % 7 == 3).boxed().toList());
   }
 
   @Test

@@ -42,6 +42,10 @@ public record KafkaRun(Scenario scenario, KafkaSettings settings) {
       throw new IllegalArgumentException(
           sourceName + ": $.consumers.classes: group cannot run on Kafka");
     }
+    if (scenario.topics().stream().anyMatch(topic -> topic.header().valueCount() > 0)) {
+      throw new IllegalArgumentException(
+          sourceName + ": $.topics: headerValues cannot run on Kafka");
+    }
     for (Event event : scenario.schedule().events()) {
       if (!isSupported(event)) {
         throw new IllegalArgumentException(
