@@ -169,6 +169,10 @@ final class GroupBalancer {
       stickySlices.rememberSlices(group.getWorkers(), targets);
     }
     nextAlignmentNanos = nowNanos + ALIGNMENT_INTERVAL_NANOS;
+    if (!group.needsTargets()) {
+      // A new coordinator gets here before it knows the routes that the slices follow.
+      return targets;
+    }
     boolean mayDefragment =
         balanced && !stickySlices.hasVacancy() && nowNanos - nextDefragmentationNanos >= 0;
     int toleratedCount = mayDefragment ? 0 : MAX_INTERVAL_COUNT;

@@ -1,11 +1,15 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.common.LoopContext;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.cursor.PositionLines;
 import io.rangelog.protocol.proto.StreamRoute;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +17,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where each interval of one consumer is read. */
+/**
+ * The sessions of one consumer, and the intervals that each reads. There is no unsubscribe message:
+ * an interval leaves an open session only through a redirect or the session's end.
+ */
 final class SourceTable {
   /**
    * The stream and replica of an interval.
@@ -28,7 +35,64 @@ final class SourceTable {
     }
   }
 
+  /** Unused connections are closed this rarely, so that retries during a seal can reuse them. */
+  private static final int IDLE_CHECK_TICK_COUNT = 16;
+
+  private final LoopContext context;
+  private final ConsumerOptions options;
+  private final FetchProgress progress;
+  private final ReplicaConnection.Listener listener;
+  private final Map<String, ReplicaConnection> connections = new LinkedHashMap<>();
   private final IntervalMap<Source> sources = new IntervalMap<>();
+  private long tickCount;
+
+  SourceTable(
+      LoopContext context,
+      ConsumerOptions options,
+      FetchProgress progress,
+      ReplicaConnection.Listener listener) {
+    this.context = context;
+    this.options = options;
+    this.progress = progress;
+    this.listener = listener;
+  }
+
+  Collection<ReplicaConnection> getConnections() {
+    return connections.values();
+  }
+
+  boolean hasConnection(String address) {
+    return connections.containsKey(address);
+  }
+
+  /** Forgets a closed connection. Its intervals keep it as their source until they get another. */
+  void removeConnection(ReplicaConnection connection) {
+    connections.remove(connection.getAddress());
+  }
+
+  void closeConnections() {
+    connections.values().forEach(ReplicaConnection::close);
+    connections.clear();
+    setSource(IntervalSet.ALL, null);
+  }
+
+  void onTick() {
+    for (ReplicaConnection connection : List.copyOf(connections.values())) {
+      connection.onTick();
+      if (connection.isOpen() && !connection.tryKeepSocket()) {
+        replaceSession(connection);
+      }
+    }
+    if (++tickCount % IDLE_CHECK_TICK_COUNT == 0) {
+      closeUnusedConnections();
+    }
+  }
+
+  /** Sends the subscriptions that have waited for {@code connection} to open. */
+  void sendSubscriptions(ReplicaConnection connection) {
+    groupSources(connection)
+        .forEach((source, intervals) -> sendSubscription(connection, source.route(), intervals));
+  }
 
   void setSource(IntervalSet intervals, @Nullable Source source) {
     sources.put(intervals, source);
@@ -56,7 +120,66 @@ final class SourceTable {
     return groups;
   }
 
-  List<ReplicaConnection> listConnections(IntervalSet intervals) {
+  void subscribeAt(
+      String address, IntervalSet intervals, StreamRoute route, List<String> triedAddresses) {
+    ReplicaConnection connection = getOrConnect(address, intervals);
+    List<String> nowTriedAddresses = new ArrayList<>(triedAddresses);
+    nowTriedAddresses.add(address);
+    setSource(intervals, new Source(connection, route, nowTriedAddresses));
+    if (connection.isOpen()) {
+      sendSubscription(connection, route, intervals);
+    }
+  }
+
+  private void closeUnusedConnections() {
+    List<ReplicaConnection> unused = new ArrayList<>(connections.values());
+    unused.removeAll(listConnections(progress.getUnfinishedIntervals()));
+    for (ReplicaConnection connection : unused) {
+      connection.close();
+      connections.remove(connection.getAddress());
+      setSource(findIntervals(source -> source.connection() == connection), null);
+    }
+  }
+
+  void unsubscribeIntervals(IntervalSet intervals) {
+    List<ReplicaConnection> affected = listConnections(intervals);
+    setSource(intervals, null);
+    affected.stream().filter(ReplicaConnection::isOpen).forEach(this::replaceSession);
+  }
+
+  /** Ends all subscriptions of a session, and repeats those that are still in the table. */
+  private void replaceSession(ReplicaConnection replaced) {
+    ReplicaConnection successor = openSession(replaced.getAddress(), replaced.getLagMeter());
+    connections.put(replaced.getAddress(), successor);
+    groupSources(replaced)
+        .forEach(
+            (source, intervals) ->
+                setSource(
+                    intervals, new Source(successor, source.route(), source.triedAddresses())));
+    // Closing it last keeps the socket open.
+    replaced.close();
+  }
+
+  private ReplicaConnection getOrConnect(String address, IntervalSet intervals) {
+    return connections.computeIfAbsent(
+        address,
+        unused -> {
+          long position = PositionLines.findMinPosition(progress.getPositions(intervals));
+          return openSession(address, new LagMeter(context.loop(), position));
+        });
+  }
+
+  private ReplicaConnection openSession(String address, LagMeter lagMeter) {
+    return new ReplicaConnection(context, address, options, lagMeter, listener);
+  }
+
+  private void sendSubscription(
+      ReplicaConnection connection, StreamRoute route, IntervalSet intervals) {
+    connection.sendSubscription(
+        route.getStreamId(), progress.getPositions(intervals), progress.getStart().positionsOnly());
+  }
+
+  private List<ReplicaConnection> listConnections(IntervalSet intervals) {
     return groupSources(intervals, source -> true).keySet().stream()
         .flatMap(source -> Stream.ofNullable(source.connection()))
         .distinct()
