@@ -121,6 +121,9 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
     channel.config().setAutoRead(false);
     HelloResponse response = WireVersion.negotiateVersion(hello, WireVersion.CURRENT);
     SslHandler tlsHandler = channel.pipeline().get(SslHandler.class);
+    if (listener.tls() != null && tlsHandler != null) {
+      listener.tls().watchForRevocation(channel, tlsHandler);
+    }
     if (listener.tls() != null && tlsHandler == null) {
       sendRefusal(
           StatusCode.TLS_FAILED, "the broker requires TLS, but the connection is plaintext");

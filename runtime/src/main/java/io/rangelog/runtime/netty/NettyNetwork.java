@@ -257,7 +257,7 @@ final class NettyNetwork implements Network {
             attempt -> {
               if (attempt.isSuccess()) {
                 if (tls != null) {
-                  channel.pipeline().addLast(tls.createConnectingHandler(channel.alloc(), address));
+                  tls.addConnectingHandler(channel, address);
                 }
                 connection.sendHello(hello);
               } else if (remaining.isEmpty() || loop.isStopping()) {

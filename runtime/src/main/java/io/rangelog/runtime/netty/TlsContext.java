@@ -1,5 +1,9 @@
 package io.rangelog.runtime.netty;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.List;
+import java.security.cert.Certificate;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -32,9 +36,11 @@ public final class TlsContext {
   /** A resumed session skips the check of the certificate, which would hide its expiry. */
   private static final long SESSION_TIMEOUT_SECONDS = 1;
 
-  private record Contexts(SslContext connecting, @Nullable SslContext listening) {}
+  private record Contexts(SslContext connecting, @Nullable SslContext listening, @Nullable CaFile ca) {}
 
   private volatile Contexts contexts;
+
+  private final Map<Channel, List<Certificate>> peerChainsByChannel = new ConcurrentHashMap<>();
 
   /** Null for a client, which is anonymous itself. */
   private final @Nullable TlsContext anonymousContext;
@@ -51,8 +57,17 @@ public final class TlsContext {
    * @throws IllegalArgumentException if the file is unreadable or invalid
    */
   public static TlsContext createForClient(@Nullable Path caFile) {
+    return createAnonymous(caFile == null ? null : readCaFile(caFile));
+  }
+
+  private static TlsContext createAnonymous(@Nullable CaFile ca) {
     return new TlsContext(
-        new Contexts(buildContext(SslContextBuilder.forClient(), caFile), null), null);
+        new Contexts(buildContext(SslContextBuilder.forClient(), ca), null, ca), null);
+  }
+
+  private static CaFile readCaFile(Path file) {
+    requireReadable(file);
+    return new CaFile(file);
   }
 
   /**
@@ -70,10 +85,11 @@ public final class TlsContext {
     SslContextBuilder listening =
         SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
             .clientAuth(ClientAuth.OPTIONAL);
+    CaFile ca = readCaFile(caFile);
     TlsContext context =
         new TlsContext(
-            new Contexts(buildContext(connecting, caFile), buildContext(listening, caFile)),
-            createForClient(caFile));
+            new Contexts(buildContext(connecting, ca), buildContext(listening, ca), ca),
+            createAnonymous(ca));
     try {
       context.runHandshakeInMemory(advertisedAddress);
     } catch (DecoderException e) {
@@ -86,10 +102,37 @@ public final class TlsContext {
     return context;
   }
 
-  /** Makes new connections use the certificates of {@code source}. Open ones continue. */
+  /** Makes new connections use the certificates of {@code source}. Open ones continue, unless
+   * their peer's certificate is now revoked. */
   public void replaceCertificates(TlsContext source) {
     contexts = source.contexts;
-    getAnonymousContext().contexts = source.getAnonymousContext().contexts;
+    peerChainsByChannel.forEach(this::closeIfRevoked);
+    if (anonymousContext != null) {
+      anonymousContext.replaceCertificates(source.getAnonymousContext());
+    }
+  }
+
+  /** Closes {@code channel} as soon as the certificate that its peer presents is revoked. */
+  void watchForRevocation(Channel channel, SslHandler handler) {
+    handler
+        .handshakeFuture()
+        .addListener(
+            handshake -> {
+              List<Certificate> chain = handshake.isSuccess() ? getPeerChain(handler) : List.of();
+              if (!chain.isEmpty()) {
+                peerChainsByChannel.put(channel, chain);
+                channel.closeFuture().addListener(ignored -> peerChainsByChannel.remove(channel));
+                // The handshake may have begun before the last reload.
+                closeIfRevoked(channel, chain);
+              }
+            });
+  }
+
+  private void closeIfRevoked(Channel channel, List<Certificate> chain) {
+    CaFile ca = contexts.ca();
+    if (ca != null && chain.stream().anyMatch(ca::isRevoked)) {
+      closeChannel(channel);
+    }
   }
 
   /** Returns a context that presents no certificate, and always trusts what this one does. */
@@ -108,7 +151,13 @@ public final class TlsContext {
     return Objects.requireNonNull(contexts.listening(), "a client's TLS context cannot listen");
   }
 
-  SslHandler createConnectingHandler(ByteBufAllocator allocator, HostAndPort target) {
+  void addConnectingHandler(Channel channel, HostAndPort target) {
+    SslHandler handler = createConnectingHandler(channel.alloc(), target);
+    channel.pipeline().addLast(handler);
+    watchForRevocation(channel, handler);
+  }
+
+  private SslHandler createConnectingHandler(ByteBufAllocator allocator, HostAndPort target) {
     return contexts.connecting().newHandler(allocator, target.host(), target.port());
   }
 
@@ -117,14 +166,19 @@ public final class TlsContext {
    * it may have expired since.
    */
   static boolean hasPeerCertificate(SslHandler handler) {
+    List<Certificate> chain = getPeerChain(handler);
+    // A full handshake ignores the expiry of a trusted, self-signed certificate too.
+    return !chain.isEmpty()
+        && chain.get(0) instanceof X509Certificate certificate
+        && (certificate.getNotAfter().toInstant().isAfter(Instant.now())
+            || certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal()));
+  }
+
+  private static List<Certificate> getPeerChain(SslHandler handler) {
     try {
-      X509Certificate certificate =
-          (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-      // A full handshake ignores the expiry of a trusted, self-signed certificate too.
-      return certificate.getNotAfter().toInstant().isAfter(Instant.now())
-          || certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal());
+      return List.of(handler.engine().getSession().getPeerCertificates());
     } catch (SSLPeerUnverifiedException e) {
-      return false;
+      return List.of();
     }
   }
 
@@ -169,10 +223,9 @@ public final class TlsContext {
     }
   }
 
-  private static SslContext buildContext(SslContextBuilder builder, @Nullable Path caFile) {
-    if (caFile != null) {
-      requireReadable(caFile);
-      builder.trustManager(caFile.toFile());
+  private static SslContext buildContext(SslContextBuilder builder, @Nullable CaFile ca) {
+    if (ca != null) {
+      builder.trustManager(ca.getTrust());
     }
     boolean hasBoringSsl = Transport.isNativeAccessEnabled() && OpenSsl.isAvailable();
     try {

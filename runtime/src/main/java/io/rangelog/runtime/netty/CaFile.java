@@ -1,0 +1,97 @@
+package io.rangelog.runtime.netty;
+
+import io.rangelog.runtime.file.TextFiles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CRL;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.PKIXCertPathChecker;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.CertPathTrustManagerParameters;
+import javax.net.ssl.TrustManagerFactory;
+
+/** The trusted certificates and the revocation lists of one PEM file. */
+final class CaFile {
+  /** It also matches an incomplete object, which must not be ignored. */
+  private static final Pattern PEM_OBJECT =
+      Pattern.compile("-----BEGIN (X509 CRL|[A-Z0-9 ]*CERTIFICATE)-----[^-]*(-----END \\1-----)?");
+
+  private final List<CRL> revocationLists = new ArrayList<>();
+  private final TrustManagerFactory trust;
+
+  /** Throws {@link IllegalArgumentException} if the file is unreadable or invalid. */
+  CaFile(Path file) {
+    try {
+      CertificateFactory factory = CertificateFactory.getInstance("X.509");
+      Set<TrustAnchor> anchors = new HashSet<>();
+      Matcher matcher = PEM_OBJECT.matcher(TextFiles.readText(file, "CA file " + file));
+      while (matcher.find()) {
+        InputStream pem = new ByteArrayInputStream(matcher.group().getBytes(StandardCharsets.UTF_8));
+        if (matcher.group(1).endsWith("CRL")) {
+          revocationLists.add(factory.generateCRL(pem));
+        } else {
+          anchors.add(new TrustAnchor((X509Certificate) factory.generateCertificate(pem), null));
+        }
+      }
+      if (anchors.isEmpty()) {
+        throw new CertificateException("it has no PEM certificate");
+      }
+      PKIXBuilderParameters parameters = new PKIXBuilderParameters(anchors, null);
+      // The JDK's own checker would refuse every broker once a list's next update is overdue.
+      parameters.setRevocationEnabled(false);
+      parameters.addCertPathChecker(new RevocationChecker());
+      trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(new CertPathTrustManagerParameters(parameters));
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException("CA file " + file + " is invalid: " + e.getMessage(), e);
+    }
+  }
+
+  TrustManagerFactory getTrust() {
+    return trust;
+  }
+
+  boolean isRevoked(Certificate certificate) {
+    return revocationLists.stream().anyMatch(list -> list.isRevoked(certificate));
+  }
+
+  private final class RevocationChecker extends PKIXCertPathChecker {
+    @Override
+    public void init(boolean forward) {}
+
+    @Override
+    public boolean isForwardCheckingSupported() {
+      return false;
+    }
+
+    @Override
+    public Set<String> getSupportedExtensions() {
+      return Set.of();
+    }
+
+    @Override
+    public void check(Certificate certificate, Collection<String> unresolvedExtensions)
+        throws CertPathValidatorException {
+      if (isRevoked(certificate)) {
+        throw new CertPathValidatorException(
+            ((X509Certificate) certificate).getSubjectX500Principal() + " is revoked");
+      }
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.rangelog.runtime.netty;
+
+import io.rangelog.runtime.HostAndPort;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Revocation lists in the CA file, on loopback sockets. */
+class RevocationTest {
+  private static final String OPENED = "opened";
+  private static final String NEW_CERTIFICATE =
+      "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=%1$s"
+          + " -keyout %1$s.key -out %1$s.pem";
+
+  @TempDir private Path directory;
+  private final List<Node> nodes = new ArrayList<>();
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+
+  @BeforeEach
+  void createAuthority() throws Exception {
+    runOpenSsl(String.format(NEW_CERTIFICATE, "ca"));
+    Files.writeString(directory.resolve("index"), "");
+    Files.writeString(
+        directory.resolve("ca.cnf"), "[ca]\ndefault_ca=ca\ndatabase=index\ndefault_md=sha256\n");
+  }
+
+  @AfterEach
+  void closeNodes() {
+    nodes.forEach(node -> node.runtime.close());
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  @Test
+  void reloadEndsAndRefusesOnlyTheConnectionsOfTheRevokedCertificate() throws Exception {
+    Node broker = new Node("broker");
+    Node revoked = new Node("revoked");
+    Node other = new Node("other");
+    Events inbound = revoked.connectTo(broker);
+    Events outbound = broker.connectTo(revoked);
+    Events kept = other.connectTo(broker);
+    for (Events events : List.of(inbound, outbound, kept)) {
+      assertThat(events.takeEvent()).isEqualTo(OPENED);
+    }
+
+    revokeCertificate("revoked");
+    broker.tls.replaceCertificates(createContext("broker"));
+
+    assertThat(inbound.takeEvent()).startsWith("closed");
+    assertThat(outbound.takeEvent()).startsWith("closed");
+    assertThat(revoked.connectTo(broker).takeEvent()).startsWith("closed");
+    assertThat(broker.connectTo(revoked).takeEvent()).contains("TLS_FAILED", "is revoked");
+    assertThat(broker.connectTo(other).takeEvent()).isEqualTo(OPENED);
+    assertThat(kept.queue()).isEmpty();
+    assertThatThrownBy(() -> createContext("revoked")).hasMessageContaining("is revoked");
+  }
+
+  @Test
+  void incompleteListIsAnError() throws Exception {
+    Path caFile = directory.resolve("ca.pem");
+    Files.writeString(caFile, "-----BEGIN X509 CRL-----\nMIIB", StandardOpenOption.APPEND);
+
+    assertThatThrownBy(() -> TlsContext.createForClient(caFile))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(caFile.toString());
+  }
+
+  /** The list's next update is overdue, which must neither void it nor refuse other brokers. */
+  private void revokeCertificate(String name) throws Exception {
+    String command = "ca -config ca.cnf -cert ca.pem -keyfile ca.key ";
+    runOpenSsl(command + "-revoke " + name + ".pem");
+    runOpenSsl(
+        command + "-gencrl -crl_lastupdate 200101000000Z -crl_nextupdate 200102000000Z -out crl");
+    Files.write(
+        directory.resolve("ca.pem"),
+        Files.readAllBytes(directory.resolve("crl")),
+        StandardOpenOption.APPEND);
+  }
+
+  private TlsContext createContext(String name) {
+    return TlsContext.createForBroker(
+        directory.resolve(name + ".pem"),
+        directory.resolve(name + ".key"),
+        directory.resolve("ca.pem"),
+        HostAndPort.parse("127.0.0.1:1"));
+  }
+
+  private void runOpenSsl(String arguments) throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(("openssl " + arguments).split(" ", -1));
+    assertThat(builder.directory(directory.toFile()).start().waitFor()).as(arguments).isZero();
+  }
+
+  private final class Node {
+    private final TlsContext tls;
+    private final NettyRuntime runtime;
+    private final EventLoop loop;
+    private final String address;
+
+    Node(String name) throws Exception {
+      runOpenSsl(
+          String.format(NEW_CERTIFICATE, name)
+              + " -CA ca.pem -CAkey ca.key -addext subjectAltName=IP:127.0.0.1");
+      tls = createContext(name);
+      runtime = new NettyRuntime(name, fatalErrors::add, tls, ClientLimits.createDefault());
+      loop = runtime.createLoop("loop");
+      try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        address = "127.0.0.1:" + probe.getLocalPort();
+      }
+      runtime
+          .getNetwork()
+          .listen(address, hello -> new Network.Accept(loop, connection -> new Events()));
+      nodes.add(this);
+    }
+
+    Events connectTo(Node target) {
+      Events events = new Events();
+      Hello hello = Hello.newBuilder().setKind(ConnectionKind.PEER_TRANSFER).build();
+      loop.execute(() -> runtime.getNetwork().connect(loop, target.address, hello, events));
+      return events;
+    }
+  }
+
+  private record Events(BlockingQueue<String> queue) implements ConnectionHandler {
+    Events() {
+      this(new LinkedBlockingQueue<>());
+    }
+
+    String takeEvent() throws InterruptedException {
+      return String.valueOf(queue.poll(30, TimeUnit.SECONDS));
+    }
+
+    @Override
+    public void onOpen() {
+      queue.add(OPENED);
+    }
+
+    @Override
+    public void onFrame(FrameType type, byte[] payload) {}
+
+    @Override
+    public void onClose(Failure failure) {
+      queue.add("closed: " + failure);
+    }
+  }
+}
