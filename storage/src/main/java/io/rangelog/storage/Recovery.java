@@ -1,5 +1,6 @@
 package io.rangelog.storage;
 
+import io.rangelog.runtime.UnreadableFileException;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.Disk;
@@ -53,6 +54,8 @@ final class Recovery {
   private final List<String> problems = new ArrayList<>();
 
   private final List<String> damagedStateLogNames = new ArrayList<>();
+  private final List<CompactStream> streamsWithLongerFiles = new ArrayList<>();
+  private boolean hasExtendedStream;
 
   /** The recovered state, all of it durable. */
   record Result(
@@ -98,7 +101,7 @@ final class Recovery {
   }
 
   private boolean isIntact() {
-    return problems.isEmpty() && replay.listIncompleteStreams().isEmpty();
+    return problems.isEmpty() && replay.listIncompleteStreams().isEmpty() && !hasExtendedStream;
   }
 
   private Result readState(Map<Long, BlockBoundary> firstGapsByStreamId) throws IOException {
@@ -122,6 +125,7 @@ final class Recovery {
       problems.add(log.countLostGroups() + " groups of the write-ahead log are damaged");
     }
     log.replay(replay::replayRecord, state.getStateFiles()::onWritesLost);
+    rescanLongerFiles();
     readGapMarkers();
     state.getFlusher().checkPartialSectors();
     replay
@@ -176,7 +180,36 @@ final class Recovery {
       if (fileSizes[i] < stream.getSizeBytes()) {
         boolean fileExists = Collections.binarySearch(existingNames, names.get(i)) >= 0;
         replay.salvageTruncatedStream(stream.createCatalogEntry(), fileExists);
+      } else if (stream.isDamaged() && fileSizes[i] > stream.getSizeBytes()) {
+        streamsWithLongerFiles.add(stream);
       }
+    }
+  }
+
+  /** An earlier start has shortened these streams, and an operator may have put their files back. */
+  private void rescanLongerFiles() throws IOException {
+    for (CompactStream checkpointed : streamsWithLongerFiles) {
+      StoredStream stream = streams.getStream(checkpointed.getStreamId());
+      // Otherwise the log has deleted the stream, or explains the longer file.
+      if (stream != null && stream.getSizeBytes() == checkpointed.getSizeBytes()) {
+        rescanFile(stream);
+      }
+    }
+  }
+
+  private void rescanFile(StoredStream stream) throws IOException {
+    try {
+      StoredStream extended = streams.extendFromFile(stream);
+      if (extended != null) {
+        LOGGER.info(
+            "{} has regained {} bytes",
+            stream.getDataFileName(),
+            extended.getSizeBytes() - stream.getSizeBytes());
+        state.markChanged(extended);
+        hasExtendedStream = true;
+      }
+    } catch (UnreadableFileException e) {
+      LOGGER.warn("Ignoring the bytes after the end of a damaged stream: {}", e.getMessage());
     }
   }
 

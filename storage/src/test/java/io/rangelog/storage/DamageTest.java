@@ -154,6 +154,35 @@ final class DamageTest {
     fixture.assertStreamEquals(1, blocks);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700})
+  void dataFileThatIsPutBackAfterItsTruncationIsWholeAgain(int remainingBytes) throws IOException {
+    List<Block> blocks = fixture.writeStream(1, 10, 100);
+    fixture.waitForCheckpoint();
+    String name = fixture.listFiles(FIRST_DATA_FILE).getFirst();
+    ByteBuffer original = ByteBuffer.allocate((int) fixture.disk.getFileSizeBytes(name));
+    try (DiskFile file = openFile(name)) {
+      file.read(original, 0);
+    }
+    fixture.disk.truncateFile(name, remainingBytes);
+    fixture.restart();
+    assertThat(fixture.readStream(1)).hasSizeLessThan(blocks.size());
+
+    try (DiskFile file = openFile(name)) {
+      file.write(original.clear(), 0);
+    }
+    fixture.restart();
+
+    fixture.assertStreamEquals(1, blocks);
+    fixture.restartAfterPowerLoss();
+    fixture.assertStreamEquals(1, blocks);
+  }
+
+  private DiskFile openFile(String name) throws IOException {
+    Disk disk = fixture.disk.mount(fixture.dataLoop, fixture.fatalErrors::add);
+    return disk.open(name, Disk.OpenMode.EXISTING);
+  }
+
   @Test
   void salvagedFileThatReplayRestoresToItsCatalogSizeIsSynced() {
     List<Block> blocks = fixture.writeStream(1, 10, 100);

@@ -74,6 +74,10 @@ public final class CompactStream {
     return sizeBytes;
   }
 
+  public boolean isDamaged() {
+    return damaged;
+  }
+
   long getLastPosition() {
     return lastPosition;
   }

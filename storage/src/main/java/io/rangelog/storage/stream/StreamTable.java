@@ -157,6 +157,15 @@ public final class StreamTable {
     return putStream(recoveryReader.salvageBlocks(start));
   }
 
+  /**
+   * Extends a damaged stream by the intact blocks that follow it in its data file, during recovery.
+   * Returns the stream's replacement, or null if there are none.
+   */
+  public @Nullable StoredStream extendFromFile(StoredStream stream) throws IOException {
+    CatalogEntry extended = recoveryReader.salvageBlocks(stream.createCatalogEntry());
+    return extended.getSizeBytes() > stream.getSizeBytes() ? putStream(extended) : null;
+  }
+
   /** Extends a stream to {@code end} during recovery, with whatever bytes its data file has. */
   public void appendGap(StoredStream stream, BlockBoundary end, long lastRecordPosition)
       throws IOException {
