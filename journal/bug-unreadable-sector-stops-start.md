@@ -19,6 +19,9 @@ no group is missing or incomplete, `LogReadErrors` lets recovery ignore the othe
 
 The request uses the connection kind `PEER_REQUESTS`, since a broker has a certificate but no token.
 
+Where no peer can confirm a copy, the runbook had a `dd` command. That overwrote a readable sector too, ignored a running broker and hard links, and left no gap marker.
+`broker erase-sectors` runs the broker's own erasure instead (`EraseSectorsCommandTest`).
+
 **Options that were rejected.** A count of failed starts is no evidence. Salvaging at once and merging the sector's contents later would demand an accepted
 loss whenever a majority, or a sole broker, had a transient error.
 

@@ -2,7 +2,6 @@ package io.rangelog.storage;
 
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
-import io.rangelog.runtime.UnreadableFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,21 +17,25 @@ public final class UnreadableRange {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnreadableRange.class);
 
   private final Disk disk;
-  private final UnreadableFileException failure;
+  private final String fileName;
+  private final long offsetBytes;
+  private final int sizeBytes;
   private final ByteBuffer sector;
 
-  public UnreadableRange(Disk disk, UnreadableFileException failure) {
+  public UnreadableRange(Disk disk, String fileName, long offsetBytes, int sizeBytes) {
     this.disk = disk;
-    this.failure = failure;
+    this.fileName = fileName;
+    this.offsetBytes = offsetBytes;
+    this.sizeBytes = sizeBytes;
     this.sector = disk.allocateBuffer(disk.getAlignmentBytes());
   }
 
   /** Reads the range again, and returns the offsets of the sectors that still fail. */
   public List<Long> listUnreadableOffsets() throws IOException {
     List<Long> offsets = new ArrayList<>();
-    try (DiskFile file = disk.open(failure.getFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
-      long startOffset = failure.getOffsetBytes() - failure.getOffsetBytes() % sector.capacity();
-      long endOffset = failure.getOffsetBytes() + failure.getSizeBytes();
+    try (DiskFile file = disk.open(fileName, Disk.OpenMode.EXISTING_DIRECT)) {
+      long startOffset = offsetBytes - offsetBytes % sector.capacity();
+      long endOffset = offsetBytes + sizeBytes;
       for (long offset = startOffset; offset < endOffset; offset += sector.capacity()) {
         if (!Sectors.tryRead(file, sector.clear(), offset)) {
           offsets.add(offset);
@@ -44,21 +47,20 @@ public final class UnreadableRange {
 
   /**
    * Overwrites the sectors that still fail with zeros, which the next recovery handles like any
-   * damage. The caller must know that other disks hold their data.
+   * damage. Other disks must hold their data, or an operator must have given it up.
    *
+   * @return the offsets of the erased sectors
    * @throws IOException also if a sector is unreadable after its write
    */
-  public void eraseSectors() throws IOException {
-    String fileName = failure.getFileName();
+  public List<Long> eraseSectors() throws IOException {
     List<Long> offsets = listUnreadableOffsets();
     if (offsets.isEmpty()) {
-      return;
+      return offsets;
     }
     if (disk.isShared(fileName)) {
       throw new IOException(
           fileName
-              + " is unreadable, and a repair would change its other hard link; delete that link",
-          failure);
+              + " is unreadable, and a repair would change its other hard link; delete that link");
     }
     LOGGER.error(
         "Overwriting the unreadable sectors at offsets {} of {} with zeros", offsets, fileName);
@@ -74,5 +76,6 @@ public final class UnreadableRange {
         file.read(sector.clear(), offset);
       }
     }
+    return offsets;
   }
 }

@@ -25,11 +25,11 @@ final class UnreadableSectorTest {
     fixture.appendBlock(1, blocks, 1);
     fixture.syncWrites();
     fixture.disk.makeSectorUnreadable(fileName, checkpointedBytes - 1);
-    Throwable failure = catchThrowable(fixture::restart).getCause();
+    var failure = (UnreadableFileException) catchThrowable(fixture::restart).getCause();
 
     new UnreadableRange(
             fixture.disk.mount(fixture.dataLoop, fixture.fatalErrors::add),
-            (UnreadableFileException) failure)
+            failure.getFileName(), failure.getOffsetBytes(), failure.getSizeBytes())
         .eraseSectors();
 
     for (int startCount = 0; startCount < 2; startCount++) {

@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class UnreadableRangeResolver {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnreadableRangeResolver.class);
   private static final long RETRY_DELAY_NANOS = 3_000_000_000L;
+  private static final String ERASURE_ADVICE =
+      "If the error is permanent, `rangelog broker erase-sectors` gives those sectors up";
 
   private final ClusterConfig config;
   private final EventLoop loop;
@@ -47,14 +49,14 @@ public final class UnreadableRangeResolver {
     this.loop = loop;
     this.network = network;
     this.failure = failure;
-    this.range = new UnreadableRange(disk, failure);
+    this.range = new UnreadableRange(disk, failure.getFileName(), failure.getOffsetBytes(), failure.getSizeBytes());
     this.queue = disk.createQueue("unreadable");
     this.peerAddresses =
         config.seeds().stream().filter(seed -> !seed.equals(config.advertisedAddress())).toList();
     if (peerAddresses.isEmpty()) {
       throw new IOException(
           ("%s. The unreadable sectors at offsets %s are kept, because the seeds name no other"
-                  + " broker that could confirm a copy of their data")
+                  + " broker that could confirm a copy of their data. " + ERASURE_ADVICE)
               .formatted(failure.getMessage(), range.listUnreadableOffsets()),
           failure);
     }
@@ -99,7 +101,7 @@ public final class UnreadableRangeResolver {
             return;
           }
           LOGGER.warn(
-              "Keeping the unreadable sectors at offsets {} of {}, because {} confirms no copy: {}",
+              "Keeping the unreadable sectors at offsets {} of {}, because {} confirms no copy: {}. Start the other brokers. " + ERASURE_ADVICE,
               offsets,
               failure.getFileName(),
               address,

@@ -39,7 +39,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "broker",
     description = "Runs a broker, or takes one out of service.",
-    subcommands = RunCommand.class)
+    subcommands = {RunCommand.class, EraseSectorsCommand.class})
 public final class BrokerCommand {
   /** Differs from the exit codes of failures, so that a script can tell "no" from "unknown". */
   private static final int NOT_SAFE_EXIT_CODE = 3;
