@@ -29,6 +29,7 @@ A barrier alone would have refused the tester's reads, but not answered them: th
 unavailable range stop the reads of all others. Their leader could then return with a slow clock, and the consumer skipped its records without an error. The cursor now
 marks its position as an unconfirmed time, and each consumer of such a cursor requests barriers until those keys answer (`StartTimeCheck`). It fails with `INVALID_ARGUMENT` if they are behind.
 `TIMEOUT` would invite a retry, which succeeds once the slow clock has passed the time. A group's cursor has no such mark, so its start or reset by time waits for all keys.
+A cursor that is merged from several start times at first had only its latest checked. Each key is now compared with its own time (`StartInOutageTest#mergedCursorFails…`).
 
 ## Tests
 

@@ -28,11 +28,10 @@ public final class StartTimeCheck {
   private final BarrierRequester barriers;
   private final ResolvedStart start;
   private final ConsumerHandle consumer;
-  private final long position;
   private IntervalSet uncheckedKeys;
 
-  /** Stays true if the coordinator's clock steps back. */
-  private boolean hasTimePassed;
+  /** Stays if the coordinator's clock steps back. */
+  private long maxClockNanos;
 
   public StartTimeCheck(
       ControlClient control,
@@ -43,7 +42,6 @@ public final class StartTimeCheck {
     this.barriers = barriers;
     this.start = start;
     this.consumer = consumer;
-    this.position = start.cursor().getLatestTimePosition();
     this.uncheckedKeys = start.cursor().getKeysAtTime();
   }
 
@@ -60,19 +58,34 @@ public final class StartTimeCheck {
   }
 
   private void requestBarriers(Routes routes) {
-    hasTimePassed |= routes.getClockNanos() - position >= MIN_AGE_NANOS;
-    if (hasTimePassed) {
+    maxClockNanos = Math.max(maxClockNanos, routes.getClockNanos());
+    IntervalSet keys =
+        start
+            .cursor()
+            .positions()
+            .findIntervals(position -> maxClockNanos - position >= MIN_AGE_NANOS)
+            .intersect(uncheckedKeys);
+    if (!keys.isEmpty()) {
       barriers.resolvePartialLine(
-          routes, uncheckedKeys, BARRIER_TIMEOUT_NANOS, this::checkLine, this::retryAfterTimeout);
+          routes, keys, BARRIER_TIMEOUT_NANOS, this::checkLine, this::retryAfterTimeout);
     }
   }
 
+  /** A merged cursor has several start times, so each key is compared with its own. */
   private void checkLine(IntervalMap<Long> line) {
-    if (line.isEmpty() || PositionLines.findMinPosition(line) >= position) {
-      uncheckedKeys = uncheckedKeys.subtract(PositionLines.getKeys(line));
-      checkKeys();
-      return;
+    for (IntervalMap.Entry<Long> reached : line.getEntries()) {
+      for (IntervalMap.Entry<Long> time : start.cursor().positions().getEntries(reached.interval())) {
+        if (reached.value() < time.value()) {
+          failConsumer(time.value(), reached.value());
+          return;
+        }
+      }
     }
+    uncheckedKeys = uncheckedKeys.subtract(PositionLines.getKeys(line));
+    checkKeys();
+  }
+
+  private void failConsumer(long position, long reachedPosition) {
     consumer.failAfterFetchedRecords(
         new RangelogException(
             ErrorCode.INVALID_ARGUMENT,
@@ -81,7 +94,7 @@ public final class StartTimeCheck {
                     + " but a leader's clock is behind, and its append times have only reached %s",
                 start.topicName(),
                 Instant.ofEpochSecond(0, position).plusNanos(1),
-                Instant.ofEpochSecond(0, PositionLines.findMinPosition(line)))));
+                Instant.ofEpochSecond(0, reachedPosition))));
   }
 
   /** The consumer's own requests get every other error too. */

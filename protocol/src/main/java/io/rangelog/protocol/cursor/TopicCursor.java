@@ -62,11 +62,9 @@ public record TopicCursor(
     return timePositions.isEmpty() ? 0 : timePositions.get(0);
   }
 
-  /** Returns the keys that have not advanced from the latest of the {@link #timePositions}. */
+  /** Returns the keys that have not advanced from one of the {@link #timePositions}. */
   public IntervalSet getKeysAtTime() {
-    return timePositions.isEmpty()
-        ? IntervalSet.EMPTY
-        : findKeysAt(positions, getLatestTimePosition());
+    return positions.findIntervals(Set.copyOf(timePositions)::contains);
   }
 
   /** Sets {@link #timePositions} for a cursor whose keys are all at one start time. */
@@ -164,10 +162,6 @@ public record TopicCursor(
         .distinct()
         .sorted(Comparator.reverseOrder())
         .toList();
-  }
-
-  private static IntervalSet findKeysAt(IntervalMap<Long> line, long expectedPosition) {
-    return line.findIntervals(position -> position == expectedPosition);
   }
 
   private TopicCursor restrictTo(HashInterval interval) {

@@ -85,6 +85,23 @@ class StartInOutageTest {
   }
 
   @Test
+  void mergedCursorFailsIfTheKeysOfItsEarlierTimeReturnWithSlowClocks() {
+    Cursor earlier = run.await(client.resolveCursorAsync(topic, stopUpperKeys()));
+    Instant tomorrow =
+        Instant.ofEpochSecond(0, host.getProcess().getWallClockNanos()).plus(Duration.ofDays(1));
+    Cursor later = run.await(client.resolveCursorAsync(topic, StartPosition.at(tomorrow)));
+    Consumer consumer =
+        createConsumer(
+            StartPosition.after(earlier.merge(later.split(2).getFirst())));
+    stepAllClocks(Duration.ofMinutes(-5));
+    run.runFor(Duration.ofSeconds(5));
+
+    produceToUpperKeys();
+
+    assertThatThrownBy(consumer::pollNow).hasMessageContainingAll("INVALID_ARGUMENT", "behind");
+  }
+
+  @Test
   void startByTimeServesItsUnavailableKeysWhenTheyReturn() {
     Consumer consumer = createConsumer(stopUpperKeys());
 
