@@ -15,5 +15,5 @@ Independent model testers showed these on real processes. No fix was tried, and 
 | Commit | Seeds | Failures |
 |---|---|---|
 | `dabc360e` | 8,238 from 28,000,001 | 28001214 is a send that a budget of 118 spans refuses. |
-| `80b54f0e` | 10,000 from 29,000,001 | In 29001159, a start by time is refused amid overlapping clock steps. In 29004146, a send gets `NOT_STORED`. Neither cause is established. |
+| `80b54f0e` | 10,000 from 29,000,001 | In 29001159, a start by time is refused amid overlapping clock steps. In 29004146, a send gets `NOT_STORED`. Both were [faults of the checkers](bug-checkers-reject-documented-refusals.md). |
 | `80b54f0e` | 2,000 loss runs from 30,200,001 | In 30200470 and 30201046, a reader skips a record. The checker attributes that to [an open bug](bug-discarded-records-return.md). |

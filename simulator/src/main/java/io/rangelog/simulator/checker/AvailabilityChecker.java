@@ -71,6 +71,9 @@ public final class AvailabilityChecker {
     for (SentRecord record : records) {
       long sendNanos = record.getFirstSendNanos();
       SentRecord previous = previousByKey.put(record.getKey(), record);
+      if (isRefusedBehindOutage(record, records)) {
+        continue;
+      }
       long limitNanos;
       if (previous != null
           && completionNanos.applyAsLong(previous) < sendNanos
@@ -94,6 +97,21 @@ public final class AvailabilityChecker {
       }
       checkedDuringFaultCount += findImpairments(sendNanos, sendNanos).isEmpty() ? 0 : 1;
     }
+  }
+
+  /**
+   * Each send that waits for an unavailable key leaves a gap in the producer's sequences, and an
+   * exhausted span budget then refuses its other keys. The waiting send is checked like any other.
+   */
+  private static boolean isRefusedBehindOutage(SentRecord record, List<SentRecord> records) {
+    long sendNanos = record.getFirstSendNanos();
+    return record.isRefusedForSpans()
+        && records.stream()
+            .flatMap(other -> other.getSends().stream())
+            .anyMatch(
+                send ->
+                    send.startNanos() < sendNanos - UNTOUCHED_DEADLINE_NANOS
+                        && send.endNanos() > sendNanos);
   }
 
   /** Returns whether the stream of {@code previous} stays healthy and keeps the key. */

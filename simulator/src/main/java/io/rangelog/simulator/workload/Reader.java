@@ -112,8 +112,12 @@ final class Reader implements Application {
         : 0;
   }
 
-  void handleExpiry(SliceWorker.Context current) {
-    current.read().markExpired(current.session().getNowNanos());
+  /** Ends a read whose cursor has expired, or whose start time a slow clock has made ambiguous. */
+  void handleFailure(SliceWorker.Context current, Throwable failure) {
+    if (!isRefusedForClockStep(current.read(), failure, "a leader's clock is behind")) {
+      ClientSession.requireCode(failure, ErrorCode.CURSOR_EXPIRED);
+      current.read().markExpired(current.session().getNowNanos());
+    }
     closeWorkers();
     context = null;
     if (stage == Stage.DRAINING) {
@@ -155,10 +159,7 @@ final class Reader implements Application {
           startGeneration(createContext(session, read, new SavedState(cursor)));
         },
         failure -> {
-          if (start instanceof Read.AtTime
-              && history.getMaxClockLeadNanos() > TimeUnit.SECONDS.toNanos(1)
-              && failure.toString().contains("clocks have been ahead")
-              && ClientSession.hasCode(failure, ErrorCode.INVALID_ARGUMENT)) {
+          if (isRefusedForClockStep(read, failure, "clocks have been ahead")) {
             // Append times that are ahead cannot answer a time.
             startRead(session);
           } else {
@@ -166,6 +167,13 @@ final class Reader implements Application {
             resolveStart(session, read, start);
           }
         });
+  }
+
+  private boolean isRefusedForClockStep(Read read, Throwable failure, String expectedCause) {
+    return read.getStart() instanceof Read.AtTime
+        && history.getMaxClockLeadNanos() > TimeUnit.SECONDS.toNanos(1)
+        && failure.toString().contains(expectedCause)
+        && ClientSession.hasCode(failure, ErrorCode.INVALID_ARGUMENT);
   }
 
   private Read.Start drawStart(ClientSession session) {

@@ -5,7 +5,6 @@ import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
-import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.client.StartPosition;
@@ -99,8 +98,7 @@ final class SliceWorker {
       context.reader().startGeneration(context);
       return;
     } catch (RangelogException e) {
-      ClientSession.requireCode(e, ErrorCode.CURSOR_EXPIRED);
-      context.reader().handleExpiry(context);
+      context.reader().handleFailure(context, e);
       return;
     }
     processBatch(batch);
