@@ -16,8 +16,10 @@ The command took every wait for a disk to mean that another command would follow
 - A successful command returns and prints the brokers that are still awaited, with a warning not to resend.
 - The `error` of a `history` row names the stopped brokers from the start. They join `commandsIfLost` only once no listed disk can return, because
   the command would retire a healthy disk that the return of any replica makes irrelevant. The row no longer lists a disk whose loss is accepted.
+- `DATA_LOST` and `topic describe` used to show a loss as soon as it was committed, while its keys still had their old leader. They now wait for the recovery that replaces it, so a resend after any
+  visible loss is safe. Meanwhile `Locate` names the lost run's stream, which no replica serves. Failing the whole request would have stopped the consumer's other keys.
 
-**Tests.** In `DestroyedCopiesTest`: `lastAcceptanceFailsWhileAnUnrelatedBrokerIsDown`, `earlierAcceptancesNameTheReplicasThatAreStillAwaited` and `acceptanceOutlastsAChangeOfCoordinator`.
+**Tests.** In `DestroyedCopiesTest`: `retryIsStoredAsSoonAsTheLossIsReported`, `lastAcceptanceFailsWhileAnUnrelatedBrokerIsDown`, `earlierAcceptancesNameTheReplicasThatAreStillAwaited` and `acceptanceOutlastsAChangeOfCoordinator`.
 
 **Cost.** If the stopped broker is destroyed too, and nothing else awaits it, the command for the last replica fails after 20 s. The command for that broker then ends the wait.
 

@@ -22,11 +22,15 @@ another replica has lost writes. Otherwise it was never acknowledged, and seed 2
 A shard that lost the log entry of such a loss kept the filler without its lost run, and so passed the records silently. The rebuild
 ([bug-forgotten-topics.md](bug-forgotten-topics.md)) now takes the lost runs from the copies' closures.
 
+A gap of more than 8 MiB still lost the suffix, because one filler had to replace it. The search now runs to the end of the file, and the gap gets the fewest fillers that fit.
+Each but the last takes one position, so every copy with that gap writes the same bytes. While it waits for an acceptance, a copy repeats the search at each retry, up to 10 s apart.
+
 ## Test
 
 `DestroyedCopiesTest#closedStreamLosesOnlyABlockThatIsDamagedInItsLastCopy`, which also repairs the copy and reads it without its first holder.
 `DestroyedCopiesTest#openStreamLosesOnlyABlockThatIsDamagedInItsLastCopy` lost 11 of 20 records before the second fix.
 `MetadataRebuildTest#lossOfADamagedBlockIsStillReportedAfterItsLogEntryIsLost` shows the third.
+`DestroyedCopiesTest#intactRecordsAfterMebibytesOfDamageSurviveTheAcceptance` has gaps of 7, 9 and 17 MiB.
 
 ## Cost
 
@@ -35,8 +39,6 @@ The keys of a damaged open stream now wait until every broker has been searched 
 
 ## What remains
 
-A gap of more than 8 MiB still loses the suffix, because one filler block must replace it.
-`DestroyedCopiesTest#intactRecordsAfterNineMebibytesOfDamageSurviveTheAcceptance` is expected to fail, and the same test passes with 7 MiB.
 A kept suffix is on one disk until repair has copied it, and may end with
 unacknowledged records. `DiskChecker` reports that closure if a random run draws it while two of the stream's disks are not declared lost (seed 24000213 at b338c3d7).
 Consumers can read the suffix in that time, but [retries wait](bug-retry-acknowledged-on-one-copy.md).

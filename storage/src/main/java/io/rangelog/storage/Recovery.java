@@ -1,9 +1,9 @@
 package io.rangelog.storage;
 
-import io.rangelog.runtime.UnreadableFileException;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Messages;
 import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.storage.proto.CatalogEntry;
 import io.rangelog.storage.proto.FileExtent;
 import io.rangelog.storage.proto.Manifest;
@@ -186,7 +186,9 @@ final class Recovery {
     }
   }
 
-  /** An earlier start has shortened these streams, and an operator may have put their files back. */
+  /**
+   * An earlier start has shortened these streams, and an operator may have put their files back.
+   */
   private void rescanLongerFiles() throws IOException {
     for (CompactStream checkpointed : streamsWithLongerFiles) {
       StoredStream stream = streams.getStream(checkpointed.getStreamId());

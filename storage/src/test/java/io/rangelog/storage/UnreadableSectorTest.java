@@ -29,7 +29,9 @@ final class UnreadableSectorTest {
 
     new UnreadableRange(
             fixture.disk.mount(fixture.dataLoop, fixture.fatalErrors::add),
-            failure.getFileName(), failure.getOffsetBytes(), failure.getSizeBytes())
+            failure.getFileName(),
+            failure.getOffsetBytes(),
+            failure.getSizeBytes())
         .eraseSectors();
 
     for (int startCount = 0; startCount < 2; startCount++) {

@@ -49,14 +49,17 @@ public final class UnreadableRangeResolver {
     this.loop = loop;
     this.network = network;
     this.failure = failure;
-    this.range = new UnreadableRange(disk, failure.getFileName(), failure.getOffsetBytes(), failure.getSizeBytes());
+    this.range =
+        new UnreadableRange(
+            disk, failure.getFileName(), failure.getOffsetBytes(), failure.getSizeBytes());
     this.queue = disk.createQueue("unreadable");
     this.peerAddresses =
         config.seeds().stream().filter(seed -> !seed.equals(config.advertisedAddress())).toList();
     if (peerAddresses.isEmpty()) {
       throw new IOException(
           ("%s. The unreadable sectors at offsets %s are kept, because the seeds name no other"
-                  + " broker that could confirm a copy of their data. " + ERASURE_ADVICE)
+                  + " broker that could confirm a copy of their data. "
+                  + ERASURE_ADVICE)
               .formatted(failure.getMessage(), range.listUnreadableOffsets()),
           failure);
     }
@@ -101,7 +104,8 @@ public final class UnreadableRangeResolver {
             return;
           }
           LOGGER.warn(
-              "Keeping the unreadable sectors at offsets {} of {}, because {} confirms no copy: {}. Start the other brokers. " + ERASURE_ADVICE,
+              "Keeping the unreadable sectors at offsets {} of {}, because {} confirms no copy: {}. Start the other brokers. "
+                  + ERASURE_ADVICE,
               offsets,
               failure.getFileName(),
               address,

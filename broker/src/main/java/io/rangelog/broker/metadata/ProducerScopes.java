@@ -31,6 +31,19 @@ public final class ProducerScopes {
         .toList();
   }
 
+  /**
+   * Returns whether a leader may still answer DUPLICATE for a record of {@code interval} that was
+   * lost after {@code position}. Clients must not learn of that loss yet, or they would resend it.
+   */
+  public boolean isLossPending(HashInterval interval, long position) {
+    return changes.stream()
+        .anyMatch(
+            change ->
+                change.getState() == ScopeChange.State.PENDING
+                    && change.getLossPosition() <= position
+                    && getInterval(change).overlaps(interval));
+  }
+
   /** Returns the changes that are in force, for each part of {@code interval} that has any. */
   public List<IntervalMap.Entry<List<ScopeChange>>> getChanges(HashInterval interval) {
     IntervalMap<List<ScopeChange>> changesByHash = new IntervalMap<>();

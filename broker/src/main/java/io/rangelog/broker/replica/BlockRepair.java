@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Heals one copy in place: verifies it from a suspected boundary to its end, and overwrites each
  * damaged block with the same block from any other replica. Nothing is deleted, so copies that are
  * damaged at different offsets heal each other, also within one block. One step is in progress at a
- * time. Blocks whose loss was accepted are replaced by a filler block.
+ * time. Blocks whose loss was accepted are replaced by filler blocks.
  */
 final class BlockRepair {
   private static final long MIN_RETRY_DELAY_NANOS = 2 * DataPlaneConfig.TICK_NANOS;
@@ -46,6 +46,9 @@ final class BlockRepair {
    * fetches the blocks that follow them, until that sector can be written whole.
    */
   private List<Block> pendingBlocks = List.of();
+
+  /** The rest of a gap that is being filled, which spares a search for each filler. */
+  private GapFinder.@Nullable Gap unfilledGap;
 
   private boolean stepRunning;
 
@@ -186,23 +189,22 @@ final class BlockRepair {
       overwriteBlocks(blocks);
       return;
     }
-    new GapFinder(replica, storage, getFetchStart(), this::fillGapIfLost).startSearch();
+    if (unfilledGap != null && unfilledGap.start().equals(getFetchStart())) {
+      fillGapIfLost(Optional.of(unfilledGap));
+    } else {
+      new GapFinder(replica, storage, getFetchStart(), this::fillGapIfLost).startSearch();
+    }
   }
 
   private void fillGapIfLost(Optional<GapFinder.Gap> found) {
     GapFinder.Gap gap = found.orElse(null);
-    if (gap == null || !replica.isGivenUp(getFetchStart().position(), gap.lastPosition())) {
-      reportMissingSource(gap == null ? 0 : gap.lastPosition());
+    if (gap == null || !replica.isGivenUp(gap.start().position(), gap.end().position())) {
+      reportMissingSource(gap == null ? 0 : gap.end().position());
       return;
     }
-    overwriteBlocks(
-        List.of(
-            Block.createFiller(
-                replica.getStreamId(),
-                getFetchStart().position(),
-                gap.lastPosition(),
-                gap.lastRecordPosition(),
-                gap.sizeBytes())));
+    Block filler = gap.createFirstFiller(replica.getStreamId());
+    unfilledGap = gap.skipFiller(filler);
+    overwriteBlocks(List.of(filler));
   }
 
   private void reportMissingSource(long newResumePosition) {

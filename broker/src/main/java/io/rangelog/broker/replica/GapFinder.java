@@ -5,13 +5,40 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.Storage;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the first intact block after damaged ones, whose own headers may be unreliable. */
 final class GapFinder {
-  /** Damaged blocks, which end at {@code lastPosition} and which one filler block can replace. */
-  record Gap(int sizeBytes, long lastPosition, long lastRecordPosition) {}
+  /** Damaged blocks, which an intact one follows at {@code end}. */
+  record Gap(BlockBoundary start, BlockBoundary end, long lastRecordPosition) {
+    /**
+     * Returns the first of the fewest fillers that replace the gap. Each but the last takes one
+     * position, so they need no more positions than the damaged blocks had.
+     */
+    Block createFirstFiller(long streamId) {
+      long sizeBytes = end.offsetBytes() - start.offsetBytes();
+      long lastPosition = end.position();
+      if (sizeBytes > Block.MAX_BYTES) {
+        sizeBytes = Math.min(Block.MAX_BYTES, sizeBytes - Block.MIN_FILLER_BYTES);
+        lastPosition = start.position() + 1;
+      }
+      return Block.createFiller(
+          streamId,
+          start.position(),
+          lastPosition,
+          Math.min(lastPosition, lastRecordPosition),
+          Math.toIntExact(sizeBytes));
+    }
+
+    /** Returns what {@code filler} leaves of the gap, or null. */
+    @Nullable Gap skipFiller(Block filler) {
+      BlockBoundary next = start.skipBlocks(List.of(filler), Long.MAX_VALUE);
+      return next.equals(end) ? null : new Gap(next, end, lastRecordPosition);
+    }
+  }
 
   private final StreamReplica replica;
   private final Storage storage;
@@ -36,26 +63,24 @@ final class GapFinder {
     searchFrom(Block.MIN_FILLER_BYTES);
   }
 
-  private void searchFrom(int gapBytes) {
+  private void searchFrom(long gapBytes) {
     storage.readUnverifiedBlock(
         replica.getStreamId(), start.offsetBytes() + gapBytes, bytes -> onRead(gapBytes, bytes));
   }
 
-  private void onRead(int gapBytes, byte[] bytes) {
+  private void onRead(long gapBytes, byte[] bytes) {
     if (replica.isDeleted()) {
       return;
     }
-    if (bytes.length < Block.HEADER_BYTES || gapBytes > Block.MAX_BYTES) {
+    if (bytes.length < Block.HEADER_BYTES) {
       callback.accept(Optional.empty());
       return;
     }
-    if (isIntactSuccessor(bytes)) {
+    if (isIntactSuccessor(gapBytes, bytes)) {
       Block next = Block.wrap(bytes, 0);
-      long lastPosition = next.getPreviousPosition();
-      callback.accept(
-          Optional.of(
-              new Gap(
-                  gapBytes, lastPosition, Math.min(lastPosition, next.getLastRecordPosition()))));
+      BlockBoundary end =
+          new BlockBoundary(start.offsetBytes() + gapBytes, next.getPreviousPosition());
+      callback.accept(Optional.of(new Gap(start, end, next.getLastRecordPosition())));
       return;
     }
     int index = 1;
@@ -66,11 +91,12 @@ final class GapFinder {
     searchFrom(gapBytes + index);
   }
 
-  private boolean isIntactSuccessor(byte[] bytes) {
+  private boolean isIntactSuccessor(long gapBytes, byte[] bytes) {
     try {
       Block block = Block.read(new WireReader(bytes));
       return block.getStreamId() == replica.getStreamId()
-          && block.getPreviousPosition() > start.position();
+          && block.getPreviousPosition()
+              >= start.position() + Math.ceilDiv(gapBytes, Block.MAX_BYTES);
     } catch (MalformedDataException e) {
       return false;
     }

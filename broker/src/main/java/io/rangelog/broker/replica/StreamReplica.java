@@ -374,6 +374,10 @@ public final class StreamReplica {
           .setLineageId(lineage.getId());
     } else {
       status
+          .setOnlyLags(
+              !isComplete()
+                  && !metadata.getDamaged()
+                  && !context.storage().getLineage().isRolledBack())
           .setLastPosition(position)
           .setSizeBytes(lastRecordPosition > getEndPosition() ? 0 : recordSizeBytes)
           .setIdleNanos(context.loop().getMonotonicNanos() - lastRecordNanos);

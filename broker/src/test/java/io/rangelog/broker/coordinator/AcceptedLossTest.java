@@ -2,7 +2,6 @@ package io.rangelog.broker.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -10,7 +9,6 @@ import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
-import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.List;
@@ -44,7 +42,6 @@ class AcceptedLossTest {
     assertThat(cluster.getTopic().getLostRuns()).isEmpty();
 
     cluster.brokers.get(4).declareLost(/* acceptDataLoss= */ true);
-    acceptKnownDamage();
     cluster.runForSeconds(5);
 
     assertThat(cluster.getTopic().getLostRuns())
@@ -85,8 +82,6 @@ class AcceptedLossTest {
     listedIds.forEach(brokerId -> acceptLoss(cluster.brokers.get(brokerId)));
     unlisted.restart();
     cluster.runForSeconds(30);
-    acceptKnownDamage();
-    cluster.runForSeconds(5);
 
     assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).endPosition())
         .isEqualTo(survivingPosition);
@@ -159,18 +154,6 @@ class AcceptedLossTest {
 
     assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).replicas())
         .isEqualTo(stream.getReplicas());
-  }
-
-  /** Adds the damage IDs that health reports, as {@code declare-lost --accept-data-loss} does. */
-  private void acceptKnownDamage() {
-    LossDeclarations.Builder added = LossDeclarations.newBuilder();
-    cluster
-        .executeRequest(ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance()))
-        .getHealth()
-        .getFindingsList()
-        .forEach(finding -> added.addAllAcceptedDamageIds(finding.getWait().getDamageIdsList()));
-    cluster.losses = cluster.losses.addDeclarations(added.build());
-    cluster.publishGossip();
   }
 
   private static void acceptLoss(FakeBroker broker) {

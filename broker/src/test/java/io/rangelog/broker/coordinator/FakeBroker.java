@@ -410,6 +410,7 @@ final class FakeBroker {
 
   private static ReplicaStatus.Builder createStatus(Copy copy, ReplicaStatus.State state) {
     return ReplicaStatus.newBuilder()
+        .setOnlyLags(state == ReplicaStatus.State.INCOMPLETE && !copy.damaged)
         .setStreamId(copy.descriptor.getStreamId())
         .setReplicaListVersion(copy.descriptor.getReplicaListVersion())
         .setTopicId(copy.descriptor.getTopicId())

@@ -48,8 +48,7 @@ final class EraseSectorsCommand implements Callable<Integer> {
     }
     PrintWriter log = Objects.requireNonNull(command).commandLine().getErr();
     // The disk locks the directory, so this fails while a broker runs on it.
-    try (FileDisk disk =
-        new FileDisk(file.toAbsolutePath().getParent(), Duration.ZERO, log::println)) {
+    try (FileDisk disk = new FileDisk(file.resolveSibling(""), Duration.ZERO, log::println)) {
       for (long offset : offsets) {
         log.println(eraseSector(disk, file.getFileName().toString(), offset));
       }

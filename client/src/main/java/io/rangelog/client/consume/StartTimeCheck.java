@@ -74,7 +74,8 @@ public final class StartTimeCheck {
   /** A merged cursor has several start times, so each key is compared with its own. */
   private void checkLine(IntervalMap<Long> line) {
     for (IntervalMap.Entry<Long> reached : line.getEntries()) {
-      for (IntervalMap.Entry<Long> time : start.cursor().positions().getEntries(reached.interval())) {
+      for (IntervalMap.Entry<Long> time :
+          start.cursor().positions().getEntries(reached.interval())) {
         if (reached.value() < time.value()) {
           failConsumer(time.value(), reached.value());
           return;

@@ -42,7 +42,8 @@ final class CaFile {
       Set<TrustAnchor> anchors = new HashSet<>();
       Matcher matcher = PEM_OBJECT.matcher(TextFiles.readText(file, "CA file " + file));
       while (matcher.find()) {
-        InputStream pem = new ByteArrayInputStream(matcher.group().getBytes(StandardCharsets.UTF_8));
+        InputStream pem =
+            new ByteArrayInputStream(matcher.group().getBytes(StandardCharsets.UTF_8));
         if (matcher.group(1).endsWith("CRL")) {
           revocationLists.add(factory.generateCRL(pem));
         } else {

@@ -1,9 +1,5 @@
 package io.rangelog.runtime.netty;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.List;
-import java.security.cert.Certificate;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -17,10 +13,14 @@ import io.netty.handler.ssl.SslProvider;
 import io.rangelog.runtime.HostAndPort;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +36,8 @@ public final class TlsContext {
   /** A resumed session skips the check of the certificate, which would hide its expiry. */
   private static final long SESSION_TIMEOUT_SECONDS = 1;
 
-  private record Contexts(SslContext connecting, @Nullable SslContext listening, @Nullable CaFile ca) {}
+  private record Contexts(
+      SslContext connecting, @Nullable SslContext listening, @Nullable CaFile ca) {}
 
   private volatile Contexts contexts;
 
@@ -102,8 +103,10 @@ public final class TlsContext {
     return context;
   }
 
-  /** Makes new connections use the certificates of {@code source}. Open ones continue, unless
-   * their peer's certificate is now revoked. */
+  /**
+   * Makes new connections use the certificates of {@code source}. Open ones continue, unless their
+   * peer's certificate is now revoked.
+   */
   public void replaceCertificates(TlsContext source) {
     contexts = source.contexts;
     peerChainsByChannel.forEach(this::closeIfRevoked);

@@ -1,6 +1,5 @@
 package io.rangelog.runtime.netty;
 
-import io.rangelog.runtime.HostAndPort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.Network;
 import java.io.IOException;
 import java.net.InetAddress;

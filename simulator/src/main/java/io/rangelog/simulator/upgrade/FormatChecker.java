@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.proto.DiscoveryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.LocalMembership;
 import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
@@ -40,6 +41,7 @@ final class FormatChecker implements FrameObserver {
           "rangelog.GetRoutes." + GetRoutes.NEEDS_CURRENT_TIMELINE_FIELD_NUMBER,
           "rangelog.DiskWait." + DiskWait.NEEDS_RESTORE_FIELD_NUMBER,
           "rangelog.ClusterStatus.Shard." + ClusterStatus.Shard.NEEDS_RESTORE_FIELD_NUMBER,
+          ReplicaStatus.getDescriptor().getFullName() + "." + ReplicaStatus.ONLY_LAGS_FIELD_NUMBER,
           "rangelog.cluster.ClusterState." + ClusterState.PREPARED_FEATURE_VERSION_FIELD_NUMBER,
           "rangelog.Routes." + Routes.PREDECESSORS_FIELD_NUMBER,
           "rangelog.cluster.LeaderMessage." + LeaderMessage.PREPARED_STATE_VERSION_FIELD_NUMBER,

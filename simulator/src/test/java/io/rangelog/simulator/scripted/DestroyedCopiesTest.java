@@ -1,6 +1,7 @@
 package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.client.Admin;
@@ -167,6 +168,26 @@ class DestroyedCopiesTest {
     acceptLosses(List.of(holder.getBrokerId()));
     assertThat(readSequences()).endsWith(DATA_LOST);
     assertThat(listAwaitedBrokerIds()).isEmpty();
+  }
+
+  @Test
+  void acceptanceCoversALastCopyThatOnlyLagsAndReturnsAfterIt() {
+    startCluster(1);
+    handOffTopic(replicaIds);
+    sendRecord(0);
+    scheduler.runFor(Duration.ofSeconds(1).toNanos());
+    BrokerHost holder = cluster.getBroker(replicaIds.getLast());
+    holder.crash();
+    sendRecord(1);
+    handOffTopic(survivorIds);
+    replicaIds.subList(0, 2).forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    acceptLosses(replicaIds.subList(0, 2));
+
+    holder.start();
+    scheduler.runFor(Duration.ofSeconds(10).toNanos());
+
+    assertThat(listAwaitedBrokerIds()).isEmpty();
+    assertThat(readSequences()).containsExactly(0, DATA_LOST);
   }
 
   /** Destroys two replicas, and restarts the third with a flipped bit in a middle block. */
@@ -337,19 +358,10 @@ class DestroyedCopiesTest {
     assertThat(readSequences()).containsExactly(DATA_LOST, 1, 0);
   }
 
-  @Test
-  void intactRecordsAfterSevenMebibytesOfDamageSurviveTheAcceptance() {
-    int lastSequence = acceptLossOfDamagedBytes(7 << 20);
-
-    assertThat(readSequences()).startsWith(0, DATA_LOST).endsWith(lastSequence);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bug-damaged-block-discards-suffix.md",
-      withExceptions = AssertionError.class)
-  void intactRecordsAfterNineMebibytesOfDamageSurviveTheAcceptance() {
-    int lastSequence = acceptLossOfDamagedBytes(9 << 20);
+  @ParameterizedTest
+  @ValueSource(ints = {7, 9, 17})
+  void intactRecordsAfterMebibytesOfDamageSurviveTheAcceptance(int damagedMebibytes) {
+    int lastSequence = acceptLossOfDamagedBytes(damagedMebibytes << 20);
 
     assertThat(readSequences()).startsWith(0, DATA_LOST).endsWith(lastSequence);
   }
@@ -422,6 +434,50 @@ class DestroyedCopiesTest {
     unrelated.start();
 
     assertThat(awaitResult(retry)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryIsStoredAsSoonAsTheLossIsReported(boolean isReportedByDescription) {
+    destroyClosedStream(1);
+    // The coordinator would fence its own broker without a frame.
+    var shard = awaitResult(client.getAdmin().getClusterStatusAsync()).getShards(0);
+    List<Integer> ownerIds =
+        shard.getMemberBrokerIdsList().stream()
+            .filter(brokerId -> brokerId != shard.getCoordinatorBrokerId())
+            .limit(3)
+            .toList();
+    handOffTopic(ownerIds);
+    sendRecord(2);
+    FrameRules rules = new FrameRules(network);
+    FrameRules.Rule fences = rules.hold(Frames.hasCommand(StreamCommand::hasFence));
+    FrameRules.Rule relayedFences =
+        rules.hold(
+            Frames.hasType(FrameType.PEER_CONTROL)
+                .and(Frames.isTo(ownerIds.get(0)).or(Frames.isTo(ownerIds.get(1))))
+                .and(_ -> fences.hasMatched()));
+    declareLosses(replicaIds.subList(0, 2));
+    var _ =
+        client.getAdmin().declareBrokerLostAsync(replicaIds.getLast(), /* acceptDataLoss= */ true);
+    assertThat(scheduler.runUntil(fences::hasMatched, Duration.ofSeconds(10).toNanos())).isTrue();
+    scheduler.schedule(Duration.ofSeconds(2).toNanos(), fences::release);
+    scheduler.schedule(Duration.ofSeconds(2).toNanos(), relayedFences::release);
+
+    if (isReportedByDescription) {
+      assertThat(IntStream.range(0, 100_000).anyMatch(_ -> countLostRuns() > 0)).isTrue();
+    } else {
+      Consumer consumer = createConsumer(StartPosition.earliest());
+      CompletableFuture<Boolean> ready = new CompletableFuture<>();
+      consumer.notifyWhenReady(() -> ready.complete(true));
+      awaitResult(ready);
+      assertThatThrownBy(consumer::pollNow).isInstanceOf(DataLostException.class);
+    }
+
+    assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
+  }
+
+  private int countLostRuns() {
+    return awaitResult(client.getAdmin().describeTopicAsync(TOPIC_NAME, false)).getLostRunsCount();
   }
 
   @Test

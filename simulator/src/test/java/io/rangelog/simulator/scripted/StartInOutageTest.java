@@ -91,8 +91,7 @@ class StartInOutageTest {
         Instant.ofEpochSecond(0, host.getProcess().getWallClockNanos()).plus(Duration.ofDays(1));
     Cursor later = run.await(client.resolveCursorAsync(topic, StartPosition.at(tomorrow)));
     Consumer consumer =
-        createConsumer(
-            StartPosition.after(earlier.merge(later.split(2).getFirst())));
+        createConsumer(StartPosition.after(earlier.merge(later.split(2).getFirst())));
     stepAllClocks(Duration.ofMinutes(-5));
     run.runFor(Duration.ofSeconds(5));
 

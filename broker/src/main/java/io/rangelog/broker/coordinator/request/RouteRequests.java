@@ -155,8 +155,12 @@ public final class RouteRequests {
       HashInterval interval = HashInterval.fromProto(requested.getInterval());
       for (IntervalMap.Entry<Location> entry : topic.locate(interval, requested.getPosition())) {
         Location location = entry.value();
+        // No replica serves a lost run, so the consumer of a pending one locates it again.
+        boolean isLost =
+            location.lost()
+                && !topic.getProducerScopes().isLossPending(entry.interval(), location.position());
         if (!location.expired()
-            && !location.lost()
+            && !isLost
             && streamIndexes.putIfAbsent(location.streamId(), streamIndexes.size()) == null) {
           Optional<String> damage = archiveRoutes.findDamage(location.streamId());
           if (damage.isPresent()) {
@@ -173,7 +177,7 @@ public final class RouteRequests {
                 .setPosition(location.position())
                 .setStreamIndex(streamIndexes.getOrDefault(location.streamId(), 0))
                 .setExpired(location.expired())
-                .setLost(location.lost()));
+                .setLost(isLost));
       }
       if (response.getLocationsCount() > MAX_LOCATION_COUNT) {
         return Responses.createFailure(

@@ -85,6 +85,8 @@ public final class TopicDescriber {
     List<Run> lostRuns = topic.getLostRuns();
     lostRuns.stream()
         .skip(Math.max(0, lostRuns.size() - MAX_CLOSED_STREAM_COUNT))
+        .filter(
+            run -> !topic.getProducerScopes().isLossPending(run.interval(), run.startPosition()))
         .forEach(run -> state.addLostRuns(describeLostRun(topic, run)));
     if (includeRanges) {
       long sizeBytes = 0;

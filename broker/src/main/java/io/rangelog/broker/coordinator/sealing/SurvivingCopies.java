@@ -136,6 +136,11 @@ public final class SurvivingCopies {
         .orElse(0);
   }
 
+  /** Returns whether no copy that has replied is known to have lost blocks that it once held. */
+  boolean doSurvivorsOnlyLag() {
+    return listSurvivors().stream().map(this::getStatus).allMatch(ReplicaStatus::getOnlyLags);
+  }
+
   /** Returns the lowest position after which a copy that ends at a damaged block resumes, or 0. */
   long getResumePosition() {
     long endPosition = getEndPosition();

@@ -220,11 +220,13 @@ public final class TruncationDriver {
   }
 
   /**
-   * The acceptance of other disks covers a surviving copy only if it was known to be short then.
+   * The acceptance of a lost disk covers the blocks that only it held. A survivor that has lost
+   * blocks itself is covered only if it was known to be short then.
    */
   private boolean isShortCopyAccepted(ClosedStream stream, long endPosition) {
     DeclaredLosses losses = services.brokers().getLosses();
-    return stream.replicas().stream().allMatch(services.brokers()::isLossAccepted)
+    return (stream.replicas().stream().anyMatch(services.brokers()::isLossAccepted)
+            && getCopiesOrEmpty(stream).doSurvivorsOnlyLag())
         || losses.isKnownDamage(computeDamageId(stream))
         || losses.isKnownDamage(DeclaredLosses.computeOpenDamageId(stream.streamId(), endPosition));
   }
