@@ -70,6 +70,7 @@ final class FormatChecker implements FrameObserver {
           FrameType.TRANSFER_REQUEST, "rangelog.TransferRequest",
           FrameType.TRANSFER_RESPONSE, "rangelog.TransferResponse");
 
+  private static final ByteString GROUP_MAGIC = ByteString.fromHex("00475250");
   private static final int GROUP_VERSION_OFFSET = 4;
   private static final int GROUP_HEADER_BYTES = 9;
   private static final int MAX_GROUP_VERSION = 2;
@@ -147,7 +148,7 @@ final class FormatChecker implements FrameObserver {
       return;
     }
     int offset = 0;
-    if (!data.isEmpty() && data.byteAt(0) == 0 && data.byteAt(1) != 0) {
+    if (data.startsWith(GROUP_MAGIC)) {
       if (data.byteAt(GROUP_VERSION_OFFSET) > MAX_GROUP_VERSION) {
         throw new Violation(Property.COMPATIBILITY, "%s has a new group format", logName);
       }
