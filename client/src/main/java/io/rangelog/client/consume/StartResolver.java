@@ -157,7 +157,8 @@ public final class StartResolver {
       }
       return !diverges;
     }
-    onFailure.accept(CursorMismatch.createException("the " + role, cursor, topicName, routes));
+    TopicOrigins origins = TopicOrigins.fromRoutes(routes);
+    onFailure.accept(new RangelogException(origins.selectErrorCode(cursor, topicName), "the %s belongs to %s".formatted(role, origins.describeTopic(cursor, topicName))));
     return false;
   }
 

@@ -258,12 +258,10 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   private IntervalMap<Long> decodeLine(Checkpoint checkpoint) {
     TopicCursor cursor = CursorCodec.decode(checkpoint.cursor().toBytes());
     if (cursor.topicId() != group.topicId()) {
-      boolean hasSameName = cursor.topicNameHash() == TopicCursor.hashTopicName(group.topic());
       throw new RangelogException(
-          hasSameName ? ErrorCode.CURSOR_TOPIC_DELETED : ErrorCode.CURSOR_WRONG_TOPIC,
-          String.format(
-              "the checkpoint store has a cursor of topic ID %016x for %s, expected %016x; reset the group, or delete its checkpoints",
-              cursor.topicId(), group, group.topicId()));
+          group.origins().selectErrorCode(cursor, group.topic()),
+          "the checkpoint store of %s has a cursor of %s; reset the group, or delete its checkpoints"
+              .formatted(group, group.origins().describeTopic(cursor, group.topic())));
     }
     if (cursor.timeline().divergesFrom(assignment.timeline())) {
       throw StartResolver.createDivergedError(group.topic());

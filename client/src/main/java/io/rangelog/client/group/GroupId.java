@@ -1,5 +1,6 @@
 package io.rangelog.client.group;
 
+import io.rangelog.client.consume.TopicOrigins;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
@@ -13,7 +14,11 @@ import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 
 /** Identifies a group, and converts between its lines, cursors and messages. */
-record GroupId(String topic, long topicId, String name) {
+record GroupId(String topic, long topicId, String name, TopicOrigins origins) {
+  GroupId(String topic, long topicId, String name) {
+    this(topic, topicId, name, TopicOrigins.UNKNOWN);
+  }
+
   static IntervalMap<Long> decodeLine(ByteString cursor) {
     return cursor.isEmpty()
         ? new IntervalMap<>()

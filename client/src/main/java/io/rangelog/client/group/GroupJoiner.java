@@ -1,5 +1,6 @@
 package io.rangelog.client.group;
 
+import io.rangelog.client.consume.TopicOrigins;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupConsumer;
@@ -52,7 +53,7 @@ public final class GroupJoiner {
                 .setTopicName(topic)
                 .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
             response -> {
-              GroupId group = new GroupId(topic, response.getRoutes().getTopicId(), name);
+              GroupId group = new GroupId(topic, response.getRoutes().getTopicId(), name, TopicOrigins.fromRoutes(response.getRoutes()));
               startWorker(group, options, null, future);
             },
             future::completeExceptionally);

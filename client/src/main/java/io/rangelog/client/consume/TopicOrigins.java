@@ -1,0 +1,40 @@
+package io.rangelog.client.consume;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.Routes;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+/**
+ * Tells from which topic a cursor is, if its topic ID is not the expected one.
+ *
+ * @param predecessorIds the deleted topics of the same name, or null if some may be unknown
+ */
+public record TopicOrigins(@Nullable List<Long> predecessorIds) {
+  public static final TopicOrigins UNKNOWN = new TopicOrigins(null);
+
+  public static TopicOrigins fromRoutes(Routes routes) {
+    return routes.hasPredecessors() ? new TopicOrigins(routes.getPredecessors().getTopicIdsList()) : UNKNOWN;
+  }
+
+  public ErrorCode selectErrorCode(TopicCursor cursor, String topicName) {
+    return hasName(cursor, topicName) && (predecessorIds == null || predecessorIds.contains(cursor.topicId()))
+        ? ErrorCode.CURSOR_TOPIC_DELETED
+        : ErrorCode.CURSOR_WRONG_TOPIC;
+  }
+
+  public String describeTopic(TopicCursor cursor, String topicName) {
+    if (!hasName(cursor, topicName)) {
+      return "a topic other than '%s'".formatted(topicName);
+    }
+    String origin =
+        predecessorIds == null
+            ? "another cluster's or an earlier"
+            : predecessorIds.contains(cursor.topicId()) ? "an earlier" : "another cluster's";
+    return "%s topic named '%s', whose ID is %016x".formatted(origin, topicName, cursor.topicId());
+  }
+
+  private static boolean hasName(TopicCursor cursor, String topicName) {
+    return cursor.topicNameHash() == TopicCursor.hashTopicName(topicName);
+  }
+}
