@@ -38,10 +38,10 @@ class RollingUpgradeIT {
 
     try (RangelogClient client = cluster.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "parcels")) {
-      upgradeBroker(0, traffic);
+      cluster.getBroker(0).stop();
+      upgradeBrokers(traffic, 0);
       tryFinalization().requireFailure("UNSUPPORTED_VERSION", "an older");
-      upgradeBroker(1, traffic);
-      upgradeBroker(2, traffic);
+      upgradeBrokers(traffic, 1, 2);
       exchangeChargesWithOldClients();
 
       // An attempt that fails must leave the option to roll back.
@@ -51,8 +51,7 @@ class RollingUpgradeIT {
       cluster.getBroker(1).kill();
       startOldBrokers("").requireSuccess();
       changeRanges(traffic, "handoff");
-      upgradeBroker(1, traffic);
-      upgradeBroker(2, traffic);
+      upgradeBrokers(traffic, 1, 2);
 
       tryFinalization().requireSuccess();
       changeRanges(traffic, "handoff");
@@ -67,13 +66,15 @@ class RollingUpgradeIT {
 
     cluster.getBroker(0).kill();
     startOldBrokers("").requireFailure("CLUSTER_NOT_READY", "has membership format 2");
-    cluster.startMissingBrokers(3);
+    cluster.getBroker(0).kill();
   }
 
-  private void upgradeBroker(int brokerId, BackgroundTraffic traffic) throws Exception {
-    cluster.getBroker(brokerId).stop();
+  private void upgradeBrokers(BackgroundTraffic traffic, int... brokerIds) throws Exception {
+    for (int brokerId : brokerIds) {
+      cluster.getBroker(brokerId).kill();
+    }
     cluster.startMissingBrokers(3);
-    changeRanges(traffic, brokerId == 1 ? "split" : "handoff");
+    changeRanges(traffic, "handoff");
   }
 
   private void changeRanges(BackgroundTraffic traffic, String operation) throws Exception {

@@ -158,7 +158,10 @@ public final class StartResolver {
       return !diverges;
     }
     TopicOrigins origins = TopicOrigins.fromRoutes(routes);
-    onFailure.accept(new RangelogException(origins.selectErrorCode(cursor, topicName), "the %s belongs to %s".formatted(role, origins.describeTopic(cursor, topicName))));
+    onFailure.accept(
+        new RangelogException(
+            origins.selectErrorCode(cursor, topicName),
+            "the %s belongs to %s".formatted(role, origins.describeTopic(cursor, topicName))));
     return false;
   }
 

@@ -3,8 +3,9 @@ package io.rangelog.client.consume;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.Routes;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Tells from which topic a cursor is, if its topic ID is not the expected one.
  *
@@ -14,11 +15,14 @@ public record TopicOrigins(@Nullable List<Long> predecessorIds) {
   public static final TopicOrigins UNKNOWN = new TopicOrigins(null);
 
   public static TopicOrigins fromRoutes(Routes routes) {
-    return routes.hasPredecessors() ? new TopicOrigins(routes.getPredecessors().getTopicIdsList()) : UNKNOWN;
+    return routes.hasPredecessors()
+        ? new TopicOrigins(routes.getPredecessors().getTopicIdsList())
+        : UNKNOWN;
   }
 
   public ErrorCode selectErrorCode(TopicCursor cursor, String topicName) {
-    return hasName(cursor, topicName) && (predecessorIds == null || predecessorIds.contains(cursor.topicId()))
+    return hasName(cursor, topicName)
+            && (predecessorIds == null || predecessorIds.contains(cursor.topicId()))
         ? ErrorCode.CURSOR_TOPIC_DELETED
         : ErrorCode.CURSOR_WRONG_TOPIC;
   }

@@ -1,10 +1,10 @@
 package io.rangelog.client.group;
 
-import io.rangelog.client.consume.TopicOrigins;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.consume.TopicOrigins;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;

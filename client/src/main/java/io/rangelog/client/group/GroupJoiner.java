@@ -1,6 +1,5 @@
 package io.rangelog.client.group;
 
-import io.rangelog.client.consume.TopicOrigins;
 import com.google.protobuf.ByteString;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupConsumer;
@@ -9,6 +8,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.consume.MovableConsumer;
 import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.client.consume.TopicOrigins;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.PositionLines;
@@ -53,7 +53,12 @@ public final class GroupJoiner {
                 .setTopicName(topic)
                 .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
             response -> {
-              GroupId group = new GroupId(topic, response.getRoutes().getTopicId(), name, TopicOrigins.fromRoutes(response.getRoutes()));
+              GroupId group =
+                  new GroupId(
+                      topic,
+                      response.getRoutes().getTopicId(),
+                      name,
+                      TopicOrigins.fromRoutes(response.getRoutes()));
               startWorker(group, options, null, future);
             },
             future::completeExceptionally);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Checkpoint;
+import io.rangelog.client.consume.TopicOrigins;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CheckpointClaimTest {
-  private static final GroupId GROUP = new GroupId("topic", 1, "group");
+  private static final GroupId GROUP =
+      new GroupId("topic", 1, "group", new TopicOrigins(List.of(2L)));
   private static final HashInterval LOWER = HashInterval.ALL.getLowerHalf();
   private static final HashInterval UPPER = HashInterval.ALL.getUpperHalf();
   private static final long CLUSTER_POSITION = 50;
@@ -80,6 +82,17 @@ class CheckpointClaimTest {
 
     assertThatThrownBy(() -> createClaim(2, UPPER).apply(List.of(stale)))
         .hasMessageStartingWith("CURSOR_TOPIC_DELETED");
+  }
+
+  @Test
+  void checkpointOfAnotherClusterIsAnotherError() {
+    Checkpoint foreign =
+        new Checkpoint(
+            1, new GroupId("topic", 3, "group").toCursor(createLine(LOWER, 10), Timeline.INITIAL));
+
+    assertThatThrownBy(() -> createClaim(2, UPPER).apply(List.of(foreign)))
+        .hasMessageStartingWith("CURSOR_WRONG_TOPIC")
+        .hasMessageContaining("another cluster's topic");
   }
 
   @Test
