@@ -19,4 +19,4 @@ Closed streams do not count, because repair can take hours and one copy serves.
 **The state directory.** Readiness does not help if all containers restart at once and lose their state. A broker therefore refuses a state directory that is shorter-lived than its data,
 or inside it. The type of the file system cannot reveal an ephemeral volume on a real disk, such as an `emptyDir`. `cluster up` keeps the state beside each broker's data if the default would be refused.
 
-**Tests.** `ReadinessTest`, `RestartHealthTest`, `StateDirectoryTest` and `BrokerProcessIT`.
+**Tests.** `ReadinessTest`, `RestartHealthTest`, `StateDirectoryTest` and `BrokerProcessIT`. Every random run also requires the check to pass on all brokers after its faults.

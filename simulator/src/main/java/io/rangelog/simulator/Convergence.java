@@ -84,6 +84,7 @@ record Convergence(
             Stream.concat(
                     redundancy.findMissingCopies().stream(), redundancy.findRackDeficits().stream())
                 .toList());
+    waitUntilEmpty("readiness", redundancy::findUnreadyBrokers);
   }
 
   /** Describes, for each running read, the first acknowledged record that it lacks. */

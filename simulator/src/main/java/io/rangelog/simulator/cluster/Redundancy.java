@@ -1,5 +1,7 @@
 package io.rangelog.simulator.cluster;
 
+import io.rangelog.broker.Broker;
+import io.rangelog.broker.cluster.CatchUpCheck;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -9,6 +11,7 @@ import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.StreamModel;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +23,27 @@ public final class Redundancy {
   private final SimulatedCluster cluster;
   private final ClusterModel model;
   private final int shardCount;
+  private final Map<Broker, CatchUpCheck> catchUpChecks = new HashMap<>();
 
   public Redundancy(SimulatedCluster cluster, ClusterModel model, int shardCount) {
     this.cluster = cluster;
     this.model = model;
     this.shardCount = shardCount;
+  }
+
+  /** Describes each running process that would not become ready if it had just started. */
+  public List<String> findUnreadyBrokers() {
+    List<String> obstacles = new ArrayList<>();
+    for (BrokerHost host : cluster.getBrokers()) {
+      RunningBroker running = host.getRunningBroker();
+      if (running != null) {
+        catchUpChecks
+            .computeIfAbsent(running.broker(), broker -> broker.createProbe().startCatchUpCheck())
+            .findObstacle()
+            .ifPresent(obstacle -> obstacles.add(host.getHost() + ": " + obstacle));
+      }
+    }
+    return obstacles;
   }
 
   /** Describes each broker that does not serve, and each missing copy of a stream or group. */
