@@ -10,9 +10,7 @@ import io.rangelog.runtime.MemoryBudgets;
  * @param objectBytes of compressed row groups
  */
 public record ArchiveSizes(int pageBytes, int rowGroupBytes, int objectBytes) {
-  /** Returns 16 MiB row groups and objects, or less on a heap below the default. */
-  public static ArchiveSizes createDefault() {
-    int rowGroupBytes = (int) Math.min(16 << 20, MemoryBudgets.createDefault().getBaseBytes() / 32);
+  public static ArchiveSizes createForRowGroups(int rowGroupBytes) {
     return new ArchiveSizes(64 << 10, rowGroupBytes, rowGroupBytes);
   }
 }

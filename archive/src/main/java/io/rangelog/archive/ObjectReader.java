@@ -1,9 +1,10 @@
 package io.rangelog.archive;
 
+import io.rangelog.protocol.WireReader;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.rangelog.archive.proto.Extent;
 import io.rangelog.protocol.MalformedDataException;
@@ -28,25 +29,21 @@ final class ObjectReader {
   final class FetchedExtents {
     private final TreeMap<Integer, byte[]> rangesByOffset = new TreeMap<>();
 
-    List<byte[]> decompressExtents(List<Extent> extents) {
-      try (ZstdDecompressCtx decompressor = new ZstdDecompressCtx()) {
-        return extents.stream().map(extent -> decompressExtent(decompressor, extent)).toList();
+    /** Decompresses into {@code buffer}, or into a new array if that is too small. */
+    WireReader decompressExtent(Extent extent, byte[] buffer) {
+      Map.Entry<Integer, byte[]> range = requireNonNull(rangesByOffset.floorEntry(extent.getOffsetBytes()));
+      int offset = extent.getOffsetBytes() - range.getKey();
+      checkChecksum(range.getValue(), offset, extent.getSizeBytes(), extent.getChecksum());
+      int sizeBytes = FormatChecks.checkSize(extent.getUncompressedBytes(), "extent");
+      byte[] bytes = buffer.length < sizeBytes ? new byte[sizeBytes] : buffer;
+      try {
+        FormatChecks.checkFormat(
+            Zstd.decompressByteArray(bytes, 0, sizeBytes, range.getValue(), offset, extent.getSizeBytes()) == sizeBytes,
+            "zstd frame is shorter than its extent");
       } catch (ZstdException e) {
         throw new MalformedDataException("object " + key + " has an invalid zstd frame", e);
       }
-    }
-
-    private byte[] decompressExtent(ZstdDecompressCtx decompressor, Extent extent) {
-      Map.Entry<Integer, byte[]> range =
-          requireNonNull(rangesByOffset.floorEntry(extent.getOffsetBytes()));
-      int offset = extent.getOffsetBytes() - range.getKey();
-      checkChecksum(range.getValue(), offset, extent.getSizeBytes(), extent.getChecksum());
-      byte[] bytes = new byte[FormatChecks.checkSize(extent.getUncompressedBytes(), "extent")];
-      int sizeBytes =
-          decompressor.decompressByteArray(
-              bytes, 0, bytes.length, range.getValue(), offset, extent.getSizeBytes());
-      FormatChecks.checkFormat(sizeBytes == bytes.length, "zstd frame is shorter than its extent");
-      return bytes;
+      return new WireReader(bytes, 0, sizeBytes);
     }
   }
 
@@ -82,9 +79,8 @@ final class ObjectReader {
   }
 
   CompletableFuture<byte[]> readExtent(Extent extent) {
-    List<Extent> extents = List.of(extent);
-    return fetchExtents(extents)
-        .thenApply(fetched -> fetched.decompressExtents(extents).getFirst());
+    return fetchExtents(List.of(extent))
+        .thenApply(fetched -> fetched.decompressExtent(extent, new byte[0]).getArray());
   }
 
   /** Sends the requests for all {@code extents} at once. */

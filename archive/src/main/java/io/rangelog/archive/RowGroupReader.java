@@ -1,5 +1,6 @@
 package io.rangelog.archive;
 
+import java.util.Arrays;
 import io.rangelog.archive.proto.Extent;
 import io.rangelog.archive.proto.PageIndex;
 import io.rangelog.archive.proto.RowGroupEntry;
@@ -109,23 +110,21 @@ final class RowGroupReader {
   private static Rows decodePages(
       List<PageIndex.Page> pages, ObjectReader.FetchedExtents fetched, IntervalSet intervals) {
     Rows rows = new Rows(pages.stream().mapToInt(PageIndex.Page::getRowCount).sum());
+    WireReader[] columns = new WireReader[ParquetBuilder.COLUMN_NAMES.size()];
+    Arrays.fill(columns, new WireReader(EMPTY));
     for (PageIndex.Page page : pages) {
-      decodePage(
-          page,
-          fetched.decompressExtents(page.getColumnsList()),
-          intersectPage(page, intervals),
-          rows);
+      Arrays.setAll(columns, column -> fetched.decompressExtent(page.getColumns(column), columns[column].getArray()));
+      decodePage(page, columns, intersectPage(page, intervals), rows);
     }
     return rows;
   }
 
-  private static void decodePage(
-      PageIndex.Page page, List<byte[]> columns, IntervalSet intervals, Rows rows) {
-    WireReader positions = new WireReader(columns.get(0));
-    WireReader keys = new WireReader(columns.get(1));
-    WireReader values = new WireReader(columns.get(2));
-    WireReader headers = new WireReader(columns.get(3));
-    WireWriter records = new WireWriter(columns.stream().mapToInt(column -> column.length).sum());
+  private static void decodePage(PageIndex.Page page, WireReader[] columns, IntervalSet intervals, Rows rows) {
+    WireReader positions = columns[0];
+    WireReader keys = columns[1];
+    WireReader values = columns[2];
+    WireReader headers = columns[3];
+    WireWriter records = new WireWriter(keys.getRemaining() + values.getRemaining() + headers.getRemaining());
     HashInterval pageInterval = getInterval(page);
     for (int row = 0; row < page.getRowCount(); row++) {
       long position = positions.readLong();

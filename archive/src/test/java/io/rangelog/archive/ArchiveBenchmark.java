@@ -26,7 +26,7 @@ class ArchiveBenchmark {
   @Test
   void measureFormat() {
     List<Block> blocks = ParcelBlocks.buildBlocks(RECORD_COUNT, PARCEL_COUNT);
-    ArchiveSizes defaults = ArchiveSizes.createDefault();
+    ArchiveSizes defaults = ArchiveSizes.createForRowGroups(16 << 20);
     ArchiveSizes sizes =
         new ArchiveSizes(
             Integer.getInteger("pageBytes", defaults.pageBytes()),

@@ -1,5 +1,8 @@
 package io.rangelog.archive;
 
+import io.rangelog.runtime.file.DirectoryObjectStore;
+import io.rangelog.runtime.ObjectStore;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -153,6 +156,24 @@ class ArchiveFormatTest {
     }
   }
 
+  /** The resources were written by release 0.3.0, and must never be regenerated. */
+  @Test
+  void readsObjectsOfFormatVersion1() throws IOException {
+    ObjectStore resources = new DirectoryObjectStore(Path.of("src/test/resources/version-1"));
+    for (String key : resources.listKeys("")) {
+      fixture.store.putObject(key, resources.getObject(key));
+    }
+    List<Block> blocks = ParcelBlocks.buildBlocks(400, 1_000_000);
+    ArchiveReader reader = fixture.openStream("stream");
+
+    assertThat(listRecords(fixture.readBlocks(reader), IntervalSet.ALL, 0)).isEqualTo(listRecords(blocks, IntervalSet.ALL, 0));
+    for (Block block : blocks) {
+      for (int i = 0; i < block.getRecordCount(); i++) {
+        assertThat(fixture.readKey(reader, block.getKeyHash(i))).isNotEmpty();
+      }
+    }
+  }
+
   @Test
   void missingObjectGivesAnError() {
     ArchiveReader reader =
@@ -204,7 +225,7 @@ class ArchiveFormatTest {
   @Test
   void meetsTargetsForSizeSliceAndKey() {
     List<Block> blocks = ParcelBlocks.buildBlocks(120_000, 1_000_000);
-    ArchiveReader reader = fixture.uploadBlocks("stream", blocks, ArchiveSizes.createDefault());
+    ArchiveReader reader = fixture.uploadBlocks("stream", blocks, ArchiveSizes.createForRowGroups(16 << 20));
     long archivedBytes = ArchiveFixture.getArchivedBytes(reader);
     assertThat(archivedBytes)
         .isLessThan(blocks.stream().mapToLong(Block::getSizeBytes).sum() * 3 / 10);

@@ -130,7 +130,7 @@ class ArchiveFuzzTest {
     ArchiveManifest header = ArchiveManifest.newBuilder().setKey("manifest").setStreamId(1).build();
     return ArchiveWriter.uploadStream(
             client,
-            ArchiveSizes.createDefault(),
+            ArchiveSizes.createForRowGroups(16 << 20),
             header,
             _ -> completedFuture(List.of(block)),
             block.getLastPosition())

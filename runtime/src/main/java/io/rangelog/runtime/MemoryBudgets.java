@@ -95,6 +95,15 @@ public record MemoryBudgets(
     return getBaseBytes() / 2 * 3;
   }
 
+  /** Returns the size of the archive's row groups. Each of its loops holds about five of them. */
+  public int getRowGroupBytes() {
+    return (int) Math.min(16 << 20, heapBytes / 64);
+  }
+
+  public int getMaxArchiveReadLoopCount() {
+    return (int) Math.max(1, Math.min(4, heapBytes >> 30));
+  }
+
   /** Returns what the caches and the clients share. The rest is for replication and disk I/O. */
   public long getSharedDirectBytes() {
     return directBytes / 4 * 3;
@@ -164,7 +173,8 @@ public record MemoryBudgets(
         // ZGC rounds a request of 4 MiB up to 6 MiB.
         new Row("client buffers", clientBytes / 2 * 3, clientBytes),
         new Row("subscriptions and rejections", getConnectionStateBytes(), 0),
-        new Row("queues to peers", 0, TRANSFER_QUEUE_BYTES + STALLED_PEER_COUNT * peerBytes),
+        
+new Row("queues to peers", 0, TRANSFER_QUEUE_BYTES + STALLED_PEER_COUNT * peerBytes),
         // Bodies, responses and half of the produce requests are also in socket buffers.
         new Row("HTTP API", getGatewayBytes(), getGatewayBytes() / 16 * 5));
   }

@@ -1,5 +1,8 @@
 package io.rangelog.s3;
 
+import java.io.DataInputStream;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.file.ThreadedObjectStoreQueue;
@@ -116,12 +119,11 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   private byte[] getBytes(String key, @Nullable String range) throws IOException {
-    try {
-      return client
-          .getObjectAsBytes(
-              request ->
-                  request.bucket(location.bucket()).key(location.prefix() + key).range(range))
-          .asByteArrayUnsafe();
+    try (ResponseInputStream<GetObjectResponse> body = client.getObject(request -> request.bucket(location.bucket()).key(location.prefix() + key).range(range))) {
+      // The SDK's own method grows its buffer from 32 bytes.
+      byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
+      new DataInputStream(body).readFully(bytes);
+      return bytes;
     } catch (NoSuchKeyException e) {
       throw new MissingObjectException(key);
     } catch (SdkException e) {

@@ -14,7 +14,4 @@ public record ArchiveRuntime(
     EventLoop uploadLoop,
     List<EventLoop> readLoops,
     ArchiveSizes sizes,
-    long probeIntervalNanos) {
-  /** Each read loop decodes one row group at a time, so this bounds their memory. */
-  public static final int MAX_READ_LOOP_COUNT = 4;
-}
+    long probeIntervalNanos) {}

@@ -27,6 +27,7 @@ final class ArchiveSource implements BlockSource {
   private static final int MAX_ROW_GROUPS_PER_READ = 8;
 
   private final ArchiveRuntime runtime;
+private final List<ReadLoop> readLoops;
 
   private final ArchiveRef archive;
   private final IntervalSet ownedIntervals;
@@ -39,16 +40,16 @@ final class ArchiveSource implements BlockSource {
 
   /** {@code failureListener} is called on a read loop. */
   ArchiveSource(
-      ArchiveRuntime runtime,
-      ArchiveRef archive,
+      ArchiveRuntime runtime, List<ReadLoop> readLoops, ArchiveRef archive,
       IntervalSet ownedIntervals,
       Consumer<Throwable> failureListener) {
     this.runtime = runtime;
+this.readLoops = readLoops;
 
     this.archive = archive;
     this.ownedIntervals = ownedIntervals;
     this.failureListener = failureListener;
-    this.readers = new ArchiveReader[runtime.readLoops().size()];
+    this.readers = new ArchiveReader[readLoops.size()];
   }
 
   long getLastUseNanos() {
@@ -67,17 +68,16 @@ final class ArchiveSource implements BlockSource {
       Consumer<T> callback) {
     markUsed(loop);
     int loopIndex = loop.getRandom().nextInt(readers.length);
-    EventLoop readLoop = runtime.readLoops().get(loopIndex);
+    ReadLoop readLoop = readLoops.get(loopIndex);
     Consumer<BlockSource.Result> onResult =
         result -> {
           T converted = converter.apply(result);
           loop.execute(() -> callback.accept(converted));
         };
-    readLoop.execute(
+    readLoop.getLoop().execute(
         () ->
             ArchiveStore.deliverOutcome(
-                openReader(loopIndex).thenCompose(reader -> readRowGroups(reader, request)),
-                readLoop,
+                openReader(loopIndex).thenCompose(reader -> readRowGroups(readLoop, reader, request)), readLoop.getLoop(),
                 onResult,
                 failure -> {
                   failureListener.accept(failure);
@@ -91,12 +91,11 @@ final class ArchiveSource implements BlockSource {
         ? completedFuture(reader)
         : runtime
             .store()
-            .openStream(runtime.readLoops().get(loopIndex), archive)
+            .openStream(readLoops.get(loopIndex).getLoop(), archive)
             .thenApply(opened -> readers[loopIndex] = opened);
   }
 
-  private CompletableFuture<BlockSource.Result> readRowGroups(
-      ArchiveReader reader, BlockSource.Request request) {
+  private CompletableFuture<BlockSource.Result> readRowGroups(ReadLoop readLoop, ArchiveReader reader, BlockSource.Request request) {
     int firstIndex = reader.findRowGroup(request.afterPosition());
     int lastIndex = reader.findRowGroup(request.throughPosition() - 1);
     if (lastIndex == reader.getManifest().getRowGroupsCount()) {
@@ -110,15 +109,14 @@ final class ArchiveSource implements BlockSource {
             .findRowGroupsOfKey(intervals.getIntervals().getFirst().first())
             .thenCompose(
                 matches ->
-                    readCandidates(reader, request, indexes.stream().filter(matches::get).toList()))
-        : readCandidates(reader, request, indexes);
+                    readCandidates(readLoop, reader, request, indexes.stream().filter(matches::get).toList()))
+        : readCandidates(readLoop, reader, request, indexes);
   }
 
   /**
    * Reads the first of the row groups that may have records, within the size of one whole group.
    */
-  private CompletableFuture<BlockSource.Result> readCandidates(
-      ArchiveReader reader, BlockSource.Request request, List<Integer> indexes) {
+  private CompletableFuture<BlockSource.Result> readCandidates(ReadLoop readLoop, ArchiveReader reader, BlockSource.Request request, List<Integer> indexes) {
     double share =
         countHashes(request.intervals().intersect(ownedIntervals)) / countHashes(ownedIntervals);
     int maxCount = Math.clamp((long) (0.5 / share), 1, MAX_ROW_GROUPS_PER_READ);
@@ -127,7 +125,7 @@ final class ArchiveSource implements BlockSource {
                 .limit(maxCount)
                 .map(index -> reader.selectPages(index, request.intervals()))
                 .toList())
-        .thenCompose(selections -> joinResults(readWithinLimit(selections)))
+        .thenCompose(selections -> readWithinLimit(readLoop, selections))
         .thenApply(
             groups -> {
               long throughPosition =
@@ -147,17 +145,17 @@ final class ArchiveSource implements BlockSource {
             });
   }
 
-  private List<CompletableFuture<List<Block>>> readWithinLimit(List<PageSelection> selections) {
-    List<CompletableFuture<List<Block>>> reads = new ArrayList<>();
+  private CompletableFuture<List<List<Block>>> readWithinLimit(ReadLoop readLoop, List<PageSelection> selections) {
+    List<PageSelection> included = new ArrayList<>();
     long sizeBytes = 0;
     for (PageSelection selection : selections) {
-      sizeBytes += selection.getSizeBytes();
-      if (!reads.isEmpty() && sizeBytes > runtime.sizes().rowGroupBytes()) {
+      if (!included.isEmpty() && sizeBytes + selection.getSizeBytes() > runtime.sizes().rowGroupBytes()) {
         break;
       }
-      reads.add(selection.readRecords());
+      sizeBytes += selection.getSizeBytes();
+      included.add(selection);
     }
-    return reads;
+    return readLoop.submitRead(sizeBytes, () -> joinResults(included.stream().map(PageSelection::readRecords).toList()));
   }
 
   private static <T> CompletableFuture<List<T>> joinResults(List<CompletableFuture<T>> futures) {

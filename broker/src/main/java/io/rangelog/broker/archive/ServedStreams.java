@@ -30,6 +30,7 @@ final class ServedStreams {
 
   private final DataContext context;
   private final ArchiveRuntime runtime;
+private final List<ReadLoop> readLoops;
 
   private final ArchiveProbe probe;
   private final DeliveryService delivery;
@@ -47,6 +48,8 @@ final class ServedStreams {
       BiConsumer<ArchiveRef, Throwable> failureListener) {
     this.context = context;
     this.runtime = runtime;
+// One row group is fetched while another is decoded.
+this.readLoops = runtime.readLoops().stream().map(loop -> new ReadLoop(loop, runtime.sizes().rowGroupBytes() * 5L / 2)).toList();
 
     this.probe = probe;
     this.delivery = delivery;
@@ -88,7 +91,7 @@ final class ServedStreams {
     AtomicBoolean hasFailed = new AtomicBoolean();
     ArchiveSource source =
         new ArchiveSource(
-            runtime,
+            runtime, readLoops,
             archive,
             IntervalSet.fromProto(
                 closure.getRunsList().stream().map(SealedRun::getInterval).toList()),

@@ -90,7 +90,7 @@ final class RunCommand implements Callable<Integer> {
                   .toList(),
               runtime.getNetwork(),
               disk,
-              objectStore.map(store -> createArchiveRuntime(store, runtime)).orElse(null));
+              objectStore.map(store -> createArchiveRuntime(store, runtime, memory)).orElse(null));
       LogStorage storage = openStorage(config, brokerRuntime);
       warmUp.join();
       Broker broker = Broker.startWithStorage(config, brokerRuntime, storage, memory, tokens);
@@ -141,17 +141,17 @@ final class RunCommand implements Callable<Integer> {
   }
 
   /** A replay takes at most half of the cores, which leaves the others to live records. */
-  private static ArchiveRuntime createArchiveRuntime(ObjectStore store, NettyRuntime runtime) {
+  private static ArchiveRuntime createArchiveRuntime(ObjectStore store, NettyRuntime runtime, MemoryBudgets memory) {
     int readLoopCount =
         Math.clamp(
-            Runtime.getRuntime().availableProcessors() / 2, 1, ArchiveRuntime.MAX_READ_LOOP_COUNT);
+            Runtime.getRuntime().availableProcessors() / 2, 1, memory.getMaxArchiveReadLoopCount());
     return new ArchiveRuntime(
         new ArchiveStore(new ThreadedObjectStoreQueue(store)),
         runtime.createLoop("upload"),
         IntStream.range(0, readLoopCount)
             .mapToObj(index -> runtime.createLoop("archive-" + index))
             .toList(),
-        ArchiveSizes.createDefault(),
+        ArchiveSizes.createForRowGroups(memory.getRowGroupBytes()),
         /* probeIntervalNanos= */ TimeUnit.SECONDS.toNanos(30));
   }
 

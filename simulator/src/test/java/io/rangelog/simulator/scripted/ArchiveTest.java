@@ -1,5 +1,9 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.client.StartPosition;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.proto.Health;
@@ -97,6 +101,38 @@ class ArchiveTest {
   }
 
   @SeededTest
+  void keyReadUsesTheIndexAndSurvivesAnOutageWhileCopiesExist(long seed) {
+    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed).setRollSizeBytes(256 << 10));
+    waitForArchive(run, closeStream(run));
+    run.runFor(Duration.ofSeconds(2));
+    SimulatedObjectStore store = run.getArchive().getStore();
+    long startBytes = store.getReadBytes();
+
+    assertThat(readKey(run, Keys.LOWER)).hasSize(50);
+    assertThat(store.getReadBytes()).isGreaterThan(startBytes);
+
+    store.setFailureProbability(1);
+    assertThat(readKey(run, Keys.UPPER)).hasSize(50);
+    assertThat(run.finish()).hasSize(200);
+  }
+
+  @SeededTest
+  void storeThatTheBrokersDoNotShareIsReportedAndReleasesNothing(long seed) {
+    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
+    SimulatedObjectStore store = run.getArchive().getStore();
+    // Each broker then sees at most one marker.
+    store.listKeys("").forEach(store::deleteObject);
+    store.setPutListener(key -> store.listKeys("").stream().filter(other -> other.contains("/brokers/") && !other.equals(key)).forEach(store::deleteObject));
+    run.runFor(Duration.ofSeconds(10));
+    setLocalRetention(run, Duration.ofSeconds(5));
+    StreamModel stream = closeStream(run);
+    run.runFor(Duration.ofSeconds(20));
+
+    assertThat(listHolderIds(run, stream)).hasSize(3);
+    assertThat(listProblems(run)).anyMatch(finding -> finding.getError().contains("shared storage"));
+  }
+
+  @SeededTest
   void replacedDiskReceivesNoArchivedStream(long seed) {
     ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
     StreamModel stream = closeStream(run);
@@ -141,6 +177,11 @@ class ArchiveTest {
     run.startProducer("producer-" + stream.getStreamId()).sendBacklog(50);
     run.handOff(Keys.LOWER, stream.getInitialBrokerIds().reversed());
     return stream;
+  }
+
+  private static List<String> readKey(ScriptedRun run, String key) {
+    ConsumerOptions options = ConsumerOptions.createDefault().withKey(key.getBytes(UTF_8)).withStopAtEnd(true);
+    return new ResumingConsumer(run.createClient(config -> config), run.getTopic().name(), StartPosition.earliest(), options).pollValues();
   }
 
   private static void setLocalRetention(ScriptedRun run, Duration retention) {

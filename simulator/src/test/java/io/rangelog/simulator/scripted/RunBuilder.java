@@ -39,6 +39,7 @@ final class RunBuilder {
   private int maxReadBytes = DataPlaneConfig.createDefault().maxReadBytes();
   private long repairBytesPerSecond = DataPlaneConfig.createDefault().repairBytesPerSecond();
   private int maxProducerCount = 100_000;
+private long rollSizeBytes = MaintenanceConfig.createDefault().rollSizeBytes();
 
   RunBuilder(long seed) {
     this.seed = seed;
@@ -68,7 +69,9 @@ final class RunBuilder {
     return this;
   }
 
-  RunBuilder setRepairDelay(Duration repairDelay) {
+  RunBuilder setRollSizeBytes(long rollSizeBytes) { this.rollSizeBytes = rollSizeBytes; return this; }
+
+RunBuilder setRepairDelay(Duration repairDelay) {
     this.repairDelay = repairDelay;
     return this;
   }
@@ -156,7 +159,7 @@ final class RunBuilder {
         SealConfig.createDefault(),
         new MaintenanceConfig(
             defaults.intervalNanos(),
-            defaults.rollSizeBytes(),
+            rollSizeBytes,
             defaults.rollAgeNanos(),
             defaults.replacementDelayNanos(),
             defaults.maxReplacementsPerInterval(),
