@@ -228,6 +228,13 @@ public final class Topic {
     return Collections.unmodifiableSequencedCollection(closedStreams.sequencedValues());
   }
 
+  /** Like {@link #getClosedStreams}, without the released ones, which are mostly the oldest. */
+  public SequencedCollection<ClosedStream> listStreamsWithCopies() {
+    return releasedStreamCount == 0
+        ? getClosedStreams()
+        : getClosedStreams().reversed().stream().filter(stream -> !stream.isReleased()).limit(closedStreams.size() - releasedStreamCount).toList().reversed();
+  }
+
   /** Returns a copy of all retained sealed runs, of open and closed streams. */
   public List<Run> getSealedRuns() {
     List<Run> runs = new ArrayList<>();

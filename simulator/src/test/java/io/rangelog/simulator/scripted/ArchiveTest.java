@@ -102,7 +102,7 @@ class ArchiveTest {
 
   @SeededTest
   void keyReadUsesTheIndexAndSurvivesAnOutageWhileCopiesExist(long seed) {
-    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed).setRollSizeBytes(256 << 10));
+    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed).setRollSizeBytes(256 << 10).setMaxReadBytes(1 << 10));
     waitForArchive(run, closeStream(run));
     run.runFor(Duration.ofSeconds(2));
     SimulatedObjectStore store = run.getArchive().getStore();

@@ -58,9 +58,7 @@ public final class ArchiveDriver {
     if (!enabled && isFinalized.getAsBoolean() && brokers.isArchiveInUse()) {
       enabled = true;
       for (Topic topic : services.metadata().getTopics()) {
-        topic.getClosedStreams().stream()
-            .filter(stream -> !stream.isReleased())
-            .forEach(unscannedStreams::add);
+        unscannedStreams.addAll(topic.listStreamsWithCopies());
       }
     }
     if (!enabled) {

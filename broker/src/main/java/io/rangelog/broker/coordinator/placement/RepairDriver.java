@@ -123,7 +123,7 @@ public final class RepairDriver {
 
   private void addClosedStreams(ArrayDeque<ClosedStream> queue) {
     for (Topic topic : services.metadata().getTopics()) {
-      queue.addAll(topic.getClosedStreams());
+      queue.addAll(topic.listStreamsWithCopies());
     }
   }
 

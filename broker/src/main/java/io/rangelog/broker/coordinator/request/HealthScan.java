@@ -118,7 +118,7 @@ final class HealthScan {
         new TopicScan(
             topic.getName(),
             new EnumMap<>(Finding.Kind.class),
-            new ArrayDeque<>(topic.getClosedStreams()));
+            new ArrayDeque<>(topic.listStreamsWithCopies()));
     unfinishedTopics.add(scan);
     topic.getOpenStreams().forEach(stream -> addOpenStream(scan, stream));
     SealLog seals = topic.getSealLog();

@@ -49,7 +49,7 @@ public final class ClosureDriver {
   /** Finds the closures that the previous coordinator left unfinished. */
   public void start() {
     for (Topic topic : services.metadata().getTopics()) {
-      for (ClosedStream stream : topic.getClosedStreams().reversed()) {
+      for (ClosedStream stream : topic.listStreamsWithCopies().reversed()) {
         if (!stream.isComplete()) {
           getIncompleteReplicas(stream)
               .forEach(replica -> getIncompleteIds(replica.brokerId()).add(stream.streamId()));

@@ -95,7 +95,7 @@ public final class LineageCheckDriver {
     starting = false;
     for (Topic topic : services.metadata().getTopics()) {
       // A backup lacks the newest streams.
-      for (ClosedStream stream : topic.getClosedStreams().reversed()) {
+      for (ClosedStream stream : topic.listStreamsWithCopies().reversed()) {
         for (ReplicaId replica : stream.completeReplicas()) {
           Check check = started.get(replica);
           if (check != null) {

@@ -53,7 +53,7 @@ public final class SettingsDriver {
   /** Skips the streams without records, which are deleted at any age. */
   private static Update createUpdate(Topic topic) {
     Map<ReplicaId, Long> streamIdsByReplica = new LinkedHashMap<>();
-    for (ClosedStream stream : topic.getClosedStreams()) {
+    for (ClosedStream stream : topic.listStreamsWithCopies()) {
       if (stream.computeLastRecordPosition() > 0) {
         stream.replicas().forEach(replica -> streamIdsByReplica.put(replica, stream.streamId()));
       }

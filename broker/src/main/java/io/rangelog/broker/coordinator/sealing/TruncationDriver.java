@@ -160,7 +160,7 @@ public final class TruncationDriver {
       // This also discards the earlier reports: their senders may have fetched from a lost disk
       // since.
       for (Topic topic : services.metadata().getTopics()) {
-        topic.getClosedStreams().forEach(stream -> resetCopies(stream.streamId()));
+        topic.listStreamsWithCopies().forEach(stream -> resetCopies(stream.streamId()));
       }
     }
   }
