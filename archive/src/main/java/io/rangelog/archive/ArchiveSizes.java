@@ -1,7 +1,5 @@
 package io.rangelog.archive;
 
-import io.rangelog.runtime.MemoryBudgets;
-
 /**
  * The sizes at which a writer ends the parts of an archived stream. Readers do not depend on them.
  *

@@ -1,6 +1,5 @@
 package io.rangelog.archive;
 
-import io.rangelog.protocol.WireReader;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -8,6 +7,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.rangelog.archive.proto.Extent;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,14 +31,17 @@ final class ObjectReader {
 
     /** Decompresses into {@code buffer}, or into a new array if that is too small. */
     WireReader decompressExtent(Extent extent, byte[] buffer) {
-      Map.Entry<Integer, byte[]> range = requireNonNull(rangesByOffset.floorEntry(extent.getOffsetBytes()));
+      Map.Entry<Integer, byte[]> range =
+          requireNonNull(rangesByOffset.floorEntry(extent.getOffsetBytes()));
       int offset = extent.getOffsetBytes() - range.getKey();
       checkChecksum(range.getValue(), offset, extent.getSizeBytes(), extent.getChecksum());
       int sizeBytes = FormatChecks.checkSize(extent.getUncompressedBytes(), "extent");
       byte[] bytes = buffer.length < sizeBytes ? new byte[sizeBytes] : buffer;
       try {
         FormatChecks.checkFormat(
-            Zstd.decompressByteArray(bytes, 0, sizeBytes, range.getValue(), offset, extent.getSizeBytes()) == sizeBytes,
+            Zstd.decompressByteArray(
+                    bytes, 0, sizeBytes, range.getValue(), offset, extent.getSizeBytes())
+                == sizeBytes,
             "zstd frame is shorter than its extent");
       } catch (ZstdException e) {
         throw new MalformedDataException("object " + key + " has an invalid zstd frame", e);

@@ -1,6 +1,5 @@
 package io.rangelog.archive;
 
-import java.util.Arrays;
 import io.rangelog.archive.proto.Extent;
 import io.rangelog.archive.proto.PageIndex;
 import io.rangelog.archive.proto.RowGroupEntry;
@@ -13,6 +12,7 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -113,18 +113,22 @@ final class RowGroupReader {
     WireReader[] columns = new WireReader[ParquetBuilder.COLUMN_NAMES.size()];
     Arrays.fill(columns, new WireReader(EMPTY));
     for (PageIndex.Page page : pages) {
-      Arrays.setAll(columns, column -> fetched.decompressExtent(page.getColumns(column), columns[column].getArray()));
+      Arrays.setAll(
+          columns,
+          column -> fetched.decompressExtent(page.getColumns(column), columns[column].getArray()));
       decodePage(page, columns, intersectPage(page, intervals), rows);
     }
     return rows;
   }
 
-  private static void decodePage(PageIndex.Page page, WireReader[] columns, IntervalSet intervals, Rows rows) {
+  private static void decodePage(
+      PageIndex.Page page, WireReader[] columns, IntervalSet intervals, Rows rows) {
     WireReader positions = columns[0];
     WireReader keys = columns[1];
     WireReader values = columns[2];
     WireReader headers = columns[3];
-    WireWriter records = new WireWriter(keys.getRemaining() + values.getRemaining() + headers.getRemaining());
+    WireWriter records =
+        new WireWriter(keys.getRemaining() + values.getRemaining() + headers.getRemaining());
     HashInterval pageInterval = getInterval(page);
     for (int row = 0; row < page.getRowCount(); row++) {
       long position = positions.readLong();

@@ -1,8 +1,5 @@
 package io.rangelog.archive;
 
-import io.rangelog.runtime.file.DirectoryObjectStore;
-import io.rangelog.runtime.ObjectStore;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,9 +16,12 @@ import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.MissingObjectException;
+import io.rangelog.runtime.ObjectStore;
+import io.rangelog.runtime.file.DirectoryObjectStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -166,7 +166,8 @@ class ArchiveFormatTest {
     List<Block> blocks = ParcelBlocks.buildBlocks(400, 1_000_000);
     ArchiveReader reader = fixture.openStream("stream");
 
-    assertThat(listRecords(fixture.readBlocks(reader), IntervalSet.ALL, 0)).isEqualTo(listRecords(blocks, IntervalSet.ALL, 0));
+    assertThat(listRecords(fixture.readBlocks(reader), IntervalSet.ALL, 0))
+        .isEqualTo(listRecords(blocks, IntervalSet.ALL, 0));
     for (Block block : blocks) {
       for (int i = 0; i < block.getRecordCount(); i++) {
         assertThat(fixture.readKey(reader, block.getKeyHash(i))).isNotEmpty();
@@ -225,7 +226,8 @@ class ArchiveFormatTest {
   @Test
   void meetsTargetsForSizeSliceAndKey() {
     List<Block> blocks = ParcelBlocks.buildBlocks(120_000, 1_000_000);
-    ArchiveReader reader = fixture.uploadBlocks("stream", blocks, ArchiveSizes.createForRowGroups(16 << 20));
+    ArchiveReader reader =
+        fixture.uploadBlocks("stream", blocks, ArchiveSizes.createForRowGroups(16 << 20));
     long archivedBytes = ArchiveFixture.getArchivedBytes(reader);
     assertThat(archivedBytes)
         .isLessThan(blocks.stream().mapToLong(Block::getSizeBytes).sum() * 3 / 10);

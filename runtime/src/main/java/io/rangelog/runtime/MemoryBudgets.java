@@ -173,8 +173,7 @@ public record MemoryBudgets(
         // ZGC rounds a request of 4 MiB up to 6 MiB.
         new Row("client buffers", clientBytes / 2 * 3, clientBytes),
         new Row("subscriptions and rejections", getConnectionStateBytes(), 0),
-        
-new Row("queues to peers", 0, TRANSFER_QUEUE_BYTES + STALLED_PEER_COUNT * peerBytes),
+        new Row("queues to peers", 0, TRANSFER_QUEUE_BYTES + STALLED_PEER_COUNT * peerBytes),
         // Bodies, responses and half of the produce requests are also in socket buffers.
         new Row("HTTP API", getGatewayBytes(), getGatewayBytes() / 16 * 5));
   }

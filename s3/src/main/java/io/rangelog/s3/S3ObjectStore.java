@@ -1,12 +1,10 @@
 package io.rangelog.s3;
 
-import java.io.DataInputStream;
-import software.amazon.awssdk.core.ResponseInputStream;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.file.ThreadedObjectStoreQueue;
 import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -22,6 +21,7 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -119,7 +119,10 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   private byte[] getBytes(String key, @Nullable String range) throws IOException {
-    try (ResponseInputStream<GetObjectResponse> body = client.getObject(request -> request.bucket(location.bucket()).key(location.prefix() + key).range(range))) {
+    try (ResponseInputStream<GetObjectResponse> body =
+        client.getObject(
+            request ->
+                request.bucket(location.bucket()).key(location.prefix() + key).range(range))) {
       // The SDK's own method grows its buffer from 32 bytes.
       byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
       new DataInputStream(body).readFully(bytes);

@@ -27,7 +27,7 @@ final class ArchiveSource implements BlockSource {
   private static final int MAX_ROW_GROUPS_PER_READ = 8;
 
   private final ArchiveRuntime runtime;
-private final List<ReadLoop> readLoops;
+  private final List<ReadLoop> readLoops;
 
   private final ArchiveRef archive;
   private final IntervalSet ownedIntervals;
@@ -40,11 +40,13 @@ private final List<ReadLoop> readLoops;
 
   /** {@code failureListener} is called on a read loop. */
   ArchiveSource(
-      ArchiveRuntime runtime, List<ReadLoop> readLoops, ArchiveRef archive,
+      ArchiveRuntime runtime,
+      List<ReadLoop> readLoops,
+      ArchiveRef archive,
       IntervalSet ownedIntervals,
       Consumer<Throwable> failureListener) {
     this.runtime = runtime;
-this.readLoops = readLoops;
+    this.readLoops = readLoops;
 
     this.archive = archive;
     this.ownedIntervals = ownedIntervals;
@@ -74,15 +76,19 @@ this.readLoops = readLoops;
           T converted = converter.apply(result);
           loop.execute(() -> callback.accept(converted));
         };
-    readLoop.getLoop().execute(
-        () ->
-            ArchiveStore.deliverOutcome(
-                openReader(loopIndex).thenCompose(reader -> readRowGroups(readLoop, reader, request)), readLoop.getLoop(),
-                onResult,
-                failure -> {
-                  failureListener.accept(failure);
-                  onResult.accept(BlockSource.Result.UNAVAILABLE);
-                }));
+    readLoop
+        .getLoop()
+        .execute(
+            () ->
+                ArchiveStore.deliverOutcome(
+                    openReader(loopIndex)
+                        .thenCompose(reader -> readRowGroups(readLoop, reader, request)),
+                    readLoop.getLoop(),
+                    onResult,
+                    failure -> {
+                      failureListener.accept(failure);
+                      onResult.accept(BlockSource.Result.UNAVAILABLE);
+                    }));
   }
 
   private CompletableFuture<ArchiveReader> openReader(int loopIndex) {
@@ -95,7 +101,8 @@ this.readLoops = readLoops;
             .thenApply(opened -> readers[loopIndex] = opened);
   }
 
-  private CompletableFuture<BlockSource.Result> readRowGroups(ReadLoop readLoop, ArchiveReader reader, BlockSource.Request request) {
+  private CompletableFuture<BlockSource.Result> readRowGroups(
+      ReadLoop readLoop, ArchiveReader reader, BlockSource.Request request) {
     int firstIndex = reader.findRowGroup(request.afterPosition());
     int lastIndex = reader.findRowGroup(request.throughPosition() - 1);
     if (lastIndex == reader.getManifest().getRowGroupsCount()) {
@@ -109,14 +116,16 @@ this.readLoops = readLoops;
             .findRowGroupsOfKey(intervals.getIntervals().getFirst().first())
             .thenCompose(
                 matches ->
-                    readCandidates(readLoop, reader, request, indexes.stream().filter(matches::get).toList()))
+                    readCandidates(
+                        readLoop, reader, request, indexes.stream().filter(matches::get).toList()))
         : readCandidates(readLoop, reader, request, indexes);
   }
 
   /**
    * Reads the first of the row groups that may have records, within the size of one whole group.
    */
-  private CompletableFuture<BlockSource.Result> readCandidates(ReadLoop readLoop, ArchiveReader reader, BlockSource.Request request, List<Integer> indexes) {
+  private CompletableFuture<BlockSource.Result> readCandidates(
+      ReadLoop readLoop, ArchiveReader reader, BlockSource.Request request, List<Integer> indexes) {
     double share =
         countHashes(request.intervals().intersect(ownedIntervals)) / countHashes(ownedIntervals);
     int maxCount = Math.clamp((long) (0.5 / share), 1, MAX_ROW_GROUPS_PER_READ);
@@ -145,17 +154,20 @@ this.readLoops = readLoops;
             });
   }
 
-  private CompletableFuture<List<List<Block>>> readWithinLimit(ReadLoop readLoop, List<PageSelection> selections) {
+  private CompletableFuture<List<List<Block>>> readWithinLimit(
+      ReadLoop readLoop, List<PageSelection> selections) {
     List<PageSelection> included = new ArrayList<>();
     long sizeBytes = 0;
     for (PageSelection selection : selections) {
-      if (!included.isEmpty() && sizeBytes + selection.getSizeBytes() > runtime.sizes().rowGroupBytes()) {
+      if (!included.isEmpty()
+          && sizeBytes + selection.getSizeBytes() > runtime.sizes().rowGroupBytes()) {
         break;
       }
       sizeBytes += selection.getSizeBytes();
       included.add(selection);
     }
-    return readLoop.submitRead(sizeBytes, () -> joinResults(included.stream().map(PageSelection::readRecords).toList()));
+    return readLoop.submitRead(
+        sizeBytes, () -> joinResults(included.stream().map(PageSelection::readRecords).toList()));
   }
 
   private static <T> CompletableFuture<List<T>> joinResults(List<CompletableFuture<T>> futures) {

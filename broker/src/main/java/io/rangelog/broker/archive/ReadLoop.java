@@ -1,9 +1,10 @@
 package io.rangelog.broker.archive;
 
+import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import io.rangelog.runtime.EventLoop;
 import java.util.function.Supplier;
+
 /** A loop that decodes row groups, and the limit on those that it fetches at once. */
 final class ReadLoop {
   private record Waiter(long sizeBytes, CompletableFuture<Boolean> admission) {}
@@ -38,7 +39,8 @@ final class ReadLoop {
   }
 
   private void admitReads() {
-    while (!waiters.isEmpty() && (activeBytes == 0 || activeBytes + waiters.getFirst().sizeBytes() <= maxBytes)) {
+    while (!waiters.isEmpty()
+        && (activeBytes == 0 || activeBytes + waiters.getFirst().sizeBytes() <= maxBytes)) {
       Waiter waiter = waiters.remove();
       activeBytes += waiter.sizeBytes();
       waiter.admission().complete(true);

@@ -30,7 +30,7 @@ final class ServedStreams {
 
   private final DataContext context;
   private final ArchiveRuntime runtime;
-private final List<ReadLoop> readLoops;
+  private final List<ReadLoop> readLoops;
 
   private final ArchiveProbe probe;
   private final DeliveryService delivery;
@@ -48,8 +48,11 @@ private final List<ReadLoop> readLoops;
       BiConsumer<ArchiveRef, Throwable> failureListener) {
     this.context = context;
     this.runtime = runtime;
-// One row group is fetched while another is decoded.
-this.readLoops = runtime.readLoops().stream().map(loop -> new ReadLoop(loop, runtime.sizes().rowGroupBytes() * 5L / 2)).toList();
+    // One row group is fetched while another is decoded.
+    this.readLoops =
+        runtime.readLoops().stream()
+            .map(loop -> new ReadLoop(loop, runtime.sizes().rowGroupBytes() * 5L / 2))
+            .toList();
 
     this.probe = probe;
     this.delivery = delivery;
@@ -91,7 +94,8 @@ this.readLoops = runtime.readLoops().stream().map(loop -> new ReadLoop(loop, run
     AtomicBoolean hasFailed = new AtomicBoolean();
     ArchiveSource source =
         new ArchiveSource(
-            runtime, readLoops,
+            runtime,
+            readLoops,
             archive,
             IntervalSet.fromProto(
                 closure.getRunsList().stream().map(SealedRun::getInterval).toList()),

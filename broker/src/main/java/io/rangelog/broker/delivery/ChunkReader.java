@@ -23,7 +23,7 @@ final class ChunkReader {
   /** A cache for fewer reads than this might evict chunks that were read ahead before their use. */
   private static final int MIN_CACHED_READ_COUNT = 64;
 
-private static final int MAX_REMOTE_READ_AHEAD_CHUNKS = 64;
+  private static final int MAX_REMOTE_READ_AHEAD_CHUNKS = 64;
 
   /** Keeps a frame from several streams, each with one further block, within the frame limit. */
   private static final int MAX_COMBINED_BYTES = 2 << 20;
@@ -174,8 +174,13 @@ private static final int MAX_REMOTE_READ_AHEAD_CHUNKS = 64;
       return;
     }
     // A remote read takes as long as the delivery of dozens of chunks.
-    int chunkCount = request.isRemote() ? Math.clamp(cache.getCapacityBytes() / chunkBytes / 32, 1, MAX_REMOTE_READ_AHEAD_CHUNKS) : MAX_CHUNKS_PER_READ;
-    long position = cache.findUnrequestedPosition(request.createKey(), request.afterPosition(), chunkCount);
+    int chunkCount =
+        request.isRemote()
+            ? Math.clamp(
+                cache.getCapacityBytes() / chunkBytes / 32, 1, MAX_REMOTE_READ_AHEAD_CHUNKS)
+            : MAX_CHUNKS_PER_READ;
+    long position =
+        cache.findUnrequestedPosition(request.createKey(), request.afterPosition(), chunkCount);
     if (position < Math.min(maxPosition, request.view().readablePosition())) {
       Request next = new Request(request.streamId(), request.view(), request.intervals(), position);
       queue.submitRead(

@@ -232,7 +232,11 @@ public final class Topic {
   public SequencedCollection<ClosedStream> listStreamsWithCopies() {
     return releasedStreamCount == 0
         ? getClosedStreams()
-        : getClosedStreams().reversed().stream().filter(stream -> !stream.isReleased()).limit(closedStreams.size() - releasedStreamCount).toList().reversed();
+        : getClosedStreams().reversed().stream()
+            .filter(stream -> !stream.isReleased())
+            .limit(closedStreams.size() - releasedStreamCount)
+            .toList()
+            .reversed();
   }
 
   /** Returns a copy of all retained sealed runs, of open and closed streams. */

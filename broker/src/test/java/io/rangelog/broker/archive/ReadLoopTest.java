@@ -1,12 +1,14 @@
 package io.rangelog.broker.archive;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.List;
-import io.rangelog.simulated.Scheduler;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.simulated.Scheduler;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
 class ReadLoopTest {
   @Test
   void readsWaitForSpaceAndAnOversizedOneRunsAlone() {

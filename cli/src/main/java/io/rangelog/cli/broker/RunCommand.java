@@ -141,7 +141,8 @@ final class RunCommand implements Callable<Integer> {
   }
 
   /** A replay takes at most half of the cores, which leaves the others to live records. */
-  private static ArchiveRuntime createArchiveRuntime(ObjectStore store, NettyRuntime runtime, MemoryBudgets memory) {
+  private static ArchiveRuntime createArchiveRuntime(
+      ObjectStore store, NettyRuntime runtime, MemoryBudgets memory) {
     int readLoopCount =
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / 2, 1, memory.getMaxArchiveReadLoopCount());

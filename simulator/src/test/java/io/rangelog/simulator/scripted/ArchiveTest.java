@@ -1,13 +1,13 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.client.ConsumerOptions;
-import io.rangelog.simulated.SimulatedObjectStore;
-import io.rangelog.client.StartPosition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.scenario.ArchivePlan;
 import java.time.Duration;
@@ -102,7 +102,11 @@ class ArchiveTest {
 
   @SeededTest
   void keyReadUsesTheIndexAndSurvivesAnOutageWhileCopiesExist(long seed) {
-    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed).setRollSizeBytes(256 << 10).setMaxReadBytes(1 << 10));
+    ScriptedRun run =
+        startRun(
+            new RunBuilder(ArchivePlan.FIRST_SEED + seed)
+                .setRollSizeBytes(256 << 10)
+                .setMaxReadBytes(1 << 10));
     waitForArchive(run, closeStream(run));
     run.runFor(Duration.ofSeconds(2));
     SimulatedObjectStore store = run.getArchive().getStore();
@@ -122,14 +126,19 @@ class ArchiveTest {
     SimulatedObjectStore store = run.getArchive().getStore();
     // Each broker then sees at most one marker.
     store.listKeys("").forEach(store::deleteObject);
-    store.setPutListener(key -> store.listKeys("").stream().filter(other -> other.contains("/brokers/") && !other.equals(key)).forEach(store::deleteObject));
+    store.setPutListener(
+        key ->
+            store.listKeys("").stream()
+                .filter(other -> other.contains("/brokers/") && !other.equals(key))
+                .forEach(store::deleteObject));
     run.runFor(Duration.ofSeconds(10));
     setLocalRetention(run, Duration.ofSeconds(5));
     StreamModel stream = closeStream(run);
     run.runFor(Duration.ofSeconds(20));
 
     assertThat(listHolderIds(run, stream)).hasSize(3);
-    assertThat(listProblems(run)).anyMatch(finding -> finding.getError().contains("shared storage"));
+    assertThat(listProblems(run))
+        .anyMatch(finding -> finding.getError().contains("shared storage"));
   }
 
   @SeededTest
@@ -180,8 +189,14 @@ class ArchiveTest {
   }
 
   private static List<String> readKey(ScriptedRun run, String key) {
-    ConsumerOptions options = ConsumerOptions.createDefault().withKey(key.getBytes(UTF_8)).withStopAtEnd(true);
-    return new ResumingConsumer(run.createClient(config -> config), run.getTopic().name(), StartPosition.earliest(), options).pollValues();
+    ConsumerOptions options =
+        ConsumerOptions.createDefault().withKey(key.getBytes(UTF_8)).withStopAtEnd(true);
+    return new ResumingConsumer(
+            run.createClient(config -> config),
+            run.getTopic().name(),
+            StartPosition.earliest(),
+            options)
+        .pollValues();
   }
 
   private static void setLocalRetention(ScriptedRun run, Duration retention) {

@@ -39,7 +39,7 @@ final class RunBuilder {
   private int maxReadBytes = DataPlaneConfig.createDefault().maxReadBytes();
   private long repairBytesPerSecond = DataPlaneConfig.createDefault().repairBytesPerSecond();
   private int maxProducerCount = 100_000;
-private long rollSizeBytes = MaintenanceConfig.createDefault().rollSizeBytes();
+  private long rollSizeBytes = MaintenanceConfig.createDefault().rollSizeBytes();
 
   RunBuilder(long seed) {
     this.seed = seed;
@@ -69,9 +69,12 @@ private long rollSizeBytes = MaintenanceConfig.createDefault().rollSizeBytes();
     return this;
   }
 
-  RunBuilder setRollSizeBytes(long rollSizeBytes) { this.rollSizeBytes = rollSizeBytes; return this; }
+  RunBuilder setRollSizeBytes(long rollSizeBytes) {
+    this.rollSizeBytes = rollSizeBytes;
+    return this;
+  }
 
-RunBuilder setRepairDelay(Duration repairDelay) {
+  RunBuilder setRepairDelay(Duration repairDelay) {
     this.repairDelay = repairDelay;
     return this;
   }
