@@ -15,7 +15,15 @@ After 64 finished polls, even `/v1/health` was refused for 30 s. Each earlier me
 | Idle polls, running polls, idle workers and running workers each had a limit on prefetched bytes. | `PrefetchBudget` orders all of them by idle time. |
 | A limit on running requests kept connections free for probes, but not those of an address at its own limit. | A connection above any limit serves one probe. The limit on running requests is gone. |
 
-One client for all tokens, with the rights checked in the gateway, would save about 18 sockets per token. It was rejected, because rights, quotas and producer namespaces would then exist twice.
+One client for all tokens, with the rights checked in the gateway, would save up to 18 sockets per token. It was rejected, because rights, quotas and producer namespaces would then exist twice.
+
+## Measurement
+
+`clients/python/benchmarks/measure_capacity.py` ran 600 tokens with four workers each, every token on all three brokers, with default settings and TLS. The machine had 32 cores and a load average of 50 to 150.
+No request was refused, no session expired, and each service got each of 30 records once. Each broker used 1.25 cores, 1 GB of resident memory and 4,300 sockets, for 800 heartbeats and 450 other requests per second.
+
+The first version of that script ran 2,400 Python workers as threads of 24 processes. All joined, but at a load average of 250 about 2,400 sessions expired in 30 s, and an eighth of the records came again.
+The brokers' threads were mostly idle, so the likely cause is the 200 threads that shared each interpreter. That was not confirmed.
 
 ## Produce requests
 

@@ -29,17 +29,18 @@ A partial commit needs the cursor after one record. Sending one for each record 
 ## Sessions
 
 Released callers send no heartbeats, so the session timeout applies only if the join names one. A running poll does not count as a heartbeat, because the socket of a dead machine stays open.
+Time for which the gateway stalls does not count either, or every pause would make all its workers join again (`WorkerRegistryTest`).
 
 A worker exists in one gateway. Moving it to another would need its open batch there, to save one repeated batch after a crash, which a store discards anyway. The client joins again instead.
 
-## The Python client
+## The clients
 
-It is synchronous, with one thread for each worker's heartbeats and each producer's requests. A producer has one request in flight, because two could be stored in either order.
+The Python client is synchronous, with one thread for each worker's heartbeats and each producer's requests. A producer has one request in flight, because two could be stored in either order.
 It retries a request without a response, and never a line with a reported failure, since a later line of the same key may be stored already.
 
-`tests/test_fraud_example.py` runs the example under faults, and compares the table with what was sent, in order per key.
+`clients/tests/test_examples.py` runs both examples under faults, and compares their tables with what was sent, in order per key.
 
 ## What remains
 
-There is no asyncio or TypeScript client. The Python store ends only a stalled transaction that blocks a claim, and not one that blocks another worker's output rows, as the Java store does.
-The simulator does not run the gateway, and the audit's workload does not use the Python client.
+There is no asyncio client, and npm cannot install a subdirectory of a git repository. The new stores end only a stalled transaction that blocks a claim, and not one that blocks another worker's output rows, as the Java store does.
+The simulator does not run the gateway, and the audit's workload does not use these clients.

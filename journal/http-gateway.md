@@ -48,8 +48,8 @@ got 18 successes and 406 `OVERLOADED` in 14 s. Small requests were answered in 0
 
 ## Throughput
 
-The target was 200,000 records/s each way through one broker. The figures and their conditions are in
-`docs/http.md`. Two versions ran alternately, three times each, in thousands of records/s:
+The target was 200,000 records/s each way through one broker. The figures are from `bench http`, with 216 B records,
+48 ranges and 3 brokers of 3 cores, on an overloaded machine. Two versions ran alternately, three times each, in thousands of records/s:
 
 | | Before | With less work per request, and the byte bound above |
 |---|---|---|

@@ -18,6 +18,23 @@ The targets were 1.5 µs and 400,000 records/s. A JSON value also had to be esca
 `valueJson` also refuses valid JSON that would make a strict parser reject the whole response, and with it every later record: deep nesting, infinite numbers and unpaired surrogates.
 `JsonValueFuzzTest` ran 1.2 M inputs in one minute without a failure.
 
+## What each change gained
+
+`docs/http.md` has all runs and their conditions. These are the last two of three, on a busy machine.
+
+| Step | Broker µs per record | Of that, in the handler |
+|---|---|---|
+| JSON in responses of 256 KiB | 5.1, 5.3 | 1.6, 1.5 |
+| Responses of 2 MiB (`maxBytes`) | 2.8, 2.6 | 1.0, 1.0 |
+| MessagePack | 1.8, 1.4 | 0.37, 0.31 |
+
+The guess that encoding was the main cost was wrong. With 256 KiB, MessagePack saved only a quarter, because each poll also wakes several threads and asks the topic's coordinator about its cursor.
+The target of 1.5 µs is met only in the last run. The rest is spread evenly: the HTTP thread (0.3 µs), and the disk read, the delivery, the gateway's client and the coordinator (0.2 µs each).
+Encoding into pooled direct buffers would save one copy, and was not tried.
+
+In Python, a list of 8,000 named tuples cost 1.2 µs per record, and 0.25 µs with the garbage collector off. `RecordList` creates each at its access, which raised one reader from 270,000 to 340,000 records/s.
+Polling ahead on a second thread gained nothing. httpx takes 0.7 µs per record, and `http.client` 0.2 µs, but it has no connection pool. The target of 400,000 records/s was not reached on that machine.
+
 ## Compression
 
 Netty's `HttpContentCompressor` would run on the server's only event loop, and keep a deflater for each open stream. `GzipEncoder` runs on the handler's thread, with a new deflater for each chunk.

@@ -53,13 +53,21 @@ def create_event(index: int) -> tuple[bytes, bytes]:
 
 
 def read_thread_nanos() -> Counter[str]:
-    """Returns the CPU time of the brokers' threads, by name without digits."""
-    nanos_by_name: Counter[str] = Counter()
+    """Returns the CPU time of each thread of the brokers, by its name and ID."""
+    nanos_by_thread: Counter[str] = Counter()
     for pid_file in DIRECTORY.glob("broker-*/pid"):
         for task in Path(f"/proc/{int(pid_file.read_text())}/task").iterdir():
             with suppress(OSError):
-                name = re.sub(r"[\d#\n]", "", (task / "comm").read_text())
-                nanos_by_name[name] += int((task / "schedstat").read_text().split()[0])
+                thread = (task / "comm").read_text() + task.name
+                nanos_by_thread[thread] = int((task / "schedstat").read_text().split()[0])
+    return nanos_by_thread
+
+
+def sum_nanos_since(start_nanos: Counter[str]) -> Counter[str]:
+    """Returns the CPU time by thread name without digits."""
+    nanos_by_name: Counter[str] = Counter()
+    for thread, nanos in (read_thread_nanos() - start_nanos).items():
+        nanos_by_name[re.sub(r"[\d#\n]", "", thread)] += nanos
     return nanos_by_name
 
 
@@ -67,12 +75,12 @@ def measure_operation(name: str, sum_indexes: Callable[[], int]) -> None:
     """Subtracts what the brokers use while idle, and the JIT compiler."""
     start_nanos = read_thread_nanos()
     time.sleep(IDLE_SECONDS)
-    idle_nanos = read_thread_nanos() - start_nanos
+    idle_nanos = sum_nanos_since(start_nanos)
     start_nanos, start_time, start_cpu = read_thread_nanos(), time.monotonic(), time.process_time()
     index_sum = sum_indexes()
     seconds = time.monotonic() - start_time
     client_nanos = (time.process_time() - start_cpu) * 1e9
-    nanos = read_thread_nanos() - start_nanos
+    nanos = sum_nanos_since(start_nanos)
     nanos.subtract({thread: int(n * seconds / IDLE_SECONDS) for thread, n in idle_nanos.items()})
     del nanos["C CompilerThre"]
     assert index_sum == sum(range(RECORD_COUNT)), f"{name} missed or repeated records"

@@ -9,6 +9,7 @@ A copy exits if the database fails, and can be started again at any time.
 import json
 import os
 import sys
+from collections.abc import Sequence
 
 import rangelog
 from rangelog.postgres import Connection, PostgresStore
@@ -16,7 +17,7 @@ from rangelog.postgres import Connection, PostgresStore
 SUSPICIOUS_CENTS = 50_000
 
 
-def store_suspicious_claims(connection: Connection, records: list[rangelog.Record]) -> None:
+def store_suspicious_claims(connection: Connection, records: Sequence[rangelog.Record]) -> None:
     with connection.cursor().copy("COPY suspicious_claims (parcel, cents) FROM STDIN") as copy:
         for record in records:
             if (cents := json.loads(record.value)["cents"]) >= SUSPICIOUS_CENTS:

@@ -2,6 +2,7 @@
 
 import signal
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
@@ -16,15 +17,17 @@ from rangelog.postgres import Connection, PostgresStore
 PAIRS = create_pairs(0, 200)
 
 
-def insert_records(connection: Connection, records: list[rangelog.Record]) -> None:
+def insert_records(connection: Connection, records: Sequence[rangelog.Record]) -> None:
     rows = [record[:2] for record in records]
     connection.cursor().executemany("INSERT INTO output (key, value) VALUES (%s, %s)", rows)
 
 
 class WorkerTest(TopicTestCase):
     def assert_rest_is_delivered(
-        self, worker: rangelog.Worker, records: list[rangelog.Record]
+        self, worker: rangelog.Worker, committed: Sequence[rangelog.Record]
     ) -> None:
+        records = list(committed)
+
         def process_batch() -> bool:
             batch = worker.poll()
             records.extend(batch.records)
@@ -41,6 +44,13 @@ class WorkerTest(TopicTestCase):
         time.sleep(2.5)
         self.assertTrue(worker.commit(batch, record_count=3))
         self.assert_rest_is_delivered(worker, batch.records[:3])
+
+    def test_group_keeps_its_filter(self) -> None:
+        self.client.join_group(self.topic, "billing", filters=["index=1*"])
+        group = self.cluster.send_request("GET", f"/topics/{self.topic}/groups/billing")
+        self.assertEqual(group["filter"], ["index=1*"])
+        with self.assertRaisesRegex(rangelog.InvalidArgumentError, "filter"):
+            self.client.join_group(self.topic, "billing")
 
     def test_graceful_restart_between_poll_and_commit_repeats_nothing(self) -> None:
         self.produce_pairs(PAIRS)
@@ -91,7 +101,9 @@ class TransactionalWorkerTest(TopicTestCase):
         self.assertEqual(sort_by_key(self.read_output()), sort_by_key(PAIRS))
 
     def test_partial_failed_and_skipped_commits_resume_at_the_stored_cursor(self) -> None:
-        def hide_failed_statement(connection: Connection, records: list[rangelog.Record]) -> None:
+        def hide_failed_statement(
+            connection: Connection, records: Sequence[rangelog.Record]
+        ) -> None:
             insert_records(connection, records)
             with suppress(psycopg.DataError):
                 connection.execute("SELECT 1 / 0")
@@ -110,7 +122,9 @@ class TransactionalWorkerTest(TopicTestCase):
         worker = self.join_group(processing_timeout=1)
         batch = next(iter(worker))
 
-        def write_until_replaced(connection: Connection, records: list[rangelog.Record]) -> None:
+        def write_until_replaced(
+            connection: Connection, records: Sequence[rangelog.Record]
+        ) -> None:
             insert_records(connection, records)
             path = f"/topics/{self.topic}/groups/billing"
             wait_until("it has left", lambda: not self.cluster.send_request("GET", path)["workers"])
@@ -120,7 +134,7 @@ class TransactionalWorkerTest(TopicTestCase):
         self.assert_output_completes(worker)
 
     def test_successor_ends_a_transaction_that_stalls_in_a_copy(self) -> None:
-        def stall_in_copy(connection: Connection, records: list[rangelog.Record]) -> None:
+        def stall_in_copy(connection: Connection, records: Sequence[rangelog.Record]) -> None:
             insert_records(connection, records)
             with connection.cursor().copy("COPY output (key, value) FROM STDIN"):
                 with ThreadPoolExecutor() as executor:

@@ -4,7 +4,9 @@ import subprocess
 import sys
 import unittest
 
-from servers import PACKAGE_DIRECTORY, create_temporary_directory
+from servers import CLIENTS_DIRECTORY, create_temporary_directory
+
+PACKAGE_DIRECTORY = CLIENTS_DIRECTORY / "python"
 
 
 class PackageTest(unittest.TestCase):

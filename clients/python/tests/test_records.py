@@ -31,7 +31,7 @@ class TopicTestCase(unittest.TestCase):
     def produce_pairs(self, pairs: list[tuple[bytes, bytes]]) -> None:
         with self.client.create_producer(self.topic) as producer:
             for key, value in pairs:
-                producer.send(key, value)
+                producer.send(key, value, {"index": value[:10]})
 
     def read_records(self, **options: Any) -> list[rangelog.Record]:
         consumer = self.client.create_consumer(self.topic, stop_at_end=True, **options)
@@ -122,6 +122,16 @@ class ConsumerTest(TopicTestCase):
         start = datetime.fromtimestamp(last_time_ns / 1e9 + 1e-5, UTC)
         records = self.read_records(start=start, key=b"parcel-1")
         self.assertEqual([record.value for record in records], [b"18", b"35"])
+
+    def test_filters_select_records_and_leave_the_meaning_of_the_cursor(self) -> None:
+        self.produce_pairs(create_pairs(0, 100))
+        filters = ["index=1*", "index=17,35"]
+        batches = list(self.client.create_consumer(self.topic, filters=filters, stop_at_end=True))
+        self.assertEqual([record.value for batch in batches for record in batch.records], [b"17"])
+        self.produce_pairs(create_pairs(200, 20))
+        records = self.read_records(cursor=batches[-1].cursor)
+        self.assertEqual(sort_by_key(records), sort_by_key(create_pairs(200, 20)))
+        self.assertRaises(rangelog.InvalidArgumentError, self.read_records, filters="index")
 
     def test_errors_have_types(self) -> None:
         self.assertRaises(rangelog.CursorError, self.read_records, cursor="AAAA")

@@ -26,8 +26,8 @@ class Client:
         token: The bearer token. It requires HTTPS.
         ca_file: The trusted certificates in PEM format; by default, those of the system.
         retry_timeout: For how many seconds a request is repeated through other brokers.
-        compression: Asks for gzip, which makes JSON events about five times smaller. It is off
-            because it multiplies a broker's CPU time per record. Turn it on when the network is
+        compression: Asks for gzip, which makes JSON events several times smaller. It is off
+            because it doubles a broker's CPU time per record. Turn it on when the network is
             the limit. See journal/http-record-encoding.md.
     """
 
@@ -59,16 +59,19 @@ class Client:
         cursor: str | None = None,
         stop_at_end: bool = False,
         key: bytes | None = None,
+        filters: Sequence[str] = (),
     ) -> Consumer:
         """Reads after `cursor` or, without one, from `start`.
 
         Args:
             stop_at_end: Ends after the records that were acknowledged before this call.
             key: Selects the records of one key. The consumer's cursors then cover only that key.
+            filters: Header conditions such as "country=de,fr", which must all match.
         """
         selection = {
             "end": self.resolve_cursor(topic, "latest") if stop_at_end else None,
             "keyBase64": None if key is None else b64encode(key).decode(),
+            "filter": _list_filters(filters),
         }
         start_cursor = self.resolve_cursor(topic, start) if cursor is None else cursor
         return Consumer(self._transport, topic, start_cursor, selection)
@@ -80,6 +83,7 @@ class Client:
         group: str,
         *,
         start: Start = ...,
+        filters: Sequence[str] = ...,
         name: str | None = ...,
         session_timeout: float = ...,
         processing_timeout: float = ...,
@@ -94,6 +98,7 @@ class Client:
         *,
         store: CheckpointStore[Transaction],
         start: Start = ...,
+        filters: Sequence[str] = ...,
         name: str | None = ...,
         session_timeout: float = ...,
         processing_timeout: float = ...,
@@ -107,6 +112,7 @@ class Client:
         *,
         store: CheckpointStore[Transaction] | None = None,
         start: Start = "earliest",
+        filters: Sequence[str] = (),
         name: str | None = None,
         session_timeout: float = 3.0,
         processing_timeout: float = 60.0,
@@ -115,6 +121,7 @@ class Client:
 
         Args:
             store: Holds the group's cursor. All workers must use the same database, or none.
+            filters: As for a consumer. All workers must have the same.
             name: Shown to operators; by default, PID@HOST. A restarted worker with the same name
                 gets its keys back.
             session_timeout: After how many seconds without a heartbeat the worker's keys move.
@@ -123,6 +130,7 @@ class Client:
         join_fields = {
             "name": name or f"{os.getpid()}@{socket.gethostname()}",
             "from": format_start(start),
+            "filter": _list_filters(filters),
             "processingTimeout": format_duration(processing_timeout),
         }
         arguments = (self._transport, GroupId(topic, group), session_timeout, join_fields)
@@ -164,3 +172,7 @@ class Client:
     def _add_resource(self, resource: _Resource) -> None:
         with self._lock:
             self._resources = [*(kept for kept in self._resources if not kept.is_closed), resource]
+
+
+def _list_filters(filters: Sequence[str]) -> list[str]:
+    return [filters] if isinstance(filters, str) else list(filters)

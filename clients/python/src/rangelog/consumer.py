@@ -1,11 +1,11 @@
 """Reads a topic from a cursor that the application keeps."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
 from rangelog._transport import Transport, format_duration, format_path
-from rangelog.records import Record, create_records
+from rangelog.records import Record, RecordList
 
 _MAX_BATCH_BYTES = 2 << 20
 
@@ -14,7 +14,7 @@ _MAX_BATCH_BYTES = 2 << 20
 class Batch:
     """A consumer that starts at `cursor` returns exactly the records after `records`."""
 
-    records: list[Record]
+    records: Sequence[Record]
     cursor: str
 
 
@@ -43,7 +43,7 @@ class Consumer:
             "GET", self._path, query=query, poll_timeout=timeout
         )
         self.cursor, self.is_at_end = response["cursor"], response["atEnd"]
-        return Batch(create_records(response["records"]), self.cursor)
+        return Batch(RecordList(response["records"]), self.cursor)
 
     def __iter__(self) -> Iterator[Batch]:
         """Yields empty batches too, because their cursors may have advanced."""

@@ -1,7 +1,7 @@
 """The workers of a consumer group."""
 
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic, Self, TypeVar
 
@@ -14,7 +14,7 @@ from rangelog._transport import (
 )
 from rangelog.checkpoints import Checkpoint, CheckpointChanges, CheckpointStore, GroupId
 from rangelog.errors import DataLostError, RangelogError, UnavailableError
-from rangelog.records import Record, create_records
+from rangelog.records import Record, RecordList
 
 Transaction = TypeVar("Transaction")
 
@@ -68,7 +68,7 @@ class _Session:
 class GroupBatch:
     """The result of a worker's poll. A later owner of a key has a higher `generation`."""
 
-    records: list[Record]
+    records: Sequence[Record]
     generation: int
     _session: _Session = field(repr=False)
     _batch_id: str = field(repr=False)
@@ -167,7 +167,7 @@ class _BaseWorker:
                 raise UnavailableError(error.code, error.message) from error
             raise
         return GroupBatch(
-            create_records(response["records"]),
+            RecordList(response["records"]),
             int(response["generation"]),
             session,
             response["batchId"],
@@ -205,7 +205,7 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
     def commit(
         self,
         batch: GroupBatch,
-        write_output: Callable[[Transaction, list[Record]], object],
+        write_output: Callable[[Transaction, Sequence[Record]], object],
         *,
         record_count: int | None = None,
     ) -> bool:

@@ -15,6 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** HTTP consumers and group workers of a topic with an accepted data loss between its records. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -105,6 +109,37 @@ class HttpDataLossIT {
     }
     assertExactRecords(output.toString(), 10, 20);
     assertThat(caller.sendGet(groupPath).body().get("lagSeconds").asDouble()).isZero();
+  }
+
+  @Test
+  void workerWithAStoreGetsTheErrorAndThenEachLaterRecord() throws Exception {
+    String workersPath = TOPIC_PATH + "/groups/fraud/workers";
+    JsonNode worker = caller.sendPost(workersPath, "{\"checkpointStore\": true}").body();
+    String workerPath = workersPath + "/" + worker.get("workerId").asString();
+    ObjectNode store = JsonNodeFactory.instance.objectNode().put("storeId", "7");
+    ArrayNode rows = store.putArray("checkpoints");
+    int lossCount = 0;
+    while (lossCount == 0 || output.toString().lines().count() < 10) {
+      HttpCaller.Result result = caller.sendPost(workerPath + "/poll", "");
+      if (result.formatError().equals("409 CLAIM_REQUIRED")) {
+        JsonNode changes = caller.sendPost(workerPath + "/claim", store.toString()).body();
+        changes.get("delete").forEach(row -> rows.removeIf(row::equals));
+        changes.get("insert").forEach(rows::add);
+        continue;
+      }
+      if (result.formatError().equals("410 DATA_LOST")) {
+        assertThat(++lossCount).isOne();
+        output.setLength(0);
+      } else {
+        appendRecords(result);
+        result
+            .body()
+            .optional("checkpoint")
+            .ifPresent(update -> ((ObjectNode) rows.get(0)).set("cursor", update.get("cursor")));
+      }
+      commitBatch(workerPath, result);
+    }
+    assertExactRecords(output.toString(), 10, 20);
   }
 
   private void appendRecords(HttpCaller.Result result) {

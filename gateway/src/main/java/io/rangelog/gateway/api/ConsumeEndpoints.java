@@ -11,6 +11,7 @@ import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.json.Selections;
 import io.rangelog.gateway.json.StartPositions;
+import io.rangelog.protocol.HeaderFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,7 @@ final class ConsumeEndpoints {
       "end",
       "key",
       "keyBase64",
+      "filter",
       "timeout",
       "maxRecords",
       "maxBytes",
@@ -51,12 +53,14 @@ final class ConsumeEndpoints {
     };
     return List.of(
         Route.create(
-            HttpMethod.GET,
-            "/v1/topics/{topic}/records",
-            clients.wrapHandler(this::pollRecords),
-            parameters),
+                HttpMethod.GET,
+                "/v1/topics/{topic}/records",
+                clients.wrapHandler(this::pollRecords),
+                parameters)
+            .withRepeatableParameters("filter"),
         Route.createEventStream(
-            "/v1/topics/{topic}/events", clients.wrapHandler(this::streamEvents), parameters));
+                "/v1/topics/{topic}/events", clients.wrapHandler(this::streamEvents), parameters)
+            .withRepeatableParameters("filter"));
   }
 
   private Response pollRecords(Request request, Session session) {
@@ -126,6 +130,7 @@ final class ConsumeEndpoints {
     return ConsumerOptions.createDefault()
         .withPrefetchBytes(PollSettings.readRequest(request, Duration.ZERO).getPrefetchBytes())
         .withEnd(endText == null ? null : Cursor.parse(endText))
+        .withFilter(HeaderFilter.parseConditions(request.listValues("filter")))
         .withStopAtEnd(request.getBoolean("untilEnd"))
         .withUntil(Selections.parseTime("parameter until", findWithPlusSigns(request, "until")))
         .withKey(

@@ -11,6 +11,7 @@ import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.json.StartPositions;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.runtime.Durations;
 import io.rangelog.runtime.netty.ProcessNames;
 import java.io.IOException;
@@ -35,6 +36,7 @@ final class WorkerEndpoints {
   private record JoinBody(
       @Nullable String name,
       @Nullable String from,
+      @Nullable List<String> filter,
       @Nullable String processingTimeout,
       @Nullable String sessionTimeout,
       @Nullable Boolean checkpointStore) {}
@@ -106,6 +108,8 @@ final class WorkerEndpoints {
           "field \"processingTimeout\" must be at most "
               + Durations.formatDuration(MAX_PROCESSING_TIMEOUT));
     }
+    HeaderFilter filter =
+        HeaderFilter.parseConditions(Objects.requireNonNullElse(body.filter(), List.of()));
     GroupOptions options =
         GroupOptions.createDefault()
             .withWorkerName(
@@ -116,7 +120,10 @@ final class WorkerEndpoints {
                 StartPositions.parseStartPosition(
                     "field \"from\"", Objects.requireNonNullElse(body.from(), "earliest")))
             .withProcessingTimeout(timeout)
-            .withConsumerOptions(ConsumerOptions.createDefault().withPrefetchBytes(PREFETCH_BYTES));
+            .withConsumerOptions(
+                ConsumerOptions.createDefault()
+                    .withPrefetchBytes(PREFETCH_BYTES)
+                    .withFilter(filter));
     if (body.sessionTimeout() != null) {
       options = options.withSessionTimeout(Durations.parseDuration(body.sessionTimeout()));
     }

@@ -25,6 +25,9 @@ final class WorkerRegistry {
 
   private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(10);
 
+  /** Several times the interval between two calls of {@link #closeExpiredWorkers}. */
+  private static final long MAX_SESSION_CLOCK_STEP_NANOS = 100_000_000;
+
   /** A worker is found only with the token, topic and group with which it joined. */
   record Key(Session session, String topic, String group, String workerId) {}
 
@@ -38,7 +41,9 @@ final class WorkerRegistry {
     /** The end of the last request that was no heartbeat. */
     volatile long lastUseNanos;
 
-    /** The start of the last request. A running poll does not show that its caller is alive. */
+    /**
+     * The session clock at the start of the last request. A running poll may have a dead caller.
+     */
     volatile long lastRequestNanos;
 
     Entry(GroupConsumer consumer, GroupOptions options, boolean sendsHeartbeats, long nowNanos) {
@@ -48,7 +53,6 @@ final class WorkerRegistry {
       this.sessionTimeoutNanos =
           sendsHeartbeats ? options.sessionTimeout().toNanos() : Long.MAX_VALUE;
       this.lastUseNanos = nowNanos;
-      this.lastRequestNanos = nowNanos;
     }
 
     long computeIdleNanos(long nowNanos) {
@@ -61,9 +65,15 @@ final class WorkerRegistry {
   private final LongSupplier clock;
   private volatile boolean isDraining;
 
+  /** Stops while the server's thread stalls, because heartbeats then wait in its sockets. */
+  private volatile long sessionClockNanos;
+
+  private long lastCheckNanos;
+
   WorkerRegistry(HttpConsumerPool consumers, LongSupplier clock) {
     this.consumers = consumers;
     this.clock = clock;
+    this.lastCheckNanos = clock.getAsLong();
   }
 
   /** Returns the new worker's ID. */
@@ -84,15 +94,15 @@ final class WorkerRegistry {
     }
     session.retain();
     String workerId = UUID.randomUUID().toString();
-    entries.put(
-        new Key(session, topic, group, workerId),
-        new Entry(consumer, options, sendsHeartbeats, clock.getAsLong()));
+    Entry entry = new Entry(consumer, options, sendsHeartbeats, clock.getAsLong());
+    entry.lastRequestNanos = sessionClockNanos;
+    entries.put(new Key(session, topic, group, workerId), entry);
     return workerId;
   }
 
   /** Restarts the session timeout, also while another request uses the worker. */
   void renewSession(Key key) {
-    getEntry(key).lastRequestNanos = clock.getAsLong();
+    getEntry(key).lastRequestNanos = sessionClockNanos;
   }
 
   /** Runs {@code action} while no other request uses the worker. */
@@ -130,12 +140,15 @@ final class WorkerRegistry {
     closeEntry(key, getEntry(key)).join();
   }
 
-  void closeExpiredWorkers() {
+  /** Must run on the thread that reads the requests. */
+  synchronized void closeExpiredWorkers() {
     long nowNanos = clock.getAsLong();
+    sessionClockNanos += Math.min(nowNanos - lastCheckNanos, MAX_SESSION_CLOCK_STEP_NANOS);
+    lastCheckNanos = nowNanos;
     entries.forEach(
         (key, entry) -> {
           if (entry.computeIdleNanos(nowNanos) > entry.processingTimeoutNanos
-              || nowNanos - entry.lastRequestNanos > entry.sessionTimeoutNanos) {
+              || sessionClockNanos - entry.lastRequestNanos > entry.sessionTimeoutNanos) {
             var _ = closeEntry(key, entry);
           }
         });

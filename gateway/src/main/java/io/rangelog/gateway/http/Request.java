@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.rangelog.runtime.Durations;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A complete request that matched a route. Invalid values throw IllegalArgumentException. */
 public final class Request {
   private final HttpHeaders headers;
-  private final Map<String, String> parameters;
+  private final Map<String, List<String>> parameters;
   private final Source source;
 
   /** The part of a request that its connection holds. Thread-safe. */
@@ -21,7 +22,7 @@ public final class Request {
     boolean mayWait();
   }
 
-  Request(HttpHeaders headers, Map<String, String> parameters, Source source) {
+  Request(HttpHeaders headers, Map<String, List<String>> parameters, Source source) {
     this.headers = headers;
     this.parameters = parameters;
     this.source = source;
@@ -32,15 +33,21 @@ public final class Request {
   }
 
   public String getPathParameter(String name) {
-    return Objects.requireNonNull(parameters.get(name), name);
+    return Objects.requireNonNull(findParameter(name), name);
   }
 
   public @Nullable String findParameter(String name) {
-    return parameters.get(name);
+    List<String> values = listValues(name);
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  /** Returns all values of a repeatable parameter. */
+  public List<String> listValues(String name) {
+    return parameters.getOrDefault(name, List.of());
   }
 
   public long getLong(String name, long defaultValue, long minValue, long maxValue) {
-    String text = parameters.get(name);
+    String text = findParameter(name);
     if (text == null) {
       return defaultValue;
     }
@@ -61,7 +68,7 @@ public final class Request {
 
   public Duration getDuration(
       String name, Duration defaultValue, Duration minValue, Duration maxValue) {
-    String text = parameters.get(name);
+    String text = findParameter(name);
     Duration value = text == null ? defaultValue : Durations.parseDuration(text);
     if (value.compareTo(minValue) < 0 || value.compareTo(maxValue) > 0) {
       throw new IllegalArgumentException(
@@ -73,7 +80,7 @@ public final class Request {
 
   /** Returns false for an absent parameter, and true for one without a value. */
   public boolean getBoolean(String name) {
-    String text = parameters.getOrDefault(name, "false");
+    String text = Objects.requireNonNullElse(findParameter(name), "false");
     if (!text.isEmpty() && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
       throw new IllegalArgumentException(
           "parameter " + name + " must be true or false, but is '" + text + "'");

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param path segments such as {@code {topic}} match any one segment
  * @param queryParameters any other parameter is refused, so that a misspelled one has no effect
+ * @param repeatableParameters those of {@code queryParameters} that may have several values
  * @param isEventStream whether an EventSource gets the route's transient errors as events
  * @param isProbe whether the route is also served to a connection above the limits
  */
@@ -16,6 +17,7 @@ public record Route(
     HttpMethod method,
     String path,
     List<String> queryParameters,
+    List<String> repeatableParameters,
     Handler handler,
     boolean isEventStream,
     boolean isProbe) {
@@ -31,6 +33,7 @@ public record Route(
         method,
         path,
         List.of(queryParameters),
+        /* repeatableParameters= */ List.of(),
         handler,
         /* isEventStream= */ false,
         /* isProbe= */ false);
@@ -41,12 +44,25 @@ public record Route(
         HttpMethod.GET,
         path,
         List.of(queryParameters),
+        /* repeatableParameters= */ List.of(),
         handler,
         /* isEventStream= */ true,
         /* isProbe= */ false);
   }
 
+  public Route withRepeatableParameters(String... names) {
+    return new Route(
+        method, path, queryParameters, List.of(names), handler, isEventStream, isProbe);
+  }
+
   public Route toProbe() {
-    return new Route(method, path, queryParameters, handler, isEventStream, /* isProbe= */ true);
+    return new Route(
+        method,
+        path,
+        queryParameters,
+        repeatableParameters,
+        handler,
+        isEventStream,
+        /* isProbe= */ true);
   }
 }

@@ -95,7 +95,7 @@ final class Router {
     List<String> segments = splitPath(uri.rawPath());
     List<String> allowedMethods = new ArrayList<>();
     for (Entry entry : entries) {
-      Map<String, String> parameters = matchPath(entry.segments(), segments);
+      Map<String, List<String>> parameters = matchPath(entry.segments(), segments);
       if (parameters == null) {
         continue;
       }
@@ -121,7 +121,12 @@ final class Router {
   }
 
   private static void addQueryParameters(
-      Route route, QueryStringDecoder uri, Map<String, String> parameters) {
+      Route route, QueryStringDecoder uri, Map<String, List<String>> parameters) {
+    // The decoder drops the parameters above its limit.
+    if (uri.parameters().values().stream().mapToInt(List::size).sum() >= MAX_PARAMETER_COUNT) {
+      throw new IllegalArgumentException(
+          "the URL has " + MAX_PARAMETER_COUNT + " parameters or more");
+    }
     uri.parameters()
         .forEach(
             (name, values) -> {
@@ -129,29 +134,29 @@ final class Router {
                 throw new IllegalArgumentException(
                     "unknown parameter '" + name + "'; valid are " + route.queryParameters());
               }
-              if (values.size() > 1) {
+              if (values.size() > 1 && !route.repeatableParameters().contains(name)) {
                 throw new IllegalArgumentException("parameter " + name + " is repeated");
               }
               // Two different byte strings, such as producer IDs, must not decode to one text.
-              if (values.getFirst().contains("\ufffd")) {
+              if (values.stream().anyMatch(value -> value.contains("\ufffd"))) {
                 throw new IllegalArgumentException("parameter " + name + " is not UTF-8");
               }
-              parameters.put(name, values.getFirst());
+              parameters.put(name, values);
             });
   }
 
-  private static @Nullable Map<String, String> matchPath(
+  private static @Nullable Map<String, List<String>> matchPath(
       List<String> template, List<String> segments) {
     if (!matchesPath(template, segments)) {
       return null;
     }
-    Map<String, String> parameters = new HashMap<>();
+    Map<String, List<String>> parameters = new HashMap<>();
     for (int i = 0; i < segments.size(); i++) {
       String expected = template.get(i);
       if (expected.startsWith("{")) {
         parameters.put(
             expected.substring(1, expected.length() - 1),
-            new QueryStringDecoder(segments.get(i)).path());
+            List.of(new QueryStringDecoder(segments.get(i)).path()));
       }
     }
     return parameters;

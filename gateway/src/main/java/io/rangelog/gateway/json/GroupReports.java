@@ -28,6 +28,7 @@ public final class GroupReports {
         summarizeGroup(group)
             .put("checkpointStore", group.usesCheckpointStore())
             .put("cursor", group.cursor().encode());
+    group.filter().formatConditions().forEach(report.putArray("filter")::add);
     ArrayNode rows = report.putArray("workers");
     for (GroupDescription.Worker worker : group.workers()) {
       rows.addObject()

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import static io.rangelog.gateway.api.Fakes.createFake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.GroupBatch;
@@ -10,13 +11,11 @@ import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.TestRequests;
 import io.rangelog.runtime.SharedHeapBudget;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -108,13 +107,5 @@ class RunningWorkerMemoryTest {
     poll.join();
 
     assertThat(calledMethods).containsExactly("pollNow");
-  }
-
-  private static <T> T createFake(Class<T> type, Function<String, Object> resultByMethodName) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (_, method, _) -> resultByMethodName.apply(method.getName())));
   }
 }

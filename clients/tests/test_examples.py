@@ -1,4 +1,4 @@
-"""Runs the example as separate processes, under faults. FAULT_ROUND_COUNT lengthens the run."""
+"""Runs both examples as processes, under faults. FAULT_ROUND_COUNT lengthens the run."""
 
 import itertools
 import json
@@ -12,27 +12,36 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from typing import NamedTuple
 
 import httpx
-from servers import PACKAGE_DIRECTORY, create_schema, execute_statement, get_cluster, wait_until
+from servers import CLIENTS_DIRECTORY, create_schema, execute_statement, get_cluster, wait_until
 
 ROUND_COUNT = int(os.getenv("FAULT_ROUND_COUNT", "1"))
-WORKER_COUNT = 3
+WORKER_COMMANDS = 3 * [
+    [sys.executable, str(CLIENTS_DIRECTORY / "python/examples/fraud.py")],
+    ["node", str(CLIENTS_DIRECTORY / "typescript/dist/examples/alerts.js")],
+]
 
 
-class FraudExampleTest(unittest.TestCase):
+class Claim(NamedTuple):
+    parcel: str
+    cents: int
+    priority: str
+
+
+class ExamplesTest(unittest.TestCase):
     def setUp(self) -> None:
         self.cluster = get_cluster()
         self.cluster.create_topic("claims")
         self.conninfo = create_schema()
-        execute_statement(
-            self.conninfo,
-            "CREATE TABLE suspicious_claims (id BIGSERIAL, parcel TEXT, cents BIGINT)",
-        )
+        for table in ["suspicious_claims", "alerts"]:
+            statement = f"CREATE TABLE {table} (id BIGSERIAL, parcel TEXT, cents BIGINT)"
+            execute_statement(self.conninfo, statement)
         self.stop_event = threading.Event()
 
     def test_output_is_exact_with_killed_workers_killed_brokers_and_continual_splits(self) -> None:
-        workers = [self.start_worker() for _ in range(WORKER_COUNT)]
+        workers = list(map(self.start_worker, WORKER_COMMANDS))
         with ThreadPoolExecutor() as executor:
             production = executor.submit(self.produce_claims)
             splitting = executor.submit(self.split_ranges)
@@ -42,23 +51,31 @@ class FraudExampleTest(unittest.TestCase):
             finally:
                 self.stop_event.set()
 
-        expected = sorted(production.result())
-        wait_until("the group has no lag", self.has_caught_up)
-        rows = execute_statement(
-            self.conninfo, "SELECT parcel, cents FROM suspicious_claims ORDER BY parcel, id"
+        claims = production.result()
+        print(f"{len(claims)} claims, {splitting.result()} splits", file=sys.stderr)
+        self.assert_output("fraud", "suspicious_claims", [c for c in claims if c.cents >= 50_000])
+        self.assert_output("alerts", "alerts", [c for c in claims if c.priority == "high"])
+        self.assertGreater(splitting.result(), 10)
+        self.assertEqual([worker.poll() for worker in workers], [None] * len(workers))
+
+    def assert_output(self, group: str, table: str, claims: list[Claim]) -> None:
+        path = f"/topics/claims/groups/{group}"
+        wait_until(
+            f"{group} has no lag", lambda: self.cluster.send_request("GET", path)["lagSeconds"] == 0
         )
-        print(f"{len(rows)} rows after {splitting.result()} splits", file=sys.stderr)
+        rows = execute_statement(
+            self.conninfo, f"SELECT parcel, cents FROM {table} ORDER BY parcel, id"
+        )
+        expected = [claim[:2] for claim in sorted(claims, key=lambda claim: claim.parcel)]
         self.assertEqual(len(rows), len(expected))
         self.assertEqual([pair for pair in zip(rows, expected) if pair[0] != pair[1]][:5], [])
-        self.assertGreater(splitting.result(), 10)
-        self.assertEqual([worker.poll() for worker in workers], [None] * WORKER_COUNT)
 
     def run_faults(self, workers: list[subprocess.Popen[bytes]], broker_id: int) -> None:
-        for index in random.sample(range(WORKER_COUNT), 2):
+        for index in random.sample(range(len(workers)), 4):
             self.wait_for_new_output()
             self.assertIsNone(workers[index].poll())
             workers[index].kill()
-            workers[index] = self.start_worker()
+            workers[index] = self.start_worker(WORKER_COMMANDS[index])
         self.wait_for_new_output()
         self.cluster.stop_broker(broker_id, signal.SIGKILL)
         try:
@@ -70,31 +87,29 @@ class FraudExampleTest(unittest.TestCase):
             lambda: self.cluster.send_request("GET", "/health")["health"] == "ok",
         )
 
-    def start_worker(self) -> subprocess.Popen[bytes]:
-        script = str(PACKAGE_DIRECTORY / "examples/fraud.py")
-        security = {"RANGELOG_TOKEN": self.cluster.token, "RANGELOG_TLS_CA": self.cluster.ca_file}
+    def start_worker(self, command: list[str]) -> subprocess.Popen[bytes]:
         worker = subprocess.Popen(
-            [sys.executable, script, ",".join(self.cluster.urls), self.conninfo],
-            env={**os.environ, **security},
+            [*command, ",".join(self.cluster.urls), self.conninfo],
+            env={**os.environ, **self.cluster.security_variables},
         )
         self.addCleanup(worker.wait)
         self.addCleanup(worker.kill)
         return worker
 
-    def produce_claims(self) -> list[tuple[str, int]]:
-        """Returns the suspicious claims. Their amounts increase, which shows their order."""
-        suspicious_claims = []
+    def produce_claims(self) -> list[Claim]:
+        """The amounts are distinct, so they show the order of the output."""
+        claims = []
         with self.cluster.create_client() as client:
             producer = client.create_producer("claims")
             for index in itertools.count():
                 if index % 100 == 0 and self.stop_event.wait(0.02):
                     break
                 parcel = f"parcel-{int(random.paretovariate(0.3)) % 5000}"
-                cents = 50_000 + index if index % 4 else 100
-                producer.send(parcel, json.dumps({"cents": cents}))
-                if index % 4:
-                    suspicious_claims.append((parcel, cents))
-        return suspicious_claims
+                cents = 50_000 + index if index % 4 else -index
+                priority = "low" if index % 3 else "high"
+                producer.send(parcel, json.dumps({"cents": cents}), {"priority": priority})
+                claims.append(Claim(parcel, cents, priority))
+        return claims
 
     def split_ranges(self) -> int:
         """Returns the count of splits."""

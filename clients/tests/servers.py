@@ -23,8 +23,8 @@ import psycopg
 
 import rangelog
 
-PACKAGE_DIRECTORY = Path(__file__).resolve().parents[1]
-LAUNCHER = PACKAGE_DIRECTORY.parents[1] / "bin/rangelog"
+CLIENTS_DIRECTORY = Path(__file__).resolve().parents[1]
+LAUNCHER = CLIENTS_DIRECTORY.parent / "bin/rangelog"
 WAIT_TIMEOUT = 60
 
 
@@ -50,6 +50,7 @@ class Cluster:
         self.urls = (self.directory / "http-urls").read_text().split()
         self.ca_file = str(self.directory / "security/cert.pem")
         self.token = (self.directory / "security/admin.token").read_text().strip()
+        self.security_variables = {"RANGELOG_TOKEN": self.token, "RANGELOG_TLS_CA": self.ca_file}
         self.http = httpx.Client(
             headers={"Authorization": f"Bearer {self.token}"},
             verify=ssl.create_default_context(cafile=self.ca_file),
@@ -129,14 +130,14 @@ def get_postgres_conninfo() -> str:
     )
     run_program("pg_ctl start -D data -l server.log")
     atexit.register(run_program, "pg_ctl stop -D data -m immediate")
-    return f"host=127.0.0.1 port={port} user=postgres password={password}"
+    return f"postgresql://postgres:{password}@127.0.0.1:{port}/postgres"
 
 
 def create_schema() -> str:
     """Returns the conninfo of a new, empty schema."""
     schema = f"test_{uuid.uuid4().hex}"
     execute_statement(get_postgres_conninfo(), f"CREATE SCHEMA {schema}")
-    return f"{get_postgres_conninfo()} options=-csearch_path={schema}"
+    return f"{get_postgres_conninfo()}?options=-csearch_path%3D{schema}"
 
 
 def execute_statement(conninfo: str, statement: str) -> list[tuple[Any, ...]]:

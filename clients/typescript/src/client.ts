@@ -1,0 +1,108 @@
+import type { CheckpointStore } from "./checkpoints.js";
+import { Consumer } from "./consumer.js";
+import { Producer } from "./producer.js";
+import { formatStart, type Start } from "./records.js";
+import { type ClientOptions, type Request, Transport } from "./transport.js";
+import { type GroupOptions, TransactionalWorker, Worker } from "./worker.js";
+
+export interface ConsumerOptions {
+  /** By default, "earliest". */
+  start?: Start;
+  /** Overrides `start`. */
+  cursor?: string | undefined;
+  /** Ends after the records that are acknowledged now. */
+  stopAtEnd?: boolean;
+  /** Selects the records of one key. The consumer's cursors then cover only that key. */
+  key?: string | Uint8Array;
+  /** Header conditions such as "country=de,fr", which must all match. */
+  filters?: readonly string[];
+}
+
+interface Resource {
+  readonly isClosed: boolean;
+  close(): Promise<void>;
+}
+
+/** The connections that producers, consumers and workers share. */
+export class Client {
+  readonly #transport: Transport;
+  #resources: Resource[] = [];
+
+  /** @param urls the HTTP URLs of some brokers, as an array or separated by commas or whitespace */
+  constructor(urls: string | readonly string[], options: ClientOptions = {}) {
+    const urlList = typeof urls === "string" ? (urls.match(/[^\s,]+/g) ?? []) : urls;
+    this.#transport = new Transport(urlList, options);
+  }
+
+  /** With `producerId`, each send takes a sequence, and is safe to repeat after a restart. */
+  createProducer(topic: string, options: { producerId?: string } = {}): Producer {
+    return this.#addResource(new Producer(this.#transport, topic, options.producerId));
+  }
+
+  async createConsumer(topic: string, options: ConsumerOptions = {}): Promise<Consumer> {
+    const cursor = options.cursor ?? (await this.resolveCursor(topic, options.start ?? "earliest"));
+    return new Consumer(this.#transport, topic, cursor, {
+      end: options.stopAtEnd ? await this.resolveCursor(topic, "latest") : undefined,
+      keyBase64:
+        options.key === undefined ? undefined : Buffer.from(options.key).toString("base64"),
+      filter: options.filters,
+    });
+  }
+
+  /** Adds a worker whose cursor is in `store`. All workers of `group` must use that database. */
+  joinGroup<Transaction>(
+    topic: string,
+    group: string,
+    options: GroupOptions & { store: CheckpointStore<Transaction> },
+  ): Promise<TransactionalWorker<Transaction>>;
+  /** Adds a worker to `group`, and creates the group if it does not exist. */
+  joinGroup(topic: string, group: string, options?: GroupOptions): Promise<Worker>;
+  async joinGroup<Transaction>(
+    topic: string,
+    name: string,
+    options: GroupOptions & { store?: CheckpointStore<Transaction> } = {},
+  ): Promise<Worker | TransactionalWorker<Transaction>> {
+    const worker = options.store
+      ? new TransactionalWorker(this.#transport, { topic, name }, options, options.store)
+      : new Worker(this.#transport, { topic, name }, options);
+    return this.#addResource(await Worker.startWorker(worker));
+  }
+
+  /** Returns the cursor that `start` means now. */
+  resolveCursor(topic: string, start: Start): Promise<string> {
+    const query = { from: formatStart(start) };
+    return this.#requestCursor({ method: "GET", path: ["topics", topic, "cursor"], query });
+  }
+
+  /** Returns cursors for disjoint slices that together cover the keys of `cursor`. */
+  async splitCursor(cursor: string, sliceCount: number): Promise<string[]> {
+    const request: Request = {
+      method: "POST",
+      path: ["cursors", "split"],
+      body: { cursor, count: sliceCount },
+    };
+    return (await this.#transport.sendToAnyBroker<{ cursors: string[] }>(request)).cursors;
+  }
+
+  /** Returns a cursor over the keys of all `cursors`, at the latest position of each key. */
+  mergeCursors(cursors: readonly string[]): Promise<string> {
+    return this.#requestCursor({ method: "POST", path: ["cursors", "merge"], body: { cursors } });
+  }
+
+  /** Closes the client's producers, which flushes them, its workers and its connections. */
+  async close(): Promise<void> {
+    const closures = this.#resources.map((resource) => resource.close());
+    await Promise.allSettled(closures);
+    await this.#transport.close();
+    await Promise.all(closures);
+  }
+
+  async #requestCursor(request: Request): Promise<string> {
+    return (await this.#transport.sendToAnyBroker<{ cursor: string }>(request)).cursor;
+  }
+
+  #addResource<T extends Resource>(resource: T): T {
+    this.#resources = [...this.#resources.filter((kept) => !kept.isClosed), resource];
+    return resource;
+  }
+}

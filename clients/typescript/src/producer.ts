@@ -1,0 +1,240 @@
+import { randomUUID } from "node:crypto";
+import { setImmediate } from "node:timers/promises";
+import { type ErrorResponse, hasCode, RangelogError, SendError } from "./errors.js";
+import type { Request, Transport } from "./transport.js";
+
+const MAX_BATCH_BYTES = 1 << 20;
+const MAX_BATCH_COUNT = 64;
+const MAX_SEQUENCE = 2n ** 63n - 2n;
+
+/** A string is stored as UTF-8. */
+type Bytes = string | Uint8Array;
+
+export type SendResult = "APPENDED" | "DUPLICATE";
+
+export interface SendOptions {
+  headers?: Record<string, Bytes> | Iterable<readonly [string, Bytes]>;
+  /** Is required exactly if the producer has a `producerId`. */
+  sequence?: number | bigint;
+}
+
+interface ProduceResponse {
+  duplicateLines: number[];
+  failures: (ErrorResponse & { lines: number[] })[];
+}
+
+/** One request. */
+interface Batch {
+  lines: string[];
+  freeBytes: number;
+  /** The outcomes other than APPENDED, by line number from 1. It is never rejected. */
+  outcomes: Promise<Map<number, "DUPLICATE" | SendError>>;
+}
+
+/**
+ * Stores the records of each key in send order, and none twice. One request is in flight at a time,
+ * and the records that are sent meanwhile form the next.
+ */
+export class Producer {
+  readonly #hasOwnSequences: boolean;
+  readonly #batches: Batch[] = [];
+  #producerId: string;
+  #nextSequence = 0;
+  #unreportedError: SendError | undefined;
+  #isClosed = false;
+
+  constructor(
+    private readonly transport: Transport,
+    private readonly topic: string,
+    producerId: string | undefined,
+  ) {
+    this.#hasOwnSequences = producerId === undefined;
+    this.#producerId = producerId ?? createProducerId();
+  }
+
+  get isClosed(): boolean {
+    return this.#isClosed;
+  }
+
+  /**
+   * Queues a record. The promise may be ignored, because `flush` also reports a failure.
+   *
+   * @throws SendError with BUFFER_FULL if 64 MiB are queued; see `waitForSpace`
+   */
+  send(key: Bytes, value: Bytes, options: SendOptions = {}): Promise<SendResult> {
+    const sequence = this.#selectSequence(options.sequence);
+    const fields = `"keyBase64":"${encodeBase64(key)}","valueBase64":"${encodeBase64(value)}"`;
+    const line = `{"sequence":${sequence},${fields}${encodeHeaders(options.headers)}}`;
+    const batch = this.#reserveSpace(line.length);
+    const lineNumber = batch.lines.push(line);
+    const result = batch.outcomes.then((outcomes): SendResult => {
+      const outcome = outcomes.get(lineNumber) ?? "APPENDED";
+      if (outcome instanceof SendError) {
+        result.catch(() => {});
+        throw outcome;
+      }
+      return outcome;
+    });
+    return result;
+  }
+
+  /** Waits until at most 16 MiB are queued. */
+  async waitForSpace(): Promise<void> {
+    while (this.#batches.length > MAX_BATCH_COUNT / 4) {
+      await this.#batches[0]?.outcomes;
+    }
+  }
+
+  /** Waits for all earlier sends, and throws the first SendError since the last flush. */
+  async flush(): Promise<void> {
+    const outcomes = await Promise.all(this.#batches.map((batch) => batch.outcomes));
+    // A concurrent flush may have taken the error of a batch that this one has waited for.
+    const error =
+      this.#unreportedError ??
+      outcomes.flatMap((map) => [...map.values()]).find((outcome) => outcome !== "DUPLICATE");
+    this.#unreportedError = undefined;
+    if (error) {
+      throw error;
+    }
+  }
+
+  /** Refuses further sends, and flushes. */
+  close(): Promise<void> {
+    this.#isClosed = true;
+    return this.flush();
+  }
+
+  #selectSequence(sequence: number | bigint | undefined): number | bigint {
+    if ((sequence === undefined) !== this.#hasOwnSequences) {
+      throw new TypeError("sequence must be passed exactly if the producer has a producerId");
+    }
+    if (sequence === undefined) {
+      return this.#nextSequence++;
+    }
+    const isExact = typeof sequence === "bigint" || Number.isSafeInteger(sequence);
+    if (!isExact || sequence < 0 || sequence > MAX_SEQUENCE) {
+      throw new RangeError(
+        `sequence must be a safe integer or bigint from 0 to ${MAX_SEQUENCE}, but is ${sequence}`,
+      );
+    }
+    return sequence;
+  }
+
+  #reserveSpace(sizeBytes: number): Batch {
+    if (this.#isClosed) {
+      throw new SendError({
+        code: "CLOSED",
+        message: "the producer is closed",
+        outcome: "NOT_STORED",
+      });
+    }
+    const lastBatch = this.#batches.at(-1);
+    const batch = lastBatch && lastBatch.freeBytes >= sizeBytes ? lastBatch : this.#addBatch();
+    batch.freeBytes -= sizeBytes;
+    return batch;
+  }
+
+  #addBatch(): Batch {
+    if (this.#batches.length >= MAX_BATCH_COUNT) {
+      const message = `${MAX_BATCH_COUNT} batches are queued; await waitForSpace() between sends`;
+      throw new SendError({ code: "BUFFER_FULL", message, outcome: "NOT_STORED" });
+    }
+    const deadlineMillis = performance.now() + this.transport.retryTimeoutMillis;
+    const previous: Promise<unknown> = this.#batches.at(-1)?.outcomes ?? setImmediate();
+    const batch: Batch = {
+      lines: [],
+      freeBytes: MAX_BATCH_BYTES,
+      outcomes: previous.then(async () => {
+        batch.freeBytes = 0;
+        const response = await this.#sendLines(batch.lines, deadlineMillis);
+        this.#batches.shift();
+        return this.#readOutcomes(response);
+      }),
+    };
+    this.#batches.push(batch);
+    return batch;
+  }
+
+  /** Reports any error as a failure of all lines. */
+  async #sendLines(lines: string[], deadlineMillis: number): Promise<ProduceResponse> {
+    const request: Request = {
+      method: "POST",
+      path: ["topics", this.topic, "records"],
+      query: { producerId: this.#producerId },
+      body: lines.join("\n"),
+    };
+    let mayBeStored = false;
+    const postLines = (origin: string, timeoutMillis: number) =>
+      this.transport.sendRequest<ProduceResponse>(origin, request, timeoutMillis).catch((error) => {
+        // A retry of a failed line could store it after a later line of its key.
+        if (error instanceof RangelogError && error.response.failures) {
+          return error.response as ErrorResponse & ProduceResponse;
+        }
+        mayBeStored ||= hasCode(error, "NO_RESPONSE", "INTERNAL", "CLOSED");
+        throw error;
+      });
+    const response = await this.transport
+      .runWithFailover(postLines, deadlineMillis)
+      .catch((error): ProduceResponse => {
+        const cause =
+          error instanceof RangelogError
+            ? error.response
+            : { code: "INTERNAL", message: `${error}` };
+        const failure = {
+          ...cause,
+          outcome: "NOT_STORED",
+          lines: lines.map((_, index) => index + 1),
+        };
+        return { duplicateLines: [], failures: [failure] };
+      });
+    return mayBeStored
+      ? {
+          ...response,
+          failures: response.failures.map((failure) => ({ ...failure, outcome: "UNKNOWN" })),
+        }
+      : response;
+  }
+
+  #readOutcomes(response: ProduceResponse): Awaited<Batch["outcomes"]> {
+    const outcomes: Awaited<Batch["outcomes"]> = new Map(
+      response.duplicateLines.map((line) => [line, "DUPLICATE"]),
+    );
+    for (const { lines, ...failure } of response.failures) {
+      const error = new SendError(failure);
+      this.#unreportedError ??= error;
+      for (const line of lines) {
+        outcomes.set(line, error);
+      }
+      if (failure.code === "STALE_SEQUENCE" && this.#hasOwnSequences) {
+        // Keys that have lost their producer state accept only IDs that are newer.
+        this.#producerId = createProducerId();
+      }
+    }
+    return outcomes;
+  }
+}
+
+function createProducerId(): string {
+  return `node-${randomUUID()}~since-${Math.floor(Date.now() / 1000)}`;
+}
+
+function encodeBase64(data: Bytes): string {
+  return Buffer.from(data).toString("base64");
+}
+
+function encodeHeaders(headers: SendOptions["headers"]): string {
+  if (!headers) {
+    return "";
+  }
+  const pairs = Symbol.iterator in headers ? [...headers] : Object.entries(headers);
+  const entries = pairs.map(([name, value]) => {
+    // The broker would refuse the whole request.
+    if (typeof name !== "string" || /\p{Surrogate}/u.test(name)) {
+      throw new TypeError(
+        `a header name must be a well-formed string, but is ${JSON.stringify(name)}`,
+      );
+    }
+    return { name, valueBase64: encodeBase64(value) };
+  });
+  return `,"headers":${JSON.stringify(entries)}`;
+}

@@ -1,0 +1,69 @@
+import { hasCode, UnavailableError } from "./errors.js";
+import { FIRST_RESPONSE_TIMEOUT_MILLIS, type Request, type Transport } from "./transport.js";
+
+/** One membership in a group, through one broker. A timer sends its heartbeats. */
+export class Session {
+  hasEnded = false;
+  /** The batch ID of a DATA_LOST error that the application has seen. */
+  reportedLossId: unknown;
+  readonly #heartbeatTimer: NodeJS.Timeout;
+
+  constructor(
+    private readonly transport: Transport,
+    private readonly origin: string,
+    private readonly workerPath: readonly string[],
+    private readonly sessionTimeoutMillis: number,
+  ) {
+    const sendHeartbeat = () => this.sendRequest("heartbeat").catch(transport.onRetry);
+    this.#heartbeatTimer = setInterval(sendHeartbeat, sessionTimeoutMillis / 3).unref();
+  }
+
+  /** Throws UnavailableError if the session has ended, or the request can be repeated. */
+  async sendRequest<T>(operation: string, fields: Partial<Request> = {}): Promise<T> {
+    const request: Request = { method: "POST", path: [...this.workerPath, operation], ...fields };
+    try {
+      return await this.transport.sendRequest(this.origin, request, FIRST_RESPONSE_TIMEOUT_MILLIS);
+    } catch (error) {
+      if (hasCode(error, "NO_RESPONSE", "WORKER_NOT_FOUND", "WORKER_BUSY")) {
+        this.#endSession();
+      } else if (!hasCode(error, "STALE_BATCH")) {
+        throw error;
+      }
+      throw new UnavailableError(error.response, { cause: error });
+    }
+  }
+
+  /** Returns undefined if the batch is outdated, or the broker cannot confirm that it is not. */
+  async sendBatchRequest<T>(
+    operation: string,
+    batchId: string,
+    recordCount?: number,
+  ): Promise<T | undefined> {
+    try {
+      return await this.sendRequest(operation, { body: { batchId, recordCount } });
+    } catch (error) {
+      if (!(error instanceof UnavailableError)) {
+        throw error;
+      }
+      this.transport.onRetry(error);
+      return undefined;
+    }
+  }
+
+  async leaveGroup(): Promise<void> {
+    this.#endSession();
+    // After a failure, the keys move at the session timeout.
+    await this.transport
+      .sendRequest(
+        this.origin,
+        { method: "DELETE", path: this.workerPath },
+        this.sessionTimeoutMillis,
+      )
+      .catch(this.transport.onRetry);
+  }
+
+  #endSession(): void {
+    this.hasEnded = true;
+    clearInterval(this.#heartbeatTimer);
+  }
+}

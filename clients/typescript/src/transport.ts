@@ -1,0 +1,155 @@
+import { randomInt } from "node:crypto";
+import { stringify } from "node:querystring";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { gunzip } from "node:zlib";
+import { decode } from "@msgpack/msgpack";
+import { Agent } from "undici";
+import { AccessError, createError, RangelogError, UnavailableError } from "./errors.js";
+
+export interface ClientOptions {
+  /** The bearer token. It requires HTTPS. */
+  token?: string | undefined;
+  /** The trusted certificates in PEM format; by default, those of Node.js. */
+  ca?: string | Buffer | undefined;
+  /** For how long a request is repeated through other brokers; by default, 60,000. */
+  retryTimeoutMillis?: number;
+  /**
+   * Asks for gzip, which makes JSON events several times smaller. It is off because it doubles a
+   * broker's CPU time per record. Turn it on when the network is the limit. See
+   * journal/http-record-encoding.md.
+   */
+  compression?: boolean;
+  /** Receives the errors from which the client recovers by itself, for logging. */
+  onRetry?: (error: unknown) => void;
+}
+
+export interface Request {
+  method: "GET" | "POST" | "DELETE";
+  /** The segments after /v1. */
+  path: readonly string[];
+  query?: Record<string, string | number | readonly string[] | undefined>;
+  body?: object | string;
+  /** For how long the broker may wait for records. */
+  pollTimeoutMillis?: number;
+}
+
+// A paused broker never answers. The timeout doubles with each attempt, because an outage of some
+// keys can delay a valid response for a minute.
+export const FIRST_RESPONSE_TIMEOUT_MILLIS = 5000;
+const MAX_RESPONSE_TIMEOUT_MILLIS = 80_000;
+const MAX_BACKOFF_MILLIS = 1000;
+const MESSAGE_PACK_TYPE = "application/vnd.msgpack";
+
+/** The connections of one client, with failover between brokers. */
+export class Transport {
+  readonly retryTimeoutMillis: number;
+  readonly onRetry: (error: unknown) => void;
+  readonly #origins: string[];
+  readonly #agent: Agent;
+  readonly #headers: Record<string, string>;
+  #originIndex: number;
+
+  constructor(urls: readonly string[], options: ClientOptions) {
+    const pattern = options.token ? /^https:\/\/[^/]+\/?$/ : /^https?:\/\/[^/]+\/?$/;
+    if (urls.length === 0 || !urls.every((url) => pattern.test(url))) {
+      throw new TypeError(
+        `urls must have the form https://HOST:PORT, or without a token http://HOST:PORT, but are [${urls}]`,
+      );
+    }
+    if (!/^[!-~]*$/.test(options.token ?? "")) {
+      throw new TypeError("token must have only printable ASCII characters, and no whitespace");
+    }
+    this.retryTimeoutMillis = options.retryTimeoutMillis ?? 60_000;
+    this.onRetry = options.onRetry ?? (() => {});
+    this.#origins = urls.map((url) => new URL(url).origin);
+    this.#originIndex = randomInt(urls.length);
+    this.#agent = new Agent({ connect: { ca: options.ca } });
+    this.#headers = {
+      accept: `${MESSAGE_PACK_TYPE}, application/json`,
+      ...(options.compression && { "accept-encoding": "gzip" }),
+      ...(options.token && { authorization: `Bearer ${options.token}` }),
+    };
+  }
+
+  async sendRequest<T>(origin: string, request: Request, timeoutMillis: number): Promise<T> {
+    const path = formatPath(request);
+    const target = `${request.method} ${origin}${path.split("?")[0]}`;
+    const timeout = Math.ceil(timeoutMillis + (request.pollTimeoutMillis ?? 0));
+    try {
+      const { statusCode, headers, body } = await this.#agent.request({
+        origin,
+        path,
+        method: request.method,
+        headers: this.#headers,
+        body: typeof request.body === "object" ? JSON.stringify(request.body) : request.body,
+        headersTimeout: timeout,
+        bodyTimeout: timeout,
+      });
+      const bytes = Buffer.from(await body.arrayBuffer());
+      const content = headers["content-encoding"] ? await promisify(gunzip)(bytes) : bytes;
+      if (headers["content-type"] === MESSAGE_PACK_TYPE) {
+        return decode(content, { useBigInt64: true }) as T;
+      }
+      const result = headers["content-type"] === "application/json" && JSON.parse(`${content}`);
+      if (result && statusCode < 300) {
+        return result;
+      }
+      throw result?.code ? createError(result) : new Error(`status ${statusCode}`);
+    } catch (cause) {
+      if (cause instanceof RangelogError) {
+        throw cause;
+      }
+      if (this.#agent.destroyed) {
+        throw new RangelogError({ code: "CLOSED", message: "the client is closed" });
+      }
+      const message = `${target}: ${cause}`;
+      throw /CERT|SIGNATURE/.test(`${(cause as NodeJS.ErrnoException).code}`)
+        ? new AccessError({ code: "TLS_FAILED", message }, { cause })
+        : new UnavailableError({ code: "NO_RESPONSE", message }, { cause });
+    }
+  }
+
+  /** Calls `attempt` with each broker in turn while it throws UnavailableError. */
+  async runWithFailover<T>(
+    attempt: (origin: string, timeoutMillis: number) => Promise<T>,
+    deadlineMillis = performance.now() + this.retryTimeoutMillis,
+  ): Promise<T> {
+    for (let attemptIndex = 0; ; attemptIndex++) {
+      const originIndex = this.#originIndex;
+      const backoffMillis = Math.min(20 * 2 ** attemptIndex, MAX_BACKOFF_MILLIS);
+      const timeoutMillis = Math.min(
+        FIRST_RESPONSE_TIMEOUT_MILLIS * 2 ** attemptIndex,
+        Math.max(FIRST_RESPONSE_TIMEOUT_MILLIS, deadlineMillis - performance.now()),
+        MAX_RESPONSE_TIMEOUT_MILLIS,
+      );
+      try {
+        return await attempt(this.#origins[originIndex] as string, timeoutMillis);
+      } catch (error) {
+        if (!(error instanceof UnavailableError)) {
+          throw error;
+        }
+        this.#originIndex = (originIndex + 1) % this.#origins.length;
+        if (performance.now() + backoffMillis >= deadlineMillis) {
+          throw error;
+        }
+        this.onRetry(error);
+      }
+      await sleep(randomInt(backoffMillis / 2, backoffMillis));
+    }
+  }
+
+  /** The request must be safe to repeat. */
+  sendToAnyBroker<T>(request: Request): Promise<T> {
+    return this.runWithFailover((origin, timeout) => this.sendRequest(origin, request, timeout));
+  }
+
+  close(): Promise<void> {
+    return this.#agent.destroy();
+  }
+}
+
+function formatPath({ path, query = {} }: Request): string {
+  const parameters = Object.entries(query).filter(([, value]) => value !== undefined);
+  return `/v1/${path.map(encodeURIComponent).join("/")}?${stringify(Object.fromEntries(parameters))}`;
+}
