@@ -185,6 +185,9 @@ public final class ControlClient {
     private int silentAttemptCount;
     private String lastError = "no response";
 
+    /** A broker's reason for the wait, which a later attempt at a dead broker must not hide. */
+    private String lastRefusal = "";
+
     Call(
         ControlRequest request,
         Consumer<ControlResponse> onResponse,
@@ -318,7 +321,9 @@ public final class ControlClient {
               "%s request did not complete within %d ms; last error: %s",
               request.getBodyCase().name().toLowerCase(Locale.ROOT),
               context.config().requestTimeout().toMillis(),
-              lastError);
+              lastError.endsWith(lastRefusal)
+                  ? lastError
+                  : lastError + "; last refusal: " + lastRefusal);
       onFailure.accept(new RangelogException(ErrorCode.TIMEOUT, detail));
     }
   }
@@ -524,6 +529,7 @@ public final class ControlClient {
             && (++unavailableCount >= UNAVAILABLE_RESPONSES_PER_LINK || call.isBrokerCutOff())) {
           retire();
         }
+        call.lastRefusal = response.getFailure().getMessage();
         call.handleFailure(address, response.getFailure(), response.getTicketConsumed());
       }
     }
