@@ -58,3 +58,24 @@ The tests are `TopicHistoryRestoreTest` and `LossAfterClockJumpTest`.
 - The cost: a restore from before an earlier loss used to be exact if the clocks were right, and now refuses the cursors from after that loss.
 
 `Timeline`'s forks remain for clusters that are not finalized, and can go with support for 0.2.0.
+
+## One acknowledgement in place of timers
+
+Where all evidence is gone, 0.2.0 refused for 7 days and then guessed, and a rebuilt topic applied whatever retention had survived. `cluster acknowledge-loss` now ends
+these refusals, and retention waits for it. The tests are `LossAcknowledgementTest`, `RetryAfterStateLossTest`,
+`MetadataRebuildTest#retentionThatWasRaisedWhileTheSurvivorWasDownDeletesNothing` and `GroupRestoreTest#storeWithoutRowsOfAGroupThatIsNewerThanTheBackupNeedsAReset`.
+
+- Only a leader knows that producer state was lost, so the acknowledgement must say which losses it covers. A position does not work: on an idle topic, a later loss has the
+  same one. Raising the loss epoch would change topics without a loss. A loss happens in an Open, so it is the highest operation ID below which no Open is pending.
+- An automatic producer's retry was compared with the age of the last deleted record on the wall clock. It is now refused if its first transmission preceded the loss, whose age the
+  tables accumulate from monotonic clocks. Sending the loss epoch with each record would be exact too, but changes the produce frame. The cost is that retries which span the outage get `STALE_SEQUENCE`.
+- The state is no health finding, since everything serves, and scripts wait for the health `ok` after a restore. An alert covers a forgotten acknowledgement.
+
+## Keys do not wait for the replay
+
+A new producer scope is rebuilt from the keys' whole retained history, and every restore now starts one. The old rows list a superset of the surviving records, so a sequence
+that they lack is new. The leader therefore opens the keys at once, and rejects only listed sequences until the replay has ended (`ScopeReplayTest`).
+
+- The Open stays pending during the replay. That needs no new metadata, and a failover or a further loss still leads to a complete rebuild. But those ranges cannot split or
+  move meanwhile, and a new leader starts the replay again. Both need the replay's progress in the coverage, and a change that marks a scope rebuilt apart from its Open.
+- I first held only the resending producer's records. That gained nothing: a client probes a rejected interval with its oldest record, so its other producers waited anyway.

@@ -67,3 +67,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The cluster is degraded, with the subject {{ $labels.subject }}. See cluster status.
+      - alert: RangelogLossUnacknowledged
+        expr: max(rangelog_unacknowledged_losses) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Retention may be paused until you run "rangelog cluster acknowledge-loss".

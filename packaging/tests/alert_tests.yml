@@ -81,3 +81,9 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="RangelogDegraded",alertstate="firing"})', eval_time: 1470s}
       - {expr: 'count(ALERTS{alertname="RangelogDegraded",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'rangelog_unacknowledged_losses', values: 0x19 1x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="RangelogLossUnacknowledged",alertstate="firing"})', eval_time: 1470s}
+      - {expr: 'count(ALERTS{alertname="RangelogLossUnacknowledged",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}

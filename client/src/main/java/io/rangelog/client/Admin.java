@@ -129,6 +129,17 @@ public interface Admin {
 
   CompletableFuture<Void> restoreClusterAsync();
 
+  /**
+   * Ends the precautions that follow a restore or an accepted data loss. Until then, rebuilt topics
+   * delete no records, no missing group starts at the end or at a time, and keys that have lost all
+   * their producer state refuse named producers.
+   */
+  default void acknowledgeLoss() {
+    awaitResult(acknowledgeLossAsync());
+  }
+
+  CompletableFuture<Void> acknowledgeLossAsync();
+
   /** Undoes a drain or decommission. */
   default void activateBroker(int brokerId) {
     awaitResult(activateBrokerAsync(brokerId));

@@ -84,6 +84,11 @@ public final class Findings {
         .formatted(wait.getBrokerIdsList(), String.join("; ", listCommands(wait, List.of(wait))));
   }
 
+  /** Returns whether any shard refuses something until {@code cluster acknowledge-loss}. */
+  public static boolean isLossUnacknowledged(Health health) {
+    return health.getShardsList().stream().anyMatch(Health.Shard::getLossUnacknowledged);
+  }
+
   public static boolean isAvailable(Health health) {
     return health.getFindingsList().stream().noneMatch(Findings::isUnavailable);
   }

@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.group.RaftGroups;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.liveness.SwimDriver;
+import io.rangelog.broker.cluster.loss.AcknowledgementCall;
 import io.rangelog.broker.cluster.loss.DeclareLostHandler;
 import io.rangelog.broker.cluster.loss.LossTable;
 import io.rangelog.broker.cluster.loss.RestoreHandler;
@@ -93,6 +94,8 @@ final class ClusterMember implements ControlPlane {
             (request, responder) -> {
               if (request.hasRestoreCluster()) {
                 restoreHandler.onRequest(responder);
+              } else if (request.hasAcknowledgeLoss()) {
+                new AcknowledgementCall(local, requests, responder).sendRequests();
               } else {
                 declareLostHandler.onRequest(request.getDeclareBrokerLost(), responder);
               }
@@ -133,7 +136,9 @@ final class ClusterMember implements ControlPlane {
   }
 
   void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
-    if (request.hasDeclareBrokerLost() || request.hasRestoreCluster()) {
+    if (request.hasDeclareBrokerLost()
+        || request.hasRestoreCluster()
+        || request.hasAcknowledgeLoss()) {
       declareLostGate.onRequest(request, responder);
     } else {
       requests.routeRequest(request, responder);

@@ -90,7 +90,10 @@ final class GroupCoordinator {
       return;
     }
     GroupRequest.Join join = request.getGroupRequest().getJoin();
-    if (join.getMaySkipRecords() && !join.getStartCursor().isEmpty() && mayBeErased(key)) {
+    // The rows of a checkpoint store replace the start.
+    boolean defersToStore =
+        join.getUsesCheckpointStore() && featureVersion.get().isAtLeast(FeatureVersion.V0_3);
+    if (maySkipRecords(key, join) && !defersToStore) {
       proposer.confirmLeadership(() -> responder.accept(createErasedGroupFailure(key)));
       return;
     }
@@ -99,6 +102,25 @@ final class GroupCoordinator {
         request,
         response ->
             responder.accept(ControlResponse.newBuilder().setGroupResponse(response).build()));
+  }
+
+  /** Adds the groups' part to the topics' response, and then passes it to {@code responder}. */
+  void completeTopicResponse(ControlResponse response, Consumer<ControlResponse> responder) {
+    if (response.hasLossAcknowledged()) {
+      proposer.proposeChange(
+          GroupChange.newBuilder().setAcknowledgeLoss(true), _ -> responder.accept(response));
+    } else if (response.getHealth().getShardsCount() > 0
+        && table.getLoss().awaitsAcknowledgement()) {
+      ControlResponse.Builder builder = response.toBuilder();
+      builder.getHealthBuilder().getShardsBuilder(0).setLossUnacknowledged(true);
+      responder.accept(builder.build());
+    } else {
+      responder.accept(response);
+    }
+  }
+
+  private boolean maySkipRecords(GroupKey key, GroupRequest.Join join) {
+    return join.getMaySkipRecords() && !join.getStartCursor().isEmpty() && mayBeErased(key);
   }
 
   private boolean mayBeErased(GroupKey key) {
@@ -128,7 +150,7 @@ final class GroupCoordinator {
       case WATCH -> watches.addWatch(key, body.getWatch(), responder);
       case JOIN ->
           proposer.proposeChange(
-              change.setJoin(body.getJoin()),
+              change.setJoin(body.getJoin()).setCreatesGroup(maySkipRecords(key, body.getJoin())),
               outcome -> responder.accept(completeJoin(key, outcome)));
       case RESET ->
           proposer.proposeChange(

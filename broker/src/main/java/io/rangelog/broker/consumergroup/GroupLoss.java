@@ -8,7 +8,7 @@ import java.time.Duration;
  * restarted worker of such a group looks like the first worker of a new one.
  */
 final class GroupLoss {
-  /** After this time, a group that no worker has asked for counts as deleted. */
+  /** Ends the refusals of a loss from before feature version 0.3. */
   private static final Duration GROUP_TIMEOUT = Duration.ofDays(7);
 
   private static final long UNKNOWN_TIME_MILLIS = -1;
@@ -30,6 +30,19 @@ final class GroupLoss {
 
   boolean awaitsClock() {
     return lossMillis == UNKNOWN_TIME_MILLIS;
+  }
+
+  /** Dates a new loss in the far future, so that no timeout ends it. */
+  void requireAcknowledgement() {
+    observeClock(Long.MAX_VALUE);
+  }
+
+  boolean awaitsAcknowledgement() {
+    return lossMillis == Long.MAX_VALUE;
+  }
+
+  void acknowledgeLoss() {
+    lossMillis = 0;
   }
 
   void observeClock(long wallClockMillis) {

@@ -76,6 +76,9 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     GroupCommand groupCommand =
         Messages.parse(GroupCommand.parser(), command, HEADER_BYTES, readLength(command));
     groupVersion = FeatureVersion.selectNewer(groupVersion, readFeatureVersion(command));
+    if (groupVersion.isAtLeast(FeatureVersion.V0_3)) {
+      table.getLoss().requireAcknowledgement();
+    }
     return new Result<>(null, table.applyCommand(groupCommand));
   }
 
@@ -225,7 +228,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
       if (request.hasGroupRequest()) {
         groups.onRequest(request, responder);
       } else {
-        topics.onRequest(request, responder);
+        topics.onRequest(request, response -> groups.completeTopicResponse(response, responder));
       }
     }
 

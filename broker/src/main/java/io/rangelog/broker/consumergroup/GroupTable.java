@@ -5,6 +5,7 @@ import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.broker.consumergroup.proto.GroupCommand;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -101,11 +103,18 @@ final class GroupTable {
                   ? createResetGroup(key, change)
                   : resetGroup(group, change.getReset(), change.getResetId());
           case DELETE -> deleteGroup(group);
+          case ACKNOWLEDGE_LOSS -> {
+            loss.acknowledgeLoss();
+            yield Outcome.OK;
+          }
           case DROP -> dropGroup(group);
           case TARGETS -> setTargets(group, change.getTargets());
           // Skipping it would let this member diverge from those that know the change.
           case KIND_NOT_SET -> throw new MalformedDataException("unknown group change: " + change);
         };
+    if (outcome.isOk() && group == null && change.hasJoin() && change.getCreatesGroup()) {
+      clearStartLine(Objects.requireNonNull(groups.get(key)));
+    }
     if (outcome.isOk() && idempotencyKey != 0) {
       appliedKeys.add(idempotencyKey);
       if (appliedKeys.size() > MAX_APPLIED_KEY_COUNT) {
@@ -140,6 +149,16 @@ final class GroupTable {
     workerCount++;
     return Outcome.createJoined(
         group.addWorker(joinKey, join.getWorkerName(), join.getSessionTimeoutMillis()));
+  }
+
+  /**
+   * The group's start then counts as progress, so a claim refuses the keys that its store lacks.
+   */
+  private void clearStartLine(Group group) {
+    cursorStepCount -= group.getStepCount();
+    group.startLine = new IntervalMap<>();
+    group.startLine.put(HashInterval.ALL, 0L);
+    cursorStepCount += group.getStepCount();
   }
 
   private Outcome checkNewGroup(Group group) {

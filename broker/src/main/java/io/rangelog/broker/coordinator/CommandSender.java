@@ -67,6 +67,7 @@ public final class CommandSender {
     StreamCommand.Assign.Builder assign =
         StreamCommand.Assign.newBuilder()
             .setVersion(stream.getAssignmentVersion())
+            .setAcknowledgedOperationId(stream.getTopic().getAcknowledgedOperationId())
             .setRetentionMillis(stream.getTopic().getSettings().getRetentionMillis());
     for (PendingOperation operation : stream.getOperations()) {
       // The leader reads an operation once, so it must never see one that lacks a source.

@@ -60,6 +60,15 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
           .map(run -> describeRun(run, changes))
           .filter(source -> source.getStartPosition() < source.getEndPosition())
           .forEach(scope::addSources);
+      for (Run run : topic.getLostRuns()) {
+        if (run.interval().overlaps(interval)) {
+          scope
+              .addLostRunsBuilder()
+              .setInterval(run.interval().intersect(interval).toProto())
+              .setStartPosition(run.startPosition())
+              .setEndPosition(run.endPosition());
+        }
+      }
     }
     return scope.build();
   }

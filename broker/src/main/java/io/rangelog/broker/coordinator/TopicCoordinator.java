@@ -32,9 +32,11 @@ import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.proto.AcknowledgeLoss;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -131,6 +133,10 @@ final class TopicCoordinator implements ShardCoordinator {
               : response -> responder.accept(archive.addFindings(deletions.addFindings(response))));
       return;
     }
+    if (request.hasAcknowledgeLoss()) {
+      acknowledgeLosses(responder);
+      return;
+    }
     Optional<String> error =
         RequestValidator.findError(request, services.config().scaling().maxRangeCount());
     if (error.isPresent()) {
@@ -166,6 +172,24 @@ final class TopicCoordinator implements ShardCoordinator {
   public void stop() {
     loop.stop();
     services.rangeBudget().clearReservations(metadata.getShard());
+  }
+
+  private void acknowledgeLosses(Consumer<ControlResponse> responder) {
+    if (!context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+      responder.accept(
+          Responses.createFailure(
+              StatusCode.UNAVAILABLE, "the coordinator has not learned of the finalization yet"));
+      return;
+    }
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder().setAcknowledgeLoss(Change.AcknowledgeLoss.getDefaultInstance()),
+            () ->
+                responder.accept(
+                    ControlResponse.newBuilder()
+                        .setLossAcknowledged(AcknowledgeLoss.getDefaultInstance())
+                        .build()));
   }
 
   private void onLeaderStatus(BrokerIdentity sender, LeaderStatus status) {

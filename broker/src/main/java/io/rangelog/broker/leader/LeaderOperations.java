@@ -5,6 +5,7 @@ import static io.rangelog.protocol.Invariants.checkInvariant;
 import io.rangelog.broker.producerstate.CoverageFetcher;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
+import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.StreamNotice;
 import io.rangelog.broker.replica.CommitWatcher;
 import io.rangelog.broker.replica.LastRecordTracker;
@@ -12,6 +13,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Marker;
+import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -36,9 +38,11 @@ final class LeaderOperations {
   private final RangeLoadMeter loadMeter;
   private final CommitWatcher commitWatcher;
   private final EndSchedule endSchedule;
+  private final EventLoop loop;
   private final int localBrokerId;
   private final StateCopies stateCopies;
   private final ScopeMap scopes = new ScopeMap();
+  private final ReplayWaits replayWaits = new ReplayWaits(scopes);
   private final LastRecordTracker lastRecords = new LastRecordTracker();
   private Map<Long, Progress> progressById = new LinkedHashMap<>();
   private long version = -1;
@@ -110,6 +114,7 @@ final class LeaderOperations {
     this.loadMeter = loadMeter;
     this.commitWatcher = services.commitWatcher();
     this.endSchedule = endSchedule;
+    this.loop = services.context().loop();
     this.localBrokerId = services.context().getBrokerId();
   }
 
@@ -119,6 +124,10 @@ final class LeaderOperations {
 
   ScopeMap getScopes() {
     return scopes;
+  }
+
+  ReplayWaits getReplayWaits() {
+    return replayWaits;
   }
 
   LastRecordTracker getLastRecords() {
@@ -248,11 +257,35 @@ final class LeaderOperations {
     for (FollowerProgress follower : leader.getFollowers()) {
       follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(operation));
     }
+    boolean needsReplay =
+        operation.getOpen().getScopesList().stream().anyMatch(ProducerScope::getRebuilding);
+    if (needsReplay) {
+      startReplay(progress);
+    }
     coverageFetcher.fetchLeaderCoverage(
         operation,
         () -> isAssigned(progress),
-        () -> openInterval(progress),
+        needsReplay
+            ? () -> replayWaits.finishReplay(progress.interval)
+            : () -> openInterval(progress),
         () -> onCovered(operation.getOperationId(), localBrokerId));
+  }
+
+  /**
+   * Opens an interval before its scope is rebuilt, so that reads and new sequences do not wait. The
+   * Open stays pending until then, which keeps the history and makes a successor repeat the
+   * rebuild.
+   */
+  private void startReplay(Progress progress) {
+    replayWaits.startReplay(progress.interval);
+    loop.execute(() -> openInterval(progress));
+    Operation.Builder unscopedOpen = progress.operation.toBuilder();
+    unscopedOpen.getOpenBuilder().clearScopes();
+    coverageFetcher.fetchLeaderCoverage(
+        unscopedOpen.build(),
+        () -> isAssigned(progress),
+        () -> replayWaits.onEarlierRowsCovered(progress.interval),
+        () -> {});
   }
 
   /**

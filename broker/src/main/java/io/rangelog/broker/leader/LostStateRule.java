@@ -3,8 +3,10 @@ package io.rangelog.broker.leader;
 import io.rangelog.broker.producerstate.LostHistory;
 import io.rangelog.broker.producerstate.ProducerState;
 import io.rangelog.broker.producerstate.ProducerTable;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendTimes;
+import io.rangelog.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -14,9 +16,31 @@ import java.util.function.LongSupplier;
  * sequences of a producer never prove that another one is new. See
  * journal/bug-lost-producer-state-stores-retry-twice.md.
  *
- * @param clock returns the current position
+ * <p>Only an operator's acknowledgement ends the refusal of named producers. A loss from before
+ * feature version 0.3 has no operation ID, and is also judged by the wall clock, as in release
+ * 0.2.0.
  */
-record LostStateRule(ProducerState state, LongSupplier clock) {
+final class LostStateRule {
+  private final ProducerState state;
+  private final EventLoop loop;
+  private final LongSupplier clock;
+  private long acknowledgedOperationId;
+
+  /** {@code clock} returns the current position. */
+  LostStateRule(ProducerState state, EventLoop loop, LongSupplier clock) {
+    this.state = state;
+    this.loop = loop;
+    this.clock = clock;
+  }
+
+  void acknowledgeLosses(long operationId) {
+    acknowledgedOperationId = Math.max(acknowledgedOperationId, operationId);
+  }
+
+  boolean hasUnacknowledgedLoss(IntervalSet keys) {
+    return state.findLastLossOperationId(keys) > acknowledgedOperationId;
+  }
+
   /** {@code section} is that of {@code record} in the scope of its key. */
   boolean mayBeStored(IncomingRecord record, ProducerSummary section) {
     LostHistory.Loss loss = state.getLoss(record.keyHash);
@@ -28,14 +52,21 @@ record LostStateRule(ProducerState state, LongSupplier clock) {
     if (section.producerId().isAutomatic()) {
       SendTimes sendTimes = section.sendTimes();
       long retrySeconds = sendTimes.maxSeconds() - sendTimes.minSeconds();
-      return retrySeconds > 0 && retrySeconds >= TimeUnit.NANOSECONDS.toSeconds(deletedAgeNanos);
+      // A record that was first transmitted after the loss cannot have been deleted before it.
+      long ageNanos =
+          loss.operationId() == 0 ? deletedAgeNanos : loop.getMonotonicNanos() - loss.lossNanos();
+      return retrySeconds > 0 && retrySeconds >= TimeUnit.NANOSECONDS.toSeconds(ageNanos);
     }
     if (record.firstUseSeconds > TimeUnit.NANOSECONDS.toSeconds(lostPosition)) {
       return false;
     }
-    // After the idle timeout, only a producer that has stayed active must still be remembered.
+    boolean refusesAllSequences =
+        loss.operationId() == 0
+            ? acknowledgedOperationId == 0 && deletedAgeNanos <= loss.idleTimeoutNanos()
+            : loss.operationId() > acknowledgedOperationId;
+    // Afterwards, only a producer that has stayed active must still be remembered.
     ProducerTable table = state.getTable();
-    return deletedAgeNanos <= loss.idleTimeoutNanos()
+    return refusesAllSequences
         || record.sequence < table.getSequenceEnd(section.producerId(), lostPosition)
         || record.sequence < table.getSequenceEnd(record.getProducerId(), lostPosition);
   }

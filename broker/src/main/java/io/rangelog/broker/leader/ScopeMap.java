@@ -1,6 +1,7 @@
 package io.rangelog.broker.leader;
 
 import io.rangelog.broker.producerstate.ProducerTable;
+import io.rangelog.broker.producerstate.ProducerTable.SequenceStatus;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -45,6 +46,15 @@ final class ScopeMap {
         && scope.getEarlierIdMasksList().stream()
             .map(record.getProducerId()::withMask)
             .anyMatch(id -> table.mayBeStoredThrough(id, record.sequence, expiredPosition));
+  }
+
+  /** Returns whether the rows of an earlier scope list {@code record}, which may have been lost. */
+  boolean isListedInEarlierScope(IncomingRecord record, ProducerTable table) {
+    ProducerScope scope = scopes == null ? null : scopes.get(record.keyHash);
+    return scope != null
+        && scope.getEarlierIdMasksList().stream()
+            .map(mask -> table.getStatus(record.getProducerId().withMask(mask), record.sequence))
+            .anyMatch(status -> status == SequenceStatus.STORED || status == SequenceStatus.STALE);
   }
 
   @SuppressWarnings("ReferenceEquality") // The cache is per section, not per equal summary.

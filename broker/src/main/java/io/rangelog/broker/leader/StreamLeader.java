@@ -95,7 +95,8 @@ public final class StreamLeader implements ReplicaRole {
     this.reporter = new LeaderReporter(services, this, loadMeter);
     this.endSchedule = new EndSchedule(services.clock().wrapLoop(context.loop()), this);
     this.lostStateRule =
-        new LostStateRule(replica.getProducerState(), endSchedule::getClockPosition);
+        new LostStateRule(
+            replica.getProducerState(), context.loop(), endSchedule::getClockPosition);
     List<Replica> replicas = replica.getDescriptor().getReplicasList();
     this.stateCopies =
         new StateCopies(replicas.stream().map(each -> each.getEndpoint().getBrokerId()).toList());
@@ -110,13 +111,19 @@ public final class StreamLeader implements ReplicaRole {
     services.totals().leaderCount++;
     replica
         .getProducerState()
-        .addLeader(replica.getStreamId(), () -> stalled ? IntervalSet.EMPTY : getOpenIntervals());
+        .addLeader(
+            replica.getStreamId(),
+            () ->
+                stalled
+                    ? IntervalSet.EMPTY
+                    : getOpenIntervals().subtract(operations.getReplayWaits().getIntervals()));
   }
 
   public void onAssign(StreamCommand.Assign assign) {
     boolean retentionExtended = assign.getRetentionMillis() > retentionMillis;
     retentionMillis = Math.max(retentionMillis, assign.getRetentionMillis());
     replica.getProducerState().extendRetention(retentionMillis);
+    lostStateRule.acknowledgeLosses(assign.getAcknowledgedOperationId());
     if (!attached) {
       attached = true;
       followers.forEach(FollowerProgress::attach);
@@ -176,6 +183,11 @@ public final class StreamLeader implements ReplicaRole {
         && pendingSequences.getNextBlockSummaryBytes() < context.config().maxBlockBytes() / 2) {
       pendingSequences.addReport(report);
     }
+  }
+
+  /** Returns whether {@code record} cannot be judged before its keys' history is replayed. */
+  public boolean awaitsReplay(IncomingRecord record) {
+    return operations.getReplayWaits().mustWait(record, producerTable);
   }
 
   /** Returns whether {@link #appendRecord} would refuse {@code record}. */
@@ -570,6 +582,7 @@ public final class StreamLeader implements ReplicaRole {
             .setRefusesProducerIds(refusesProducerIds)
             .setLacksProducerState(scopeRebuilder.lacksProducerState())
             .setProducerStateLost(scopeRebuilder.isProducerStateLost())
+            .setLossUnacknowledged(lostStateRule.hasUnacknowledgedLoss(getOpenIntervals()))
             .addAllStatelessBrokerIds(reportedStatelessIds)
             .setCommitsSlow(commitsSlow)
             .setHasQuorum(!stalled);

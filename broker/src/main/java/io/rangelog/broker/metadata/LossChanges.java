@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.version.FeatureVersion;
@@ -54,6 +55,20 @@ final class LossChanges {
       long historyId =
           Hashing.xxh3_64().hashLongLongLongToLong(topic.history.id(), metadata.epochId, lossEnd);
       topic.history = topic.history.addCut(historyId | 1, keys, lossEnd - CLOCK_MARGIN_NANOS);
+    }
+  }
+
+  void acknowledgeLosses() {
+    for (Topic topic : metadata.getTopics()) {
+      topic.rebuildUnacknowledged = false;
+      // A pending Open may yet lose producer state, of which the operator cannot know.
+      topic.acknowledgedOperationId =
+          topic.getPendingOperations().stream()
+              .filter(PendingOperation::hasOpen)
+              .mapToLong(open -> open.getOperationId() - 1)
+              .min()
+              .orElse(metadata.lastOperationId);
+      topic.getOpenStreams().forEach(editor::raiseVersion);
     }
   }
 

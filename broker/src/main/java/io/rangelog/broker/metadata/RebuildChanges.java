@@ -11,6 +11,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.TopicHistory;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.SealList.Seal;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -95,6 +96,7 @@ final class RebuildChanges {
     topic.openStreams.clear();
     topic.pendingIntervals.put(HashInterval.ALL, null);
     topic.lossEpoch++;
+    topic.rebuildUnacknowledged = metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_3);
     // The streams that the rebuild closes may have uncommitted blocks on some copies.
     topic.recoveryLog = RecoveryLogs.createLog(metadata.getLossFloorId());
     Map<Long, List<Run>> sealedRunsByStreamId = new LinkedHashMap<>();

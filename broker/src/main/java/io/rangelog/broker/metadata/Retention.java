@@ -28,6 +28,9 @@ public final class Retention {
       long wallClockNanos,
       ToLongFunction<OpenStream> openSizes,
       int maxCount) {
+    if (topic.isRebuildUnacknowledged()) {
+      return List.of();
+    }
     Set<ClosedStream> expired = new LinkedHashSet<>();
     boolean isSurplus = true;
     for (ClosedStream stream : topic.getClosedStreams()) {

@@ -119,6 +119,7 @@ public final class ShardMetadata {
         case RESTORE_TOPIC -> rebuilds.restoreTopic(change.getRestoreTopic());
         case ADOPT_STREAM -> rebuilds.adoptStream(change.getAdoptStream());
         case REOPEN_TOPIC -> rebuilds.reopenTopic(change.getReopenTopic());
+        case ACKNOWLEDGE_LOSS -> losses.acknowledgeLosses();
         case FINISH_RECONCILIATION -> reconciling = false;
         case SET_STREAM_SIZE -> history.setStreamSize(change.getSetStreamSize());
         case ARCHIVE -> new ArchiveChanges(this, editor).applyChange(change.getArchive());

@@ -120,6 +120,8 @@ public final class SnapshotDecoder {
     }
     topic.unprovenTails.addAll(encoded.getUnprovenTailsList());
     topic.history = TopicHistory.fromBytes(encoded.getHistory());
+    topic.rebuildUnacknowledged = encoded.getRebuildUnacknowledged();
+    topic.acknowledgedOperationId = encoded.getAcknowledgedOperationId();
     topic.lossEpoch = encoded.getLossEpoch();
     topic.producerScopes.changes.addAll(encoded.getScopeChangesList());
     for (IntervalPosition floor : encoded.getFloorsList()) {

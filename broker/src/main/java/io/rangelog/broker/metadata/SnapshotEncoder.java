@@ -79,6 +79,8 @@ public final class SnapshotEncoder {
             .setRecoveryLog(topic.recoveryLog)
             .addAllUnprovenTails(topic.unprovenTails)
             .setHistory(topic.history.toBytes())
+            .setRebuildUnacknowledged(topic.rebuildUnacknowledged)
+            .setAcknowledgedOperationId(topic.acknowledgedOperationId)
             .addAllExpiryBounds(encodePositions(topic.expiryBounds))
             .setLossEpoch(topic.lossEpoch)
             .addAllScopeChanges(topic.producerScopes.changes)

@@ -46,6 +46,8 @@ public final class Topic {
   RecoveryLog recoveryLog = RecoveryLogs.createLog(0);
   long lossEpoch;
   TopicHistory history = TopicHistory.INITIAL;
+  boolean rebuildUnacknowledged;
+  long acknowledgedOperationId;
   final ProducerScopes producerScopes = new ProducerScopes();
   final TreeMap<Long, Range> rangesByFirst = new TreeMap<>(Long::compareUnsigned);
   final TreeMap<Long, OpenStream> openStreams = new TreeMap<>();
@@ -132,6 +134,16 @@ public final class Topic {
   /** Returns a number that increases with each accepted data loss, or 0 if there was none. */
   public long getLossEpoch() {
     return lossEpoch;
+  }
+
+  /** Returns whether a rebuild may have reverted the retention, so that nothing may be deleted. */
+  public boolean isRebuildUnacknowledged() {
+    return rebuildUnacknowledged;
+  }
+
+  /** Returns the ID of the last Open whose loss of producer state an operator has acknowledged. */
+  public long getAcknowledgedOperationId() {
+    return acknowledgedOperationId;
   }
 
   public ProducerScopes getProducerScopes() {

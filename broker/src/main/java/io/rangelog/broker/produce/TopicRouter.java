@@ -165,7 +165,10 @@ final class TopicRouter implements LeaderListener {
   private void routeRecord(ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
     switch (routes.get(record.getKeyHash())) {
       case Open(StreamLeader leader) when !leader.isStalled() -> {
-        if (unknownProducers.mustWait(leader, record)) {
+        if (leader.awaitsReplay(record)) {
+          // The end of the attempt keeps its producer's later records behind it (I6).
+          rejectRoute(connection, record.getKeyHash(), "");
+        } else if (unknownProducers.mustWait(leader, record)) {
           holdRecord(connection, record, heldAtNanos);
         } else {
           appendRecord(leader, connection, record);

@@ -90,12 +90,13 @@ final class CoverageRepair {
     } else {
       stateLost = false;
       if (!requiredReplyMissing) {
-        searchedOperations.forEach(operation -> finishSearch(operation.getOpen().getRepair()));
+        searchedOperations.forEach(this::finishSearch);
       }
     }
   }
 
-  private void finishSearch(Operation.Open.Repair openRepair) {
+  private void finishSearch(Operation operation) {
+    Operation.Open.Repair openRepair = operation.getOpen().getRepair();
     List<SealedRun> lostRuns =
         openRepair.getDeletedRunsList().stream().filter(this::isUncovered).toList();
     if (lostRuns.isEmpty()) {
@@ -103,7 +104,8 @@ final class CoverageRepair {
     }
     if (openRepair.getLossAccepted()) {
       fetcher.getState().refuseExpiredRetries();
-      lostRuns.forEach(run -> coverDeletedRun(run, openRepair.getExpiredPosition()));
+      lostRuns.forEach(
+          run -> coverDeletedRun(run, openRepair.getExpiredPosition(), operation.getOperationId()));
     } else {
       stateLost = true;
     }
@@ -138,11 +140,13 @@ final class CoverageRepair {
         < run.getEndPosition();
   }
 
-  private void coverDeletedRun(SealedRun run, long expiredPosition) {
+  private void coverDeletedRun(SealedRun run, long expiredPosition, long operationId) {
     HashInterval interval = HashInterval.fromProto(run.getInterval());
     // Otherwise the run had no records, or the table covers all of them.
     if (expiredPosition > fetcher.getState().getCoveredThrough(interval, run.getStartPosition())) {
-      fetcher.getState().addLostHistory(interval, Math.min(expiredPosition, run.getEndPosition()));
+      fetcher
+          .getState()
+          .addLostHistory(interval, Math.min(expiredPosition, run.getEndPosition()), operationId);
     }
     fetcher.getState().addCoverage(interval, run.getStartPosition(), run.getEndPosition());
   }

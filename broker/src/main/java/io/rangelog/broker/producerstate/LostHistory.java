@@ -17,11 +17,19 @@ public final class LostHistory {
    *
    * @param idleTimeoutNanos the idle timeout of named producers at the time of the loss, which a
    *     later increase of the retention does not change
+   * @param operationId of the latest Open that lost the state, or 0 before feature version 0.3
+   * @param lossNanos a local monotonic time at or after that loss
    */
-  public record Loss(long position, long idleTimeoutNanos) {
+  public record Loss(long position, long idleTimeoutNanos, long operationId, long lossNanos) {
     private Loss mergeWith(Loss other) {
+      Loss later = operationId > other.operationId ? this : other;
       return new Loss(
-          Math.max(position, other.position), Math.max(idleTimeoutNanos, other.idleTimeoutNanos));
+          Math.max(position, other.position),
+          Math.max(idleTimeoutNanos, other.idleTimeoutNanos),
+          later.operationId,
+          operationId == other.operationId
+              ? Math.min(lossNanos, other.lossNanos)
+              : later.lossNanos);
     }
   }
 
@@ -52,6 +60,15 @@ public final class LostHistory {
         : loss;
   }
 
+  /** Returns the highest operation ID of an unrecovered loss of {@code keys}, or 0. */
+  long findLastOperationId(IntervalSet keys) {
+    return losses.getEntries().stream()
+        .filter(loss -> !findUnrecovered(loss.interval(), loss.value()).intersect(keys).isEmpty())
+        .mapToLong(loss -> loss.value().operationId())
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the positions of the losses whose rows the table still lacks. */
   IntervalMap<Long> getUnrecoveredPositions() {
     IntervalMap<Long> positions = new IntervalMap<>();
@@ -74,7 +91,7 @@ public final class LostHistory {
     }
     LostHistory other = new LostHistory(new Coverage());
     other.coverage.addAll(otherCoverage);
-    other.addAll(otherLosses);
+    other.addAll(otherLosses, /* nowNanos= */ 0);
     for (IntervalMap.Entry<Long> loss : getUnrecoveredPositions().getEntries()) {
       recoverable.put(
           other.coverage.findCoveredIntervals(loss.interval(), 0, loss.value()), loss.value());
@@ -98,7 +115,7 @@ public final class LostHistory {
                 interval, RECOVERY_BASE_POSITION, RECOVERY_BASE_POSITION + loss.position()));
   }
 
-  List<ProducerStatePage.LostHistory> toProto() {
+  List<ProducerStatePage.LostHistory> toProto(long nowNanos) {
     return losses.getEntries().stream()
         .map(
             entry ->
@@ -106,15 +123,22 @@ public final class LostHistory {
                     .setInterval(entry.interval().toProto())
                     .setPosition(entry.value().position())
                     .setIdleTimeoutNanos(entry.value().idleTimeoutNanos())
+                    .setOperationId(entry.value().operationId())
+                    .setAgeNanos(
+                        entry.value().operationId() == 0 ? 0 : nowNanos - entry.value().lossNanos())
                     .build())
         .toList();
   }
 
-  void addAll(List<ProducerStatePage.LostHistory> entries) {
+  void addAll(List<ProducerStatePage.LostHistory> entries, long nowNanos) {
     entries.forEach(
         entry ->
             addLoss(
                 HashInterval.fromProto(entry.getInterval()),
-                new Loss(entry.getPosition(), entry.getIdleTimeoutNanos())));
+                new Loss(
+                    entry.getPosition(),
+                    entry.getIdleTimeoutNanos(),
+                    entry.getOperationId(),
+                    nowNanos - entry.getAgeNanos())));
   }
 }

@@ -5,6 +5,7 @@ import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerLookupReply;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.ProducerStatePage;
+import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.broker.proto.TransferRequest.LookUpProducers;
 import io.rangelog.protocol.Block;
@@ -173,7 +174,8 @@ public final class ProducerState {
    * Declares that the table may lack the deleted records of {@code interval} through {@code
    * position}. It must precede the coverage that stands in for them.
    */
-  void addLostHistory(HashInterval interval, long position) {
+  void addLostHistory(HashInterval interval, long position, long operationId) {
+    boolean needsAcknowledgement = features.isEnabled(FeatureVersion.V0_3);
     LOG.warn(
         "Every copy of the producer state of topic {} in {} is lost, and retention has deleted its"
             + " records through {}. Until {}, these keys refuse named producers unless the producer"
@@ -181,15 +183,28 @@ public final class ProducerState {
         topicId,
         interval,
         Instant.EPOCH.plusNanos(position),
-        Instant.EPOCH.plusNanos(position).plusNanos(getIdleTimeoutNanos()),
+        needsAcknowledgement
+            ? "'rangelog cluster acknowledge-loss'"
+            : Instant.EPOCH.plusNanos(position).plusNanos(getIdleTimeoutNanos()),
         ProducerId.FIRST_USE_SEPARATOR);
-    lostHistory.addLoss(interval, new LostHistory.Loss(position, getIdleTimeoutNanos()));
+    lostHistory.addLoss(
+        interval,
+        new LostHistory.Loss(
+            position,
+            getIdleTimeoutNanos(),
+            needsAcknowledgement ? operationId : 0,
+            loop.getMonotonicNanos()));
     table.raiseMinWatermarkTime(position);
   }
 
   /** See {@link LostHistory#getLoss}. */
   public LostHistory.@Nullable Loss getLoss(long keyHash) {
     return lostHistory.getLoss(keyHash);
+  }
+
+  /** See {@link LostHistory#findLastOperationId}. */
+  public long findLastLossOperationId(IntervalSet keys) {
+    return lostHistory.findLastOperationId(keys);
   }
 
   /** Returns the positions of the unrecovered losses of the keys that this broker leads. */
@@ -270,6 +285,24 @@ public final class ProducerState {
     onCoverageAdded.run();
   }
 
+  /**
+   * Covers the lost runs of {@code scope}, which have no records. The rows of its earlier scopes
+   * can then prove that a sequence is new. A rebuild also counts deleted history as lost, so that
+   * must be covered already.
+   */
+  void coverLostRuns(ProducerScope scope) {
+    if (getCoveredThrough(HashInterval.fromProto(scope.getInterval()), 0)
+        >= scope.getExpiredPosition()) {
+      for (SealedRun run : scope.getLostRunsList()) {
+        coverage.add(
+            HashInterval.fromProto(run.getInterval()),
+            run.getStartPosition(),
+            run.getEndPosition());
+      }
+      onCoverageAdded.run();
+    }
+  }
+
   boolean hasScope(ProducerScope scope) {
     long position = getScopePosition(scope);
     return getCoveredThrough(HashInterval.fromProto(scope.getInterval()), position - 1) >= position;
@@ -318,7 +351,7 @@ public final class ProducerState {
         .setRetentionMillis(retentionMillis)
         .setSendClockSeconds(sendSeconds)
         .setExpiryLagSeconds(expiryClock.getLagSeconds(sendSeconds, loop.getMonotonicNanos()))
-        .addAllLostHistory(lostHistory.toProto())
+        .addAllLostHistory(lostHistory.toProto(loop.getMonotonicNanos()))
         .setSendTimeFloorSeconds(table.getSendTimeFloorSeconds())
         .setEntries(UnsafeByteOperations.unsafeWrap(entries.getArray(), 0, entries.getSize()));
   }
@@ -365,7 +398,7 @@ public final class ProducerState {
         page.getFormatVersion(),
         changedEntries,
         loop.getMonotonicNanos());
-    lostHistory.addAll(page.getLostHistoryList());
+    lostHistory.addAll(page.getLostHistoryList(), loop.getMonotonicNanos());
     page.getLostHistoryList().forEach(loss -> table.raiseMinWatermarkTime(loss.getPosition()));
     coverage.addAll(page.getCoverageList());
     for (IntervalMap.Entry<Long> loss :

@@ -87,7 +87,10 @@ public final class ScopeRebuilder {
   public void setOperations(List<Operation> assignedOperations) {
     operations = assignedOperations;
     for (Operation operation : operations) {
-      operation.getOpen().getScopesList().forEach(scope -> state.addIdMask(scope.getIdMask()));
+      for (ProducerScope scope : operation.getOpen().getScopesList()) {
+        state.addIdMask(scope.getIdMask());
+        state.coverLostRuns(scope);
+      }
     }
     repair.startSearch(operations);
     requestBlocks();
@@ -101,7 +104,7 @@ public final class ScopeRebuilder {
           scope.getSourcesList().stream()
               .filter(source -> getReadPosition(source) < source.getEndPosition())
               .findFirst()
-              .ifPresentOrElse(this::sendRequest, () -> finishScope(scope, operation.getOpen()));
+              .ifPresentOrElse(this::sendRequest, () -> finishScope(scope, operation));
         }
       }
     }
@@ -112,7 +115,8 @@ public final class ScopeRebuilder {
    * each running broker, and retries a failed copy, but does not wait for other brokers, because
    * the loss may have destroyed them.
    */
-  private void finishScope(ProducerScope scope, Operation.Open open) {
+  private void finishScope(ProducerScope scope, Operation operation) {
+    Operation.Open open = operation.getOpen();
     HashInterval interval = HashInterval.fromProto(scope.getInterval());
     if (state.getCoveredThrough(interval, 0) < scope.getExpiredPosition()) {
       List<BrokerEndpoint> brokers =
@@ -136,7 +140,7 @@ public final class ScopeRebuilder {
           return;
         }
       }
-      state.addLostHistory(interval, scope.getExpiredPosition());
+      state.addLostHistory(interval, scope.getExpiredPosition(), operation.getOperationId());
     }
     expiredPosition = Math.max(expiredPosition, scope.getExpiredPosition());
     state.addScope(scope, open.getStartPosition());

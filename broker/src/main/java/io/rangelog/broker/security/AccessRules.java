@@ -22,7 +22,12 @@ final class AccessRules {
   static Requirement getRequirement(ControlRequest request) {
     return switch (request.getBodyCase()) {
       case GET_CLUSTER_STATUS, LIST_TOPICS -> new Requirement.AnyToken();
-      case SET_BROKER_MODE, FINALIZE_UPGRADE, DECLARE_BROKER_LOST, RESTORE_CLUSTER, INIT_CLUSTER ->
+      case SET_BROKER_MODE,
+          FINALIZE_UPGRADE,
+          DECLARE_BROKER_LOST,
+          RESTORE_CLUSTER,
+          ACKNOWLEDGE_LOSS,
+          INIT_CLUSTER ->
           new Requirement.ClusterAdmin();
       // With some findings filtered out, a broker could seem safe to stop when it is not.
       case GET_HEALTH ->
@@ -77,6 +82,7 @@ final class AccessRules {
           BROKER_LOST,
           FEATURE_VERSION,
           RESTORE_APPLIED,
+          LOSS_ACKNOWLEDGED,
           CLUSTER_STATUS,
           TOPIC_STATE,
           ROUTES,

@@ -58,6 +58,7 @@ class GroupShardTest {
   private final EventLoop loop = process.createLoop("control");
   private StatusCode routesStatus = StatusCode.UNAVAILABLE;
   private Routes routes = Routes.getDefaultInstance();
+  private FeatureVersion featureVersion = FeatureVersion.NEWEST;
   private boolean hasQuorum = true;
   private final GroupShard<Effects> shard = createShard(createTopicShard());
   private final ShardCoordinator coordinator = shard.startCoordinator(new Context());
@@ -102,6 +103,7 @@ class GroupShardTest {
 
   @Test
   void refusalOfNewGroupsEndsAWeekAfterALossWithoutAnyGroupCommand() {
+    featureVersion = FeatureVersion.V0_2;
     coordinator.stop();
     shard.onEntriesLost(/* term= */ 5);
     ShardCoordinator successor = shard.startCoordinator(new Context());
@@ -400,7 +402,7 @@ class GroupShardTest {
   private final class Context implements ShardContext<GroupShard.Result<Effects>> {
     @Override
     public FeatureVersion getFeatureVersion() {
-      return FeatureVersion.NEWEST;
+      return featureVersion;
     }
 
     @Override

@@ -105,7 +105,18 @@ public final class ClusterCommand {
     streams
         .error()
         .println(
-            "The cluster is restored. Each consumer gets DATA_LOST once, and producers can resend the records that followed the backup.");
+            "The cluster is restored. Each consumer gets DATA_LOST once, and producers can resend the records that followed the backup. Check the topics' retention, reset the missing groups, and then run 'rangelog cluster acknowledge-loss'.");
+  }
+
+  @Command(
+      name = "acknowledge-loss",
+      description =
+          "Ends the precautions after a restore or an accepted data loss: retention resumes, missing groups may start at the end, and keys without producer state accept named producers.")
+  void acknowledgeLoss(@Mixin ClusterOptions cluster) throws IOException {
+    try (RangelogClient client = RangelogClient.connect(cluster.createConfig())) {
+      client.getAdmin().acknowledgeLoss();
+    }
+    streams.error().println("Every loss so far is acknowledged.");
   }
 
   @Command(name = "down", description = "Stops the brokers of a directory, and keeps their data.")

@@ -223,6 +223,11 @@ final class BrokerMetrics {
     addShardSum(health, "merges", "Merges of the topics", Health.Shard::getMergeCount);
     addShardSum(health, "handoffs", "Handoffs of the topics", Health.Shard::getHandoffCount);
     addShardSum(health, "recoveries", "Recoveries of the topics", Health.Shard::getRecoveryCount);
+    addShardSum(
+        health,
+        "unacknowledged_losses",
+        "Shards that await cluster acknowledge-loss",
+        shard -> shard.getLossUnacknowledged() ? 1 : 0);
     addFindings(health, "unavailable", Finding.Kind.KEYS_UNAVAILABLE);
     addFindings(health, "unavailable", Finding.Kind.HISTORY_UNAVAILABLE);
     addFindings(health, "unavailable", Finding.Kind.METADATA_UNAVAILABLE);

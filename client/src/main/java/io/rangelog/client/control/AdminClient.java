@@ -5,6 +5,7 @@ import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.PendingCalls;
+import io.rangelog.protocol.proto.AcknowledgeLoss;
 import io.rangelog.protocol.proto.AlterTopic;
 import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -151,6 +152,13 @@ public final class AdminClient implements Admin {
   public CompletableFuture<Void> restoreClusterAsync() {
     return submitRequest(
         ControlRequest.newBuilder().setRestoreCluster(RestoreCluster.getDefaultInstance()),
+        response -> null);
+  }
+
+  @Override
+  public CompletableFuture<Void> acknowledgeLossAsync() {
+    return submitRequest(
+        ControlRequest.newBuilder().setAcknowledgeLoss(AcknowledgeLoss.getDefaultInstance()),
         response -> null);
   }
 

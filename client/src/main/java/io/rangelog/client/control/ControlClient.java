@@ -241,7 +241,9 @@ public final class ControlClient {
     }
 
     private boolean isDeclaration() {
-      return request.hasDeclareBrokerLost() || request.hasRestoreCluster();
+      return request.hasDeclareBrokerLost()
+          || request.hasRestoreCluster()
+          || request.hasAcknowledgeLoss();
     }
 
     /** The new request ID discards the answers to earlier tickets, which do not cover this one. */

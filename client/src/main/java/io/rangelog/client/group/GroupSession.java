@@ -92,9 +92,8 @@ final class GroupSession implements Ticker.Listener {
             .setUsesCheckpointStore(options.checkpointStore() != null)
             .setMaxSeenGeneration(progress.maxSeenGeneration())
             .setMaySkipRecords(
-                options.checkpointStore() == null
-                    && (options.start() instanceof StartPosition.Latest
-                        || options.start() instanceof StartPosition.AtTime))
+                options.start() instanceof StartPosition.Latest
+                    || options.start() instanceof StartPosition.AtTime)
             .setStartCursor(startCursor);
     if (!options.consumerOptions().filter().matchesAll()) {
       join.setFilter(options.consumerOptions().filter().toProto());

@@ -129,7 +129,7 @@ final class UnresolvedRecords {
         : cause
             + ": send the records that are new with a new producer ID that ends with "
             + ProducerId.FIRST_USE_SEPARATOR
-            + "<current Unix time in seconds>, or without a producer ID";
+            + "<current Unix time in seconds>, or without a producer ID, or run 'rangelog cluster acknowledge-loss'";
   }
 
   /** Even a rejected transmission may be stored: a stream can stop with uncommitted records. */

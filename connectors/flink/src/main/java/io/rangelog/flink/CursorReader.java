@@ -75,7 +75,10 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
   @Override
   public void notifyNoMoreSplits() {
     hasAllSplits = true;
-    splits.stream().map(CursorSplit::cursor).reduce(Cursor::merge).ifPresent(this::openConsumer);
+    splits.stream()
+        .map(CursorSplit::cursor)
+        .reduce(this::mergeCursors)
+        .ifPresent(this::openConsumer);
     availability.complete(null);
   }
 
@@ -145,6 +148,17 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** Splits from before and after a data loss need the cluster. Only that case blocks, once. */
+  private Cursor mergeCursors(Cursor first, Cursor second) {
+    if (CursorCodec.decode(first.toBytes())
+        .hasComparableTimeline(CursorCodec.decode(second.toBytes()))) {
+      return first.merge(second);
+    }
+    return client
+        .resolveCursor(settings.topic(), StartPosition.after(first))
+        .merge(client.resolveCursor(settings.topic(), StartPosition.after(second)));
   }
 
   private void openConsumer(Cursor cursor) {

@@ -24,6 +24,11 @@ public final class HealthReports {
   public static ObjectNode describeHealth(Health health) {
     ObjectNode report = JsonNodeFactory.instance.objectNode();
     report.put("health", summarizeHealth(health));
+    if (Findings.isLossUnacknowledged(health)) {
+      report.put(
+          "unacknowledgedLoss",
+          "retention is paused, or some groups or producers are refused, until 'rangelog cluster acknowledge-loss'");
+    }
     ArrayNode unavailable = report.putArray("unavailable");
     ArrayNode underReplicated = report.putArray("underReplicated");
     ArrayNode lowResources = report.putArray("lowResources");

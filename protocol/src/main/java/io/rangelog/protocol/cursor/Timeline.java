@@ -188,15 +188,10 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
       if (sourceFork != null && !sourceFork.equals(fork)) {
         boolean mayBeForgotten =
             fork.position() != Fork.LOSS_POSITION && source.hasLossUnknownTo(this);
-        return mayBeForgotten ? findLatestFork() : fork;
+        return mayBeForgotten ? getLastFork() : fork;
       }
     }
-    return findLatestFork();
-  }
-
-  /** A restore adds two forks with one ID, of which the first has the position. */
-  private Fork findLatestFork() {
-    return forks.stream().filter(fork -> fork.id() == getLastFork().id()).findFirst().orElseThrow();
+    return getLastFork();
   }
 
   private Fork getLastFork() {

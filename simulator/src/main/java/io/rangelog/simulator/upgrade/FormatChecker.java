@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.proto.DiscoveryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.LocalMembership;
 import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
@@ -37,6 +38,7 @@ final class FormatChecker implements FrameObserver {
   /** The fields that the previous release may discard without an effect on any answer. */
   private static final Set<String> DISCARDABLE_FIELDS =
       Set.of(
+          "rangelog.ProducerScope." + ProducerScope.LOST_RUNS_FIELD_NUMBER,
           "rangelog.Locate." + Locate.HISTORY_ID_FIELD_NUMBER,
           "rangelog.GetRoutes." + GetRoutes.NEEDS_CURRENT_TIMELINE_FIELD_NUMBER,
           "rangelog.DiskWait." + DiskWait.NEEDS_RESTORE_FIELD_NUMBER,

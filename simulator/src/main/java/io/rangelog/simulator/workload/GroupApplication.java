@@ -16,6 +16,7 @@ import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.scenario.Draws;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -33,6 +34,7 @@ final class GroupApplication {
   private final MemoryCheckpointStore store = new MemoryCheckpointStore();
   private final double irregularityProbability;
   private final long maxLifetimeNanos;
+  private final boolean startedAtLatest;
   private int instanceCount;
   private int joinCount;
   private boolean draining;
@@ -51,6 +53,7 @@ final class GroupApplication {
     this.group = history.createGroup(topic, name, random.nextBoolean(), start, nowNanos);
     this.style = ReaderStyle.draw(random);
     group.getRead().setFilter(mayFilter ? style.filter() : ReadFilter.ALL);
+    this.startedAtLatest = start instanceof Read.Latest;
     this.irregularityProbability = random.nextDouble(0.1);
     this.maxLifetimeNanos = Draws.drawNanos(random, 3_000, 200_000);
   }
@@ -175,6 +178,52 @@ final class GroupApplication {
         && failure.toString().contains("may have erased its cursor");
   }
 
+  /** With a store, that refusal comes from the first claim, and only if the store has no rows. */
+  boolean isErasedStartRefusal(Throwable failure) {
+    List<Checkpoint> rows = new ArrayList<>();
+    store.updateCheckpoints(
+        getTopicName(),
+        group.getName(),
+        stored -> {
+          rows.addAll(stored);
+          return stored;
+        });
+    return startedAtLatest
+        && rows.isEmpty()
+        && history.isLossAccepted()
+        && ClientSession.hasCode(failure, ErrorCode.INVALID_ARGUMENT)
+        && failure.toString().contains("the checkpoint store is new");
+  }
+
+  /** Deletes the group once its last refused worker has left, and joins it again from earliest. */
+  void recreateGroup(ClientSession session) {
+    group.changeStartToEarliest(session.getNowNanos());
+    Runnable rejoin =
+        () ->
+            session
+                .loop()
+                .schedule(Draws.drawNanos(random, 1_000, 5_000), () -> joinGroup(session));
+    session
+        .loop()
+        .schedule(
+            DESCRIBE_INTERVAL_NANOS,
+            () ->
+                session.handleResult(
+                    session
+                        .client()
+                        .getGroupAdmin()
+                        .deleteGroupAsync(getTopicName(), group.getName()),
+                    _ -> rejoin.run(),
+                    failure -> {
+                      ClientSession.requireCode(
+                          failure,
+                          ErrorCode.TIMEOUT,
+                          ErrorCode.GROUP_NOT_EMPTY,
+                          ErrorCode.GROUP_NOT_FOUND);
+                      rejoin.run();
+                    }));
+  }
+
   private boolean startsAtLatest() {
     return group.getRead().getStart() instanceof Read.Latest;
   }
@@ -184,7 +233,7 @@ final class GroupApplication {
   }
 
   private void rescale(ClientSession session, GroupWorker worker) {
-    if (!draining) {
+    if (!draining && !worker.wasRefused()) {
       worker.close();
       session.loop().schedule(Draws.drawNanos(random, 1, 5_000), () -> joinGroup(session));
     }

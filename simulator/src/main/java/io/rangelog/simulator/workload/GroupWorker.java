@@ -36,6 +36,7 @@ final class GroupWorker {
   private final String name;
   private int rewindCount;
   private boolean closed;
+  private boolean refused;
 
   GroupWorker(
       GroupApplication application, ClientSession session, GroupConsumer consumer, String name) {
@@ -58,6 +59,11 @@ final class GroupWorker {
     var _ = consumer.closeAsync();
   }
 
+  /** Returns whether the application has replaced this worker after a refusal of its claim. */
+  boolean wasRefused() {
+    return refused;
+  }
+
   private void pollRecords() {
     if (closed) {
       return;
@@ -73,6 +79,12 @@ final class GroupWorker {
       awaitRecords();
       return;
     } catch (RangelogException e) {
+      if (application.isErasedStartRefusal(e)) {
+        refused = true;
+        close();
+        application.recreateGroup(session);
+        return;
+      }
       ClientSession.requireCode(e, ErrorCode.CURSOR_EXPIRED);
       group.getRead().markExpired(session.getNowNanos());
       close();

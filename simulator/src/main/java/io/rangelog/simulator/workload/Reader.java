@@ -203,7 +203,8 @@ final class Reader implements Application {
     context = current;
     generationStartNanos = current.session().getNowNanos();
     finalGeneration = stage == Stage.FINISHING;
-    if (random.nextBoolean()) {
+    if (random.nextBoolean()
+        && (!history.isLossAccepted() || current.savedState().hasOneHistory())) {
       current.savedState().redistributeSlices(1 + random.nextInt(style.maxSliceCount()));
     }
     boolean stopAtEnd =

@@ -1,6 +1,7 @@
 package io.rangelog.simulator.workload;
 
 import io.rangelog.client.Cursor;
+import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.simulator.history.SentRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,9 +32,24 @@ final class SavedState {
     lastByKey.putAll(processedByKey);
   }
 
+  /** Returns false while only some slices have been resumed since an accepted loss. */
+  boolean hasOneHistory() {
+    return cursors.stream().allMatch(this::hasSameHistory);
+  }
+
   /** Merges all slices and splits them again. Merging the older start cursor changes nothing. */
   void redistributeSlices(int sliceCount) {
-    Cursor merged = cursors.stream().reduce(Cursor::merge).orElseThrow().merge(startCursor);
-    cursors = new ArrayList<>(merged.split(sliceCount));
+    Cursor merged = cursors.stream().reduce(Cursor::merge).orElseThrow();
+    cursors =
+        new ArrayList<>(
+            (hasSameHistory(startCursor) ? merged.merge(startCursor) : merged).split(sliceCount));
+  }
+
+  private boolean hasSameHistory(Cursor cursor) {
+    return readHistoryId(cursor) == readHistoryId(cursors.getFirst());
+  }
+
+  private static long readHistoryId(Cursor cursor) {
+    return CursorCodec.decode(cursor.toBytes()).timeline().history().id();
   }
 }

@@ -34,7 +34,7 @@ class ClusterRestoreTest {
         .isNotEmpty()
         .allSatisfy(
             finding ->
-                assertThat(Findings.listCommands(finding.getWait(), List.of()))
+                assertThat(Findings.listCommands(finding.getWait(), List.of(finding.getWait())))
                     .containsExactly("rangelog cluster restore"));
 
     cluster.declareRestore();

@@ -122,6 +122,24 @@ class GroupRestoreTest {
   }
 
   @Test
+  void storeWithoutRowsOfAGroupThatIsNewerThanTheBackupNeedsAReset() {
+    GroupOptions latest = DEFAULTS.withStart(StartPosition.latest()).withCheckpointStore(store);
+    Runnable restore = cluster.takeBackup();
+    cluster.await(startWorker(latest).consumer().closeAsync());
+    restore.run();
+    produceRecord();
+
+    Worker worker = startWorker(latest);
+
+    assertThat(catchThrowable(() -> processRecords(worker)))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "reset the group");
+    cluster.await(worker.consumer().closeAsync());
+    resetGroup(StartPosition.earliest());
+    processBacklog();
+    assertThat(output).isEqualTo(produced);
+  }
+
+  @Test
   void newGroupsStartAtTheEndAfterARebootOfAllBrokers() {
     GroupOptions latest = DEFAULTS.withStart(StartPosition.latest());
     cluster.await(startWorker(latest).consumer().closeAsync());

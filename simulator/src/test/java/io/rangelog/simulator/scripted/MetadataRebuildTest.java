@@ -449,9 +449,6 @@ class MetadataRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-rebuild-reverts-retention.md",
-      withExceptions = AssertionError.class)
   void retentionThatWasRaisedWhileTheSurvivorWasDownDeletesNothing() {
     startCluster(1);
     createTopic(firstIds);

@@ -9,23 +9,28 @@ import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.client.Producer;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.Frame;
+import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All three replicas of the upper keys are destroyed, with their records and producer state. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -94,14 +99,12 @@ class RetryAfterStateLossTest {
   }
 
   @SeededTest
-  void afterTheIdleTimeoutOnlyOldSequencesOfActiveProducersAreRefused(long seed) {
+  void afterTheAcknowledgementOnlyOldSequencesOfActiveProducersAreRefused(long seed) {
     startRun(seed, RETENTION);
     TestProducer producer = run.startProducer("outbox");
     SentRecord deleted = sendAndExpire(producer);
     destroyReplicas();
-
-    listSurvivorIds().forEach(id -> run.getBroker(id).stepClock(BEYOND_IDLE_TIMEOUT.toNanos()));
-    run.runFor(Duration.ofSeconds(5));
+    run.await(run.getAdmin().acknowledgeLossAsync());
 
     run.startProducer("new").sendAndWait(Keys.UPPER);
     for (int index = 0; index < 3; index++) {
@@ -116,8 +119,7 @@ class RetryAfterStateLossTest {
     startRun(seed, RETENTION);
     sendAndExpire(run.startProducer("outbox"));
     destroyReplicas();
-    listSurvivorIds().forEach(id -> run.getBroker(id).stepClock(BEYOND_IDLE_TIMEOUT.toNanos()));
-    run.runFor(Duration.ofSeconds(5));
+    run.await(run.getAdmin().acknowledgeLossAsync());
     TestProducer producer = run.startProducer("before-alter");
     producer.sendAndWait(Keys.UPPER);
 
@@ -189,9 +191,6 @@ class RetryAfterStateLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bug-lost-producer-state-stores-retry-twice.md",
-      withExceptions = AssertionError.class)
   void afterTheIdleTimeoutTheRetryOfAProducerWithoutOldSequencesIsRefused() {
     startRun(1, RETENTION);
     TestProducer producer = run.startProducer("outbox");
@@ -203,6 +202,62 @@ class RetryAfterStateLossTest {
     run.runFor(Duration.ofSeconds(5));
 
     assertThat(producer.resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+  }
+
+  @SeededTest
+  void acknowledgementBeforeALossDoesNotCoverIt(long seed) {
+    startRun(seed, RETENTION);
+    TestProducer producer = run.startProducer("outbox");
+    SentRecord deleted = sendAndExpire(producer);
+    run.await(run.getAdmin().acknowledgeLossAsync());
+
+    destroyReplicas();
+
+    assertThat(producer.resendAndWait(deleted)).isEqualTo(STALE_SEQUENCE);
+    assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of())))
+        .matches(Findings::isLossUnacknowledged);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-6, 6})
+  void clockStepDoesNotChangeWhichAutomaticRetriesAreRefused(int stepHours) {
+    startRun(1, RETENTION);
+    PausedSend oldSend = startPausedSend();
+    sendAndExpire(run.startProducer("outbox"));
+    destroyReplicas();
+    listSurvivorIds()
+        .forEach(id -> run.getBroker(id).stepClock(Duration.ofHours(stepHours).toNanos()));
+    run.runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(oldSend::awaitRetry).hasMessageContaining("STALE_SEQUENCE");
+  }
+
+  private record PausedSend(
+      ScriptedRun run, ClientHost host, CompletableFuture<SendResult> result) {
+    SendResult awaitRetry() {
+      host.getProcess().resume();
+      return run.await(result);
+    }
+  }
+
+  /** Stores a record of an automatic producer, which gets no acknowledgement. */
+  private PausedSend startPausedSend() {
+    ClientHost host = run.createClient(config -> config.setSendTimeout(Duration.ofMinutes(5)));
+    Producer producer =
+        run.await(host.getSession().client().createProducerAsync(run.getTopic().name()));
+    byte[] key = Keys.UPPER.getBytes(StandardCharsets.UTF_8);
+    History history = run.getModel().getHistory();
+    run.await(
+        producer.trySend(
+            key, history.createRecord(run.getTopic(), "p", Keys.UPPER, 8).encodeValue()));
+    run.getFrameRules().holdFirst(Frames.hasType(FrameType.PRODUCE_ACKNOWLEDGEMENT));
+    CompletableFuture<SendResult> result =
+        producer.trySend(
+            key, history.createRecord(run.getTopic(), "p", Keys.UPPER, 8).encodeValue());
+    run.runFor(Duration.ofMillis(50));
+    host.getProcess().pause();
+    assertThat(result).isNotDone();
+    return new PausedSend(run, host, result);
   }
 
   /** The destroyed brokers are a minority of the shard, and share no stream with the others. */

@@ -6,7 +6,7 @@ import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
-import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.RequestRouter;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -18,13 +18,11 @@ import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.RestoreCluster;
-import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -58,11 +56,13 @@ public final class RestoreHandler {
 
   private final class Call {
     private final Consumer<ControlResponse> responder;
+    private final StepRetries retries;
     private final long startNanos = local.getUptimeNanos();
     private final Map<Integer, BrokerIdentity> processesByBrokerId = new TreeMap<>();
 
     Call(Consumer<ControlResponse> responder) {
       this.responder = responder;
+      this.retries = new StepRetries(local, startNanos, responder);
     }
 
     void awaitBrokers() {
@@ -81,7 +81,7 @@ public final class RestoreHandler {
         acceptRollbacks();
         return;
       }
-      retryStep(
+      retries.retryStep(
           this::awaitBrokers,
           ("nothing is restored, because the brokers %s do not answer; start them, or run 'rangelog"
                   + " broker declare-lost ID --accept-data-loss' for each that has no backup")
@@ -109,6 +109,7 @@ public final class RestoreHandler {
 
     private void restoreGroups() {
       requests.broadcastRequest(
+          ClusterView.ROOT_GROUP,
           ControlRequest.newBuilder()
               .setRestoreCluster(RestoreCluster.getDefaultInstance())
               .build(),
@@ -136,7 +137,7 @@ public final class RestoreHandler {
           ("the restore is declared, but the shards %s have not applied it yet; repeat the command,"
                   + " and resend lost records only once it has succeeded")
               .formatted(pendingGroups);
-      addDeclarations(declarations.build(), () -> retryStep(this::restoreGroups, problem));
+      addDeclarations(declarations.build(), () -> retries.retryStep(this::restoreGroups, problem));
     }
 
     private boolean isPending(Health health, int group) {
@@ -194,15 +195,6 @@ public final class RestoreHandler {
                 .forEach(broker -> table.sendDeclarations(broker.getEndpoint().getAddress()));
             onApplied.run();
           });
-    }
-
-    private void retryStep(Runnable step, String problem) {
-      if (local.getUptimeNanos() - startNanos
-          < TimeUnit.SECONDS.toNanos(AcceptanceWait.TIMEOUT_SECONDS)) {
-        local.getLoop().schedule(AcceptanceWait.POLL_INTERVAL_NANOS, step);
-      } else {
-        responder.accept(Failures.createResponse(StatusCode.ACCEPTANCE_TIMEOUT, problem));
-      }
     }
   }
 }

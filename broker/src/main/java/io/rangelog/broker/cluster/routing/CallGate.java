@@ -99,7 +99,8 @@ public final class CallGate {
           SET_BROKER_MODE,
           FINALIZE_UPGRADE,
           DECLARE_BROKER_LOST,
-          RESTORE_CLUSTER ->
+          RESTORE_CLUSTER,
+          ACKNOWLEDGE_LOSS ->
           true;
       case FORCE_OPERATIONS -> !request.hasProgressTopicId();
       case GROUP_REQUEST -> needsTicket(request.getGroupRequest());

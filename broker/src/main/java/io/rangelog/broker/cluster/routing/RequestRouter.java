@@ -130,13 +130,16 @@ public final class RequestRouter {
   }
 
   /**
-   * Sends {@code request} to the leader of each Raft group, and passes on all responses at once.
+   * Sends {@code request} to the leader of each group from {@code firstGroup}, and passes on all
+   * responses at once.
    */
   public void broadcastRequest(
-      ControlRequest request, Consumer<SortedMap<Integer, ControlResponse>> responder) {
+      int firstGroup,
+      ControlRequest request,
+      Consumer<SortedMap<Integer, ControlResponse>> responder) {
     SortedMap<Integer, ControlResponse> responsesByGroup = new TreeMap<>();
     int shardCount = store.getView().getShardCount();
-    IntStream.range(ClusterView.ROOT_GROUP, shardCount)
+    IntStream.range(firstGroup, shardCount)
         .forEach(
             group ->
                 admitCall(
@@ -144,7 +147,7 @@ public final class RequestRouter {
                     request.toBuilder().setShard(group).build(),
                     response -> {
                       responsesByGroup.put(group, response);
-                      if (responsesByGroup.size() > shardCount) {
+                      if (responsesByGroup.size() == shardCount - firstGroup) {
                         responder.accept(responsesByGroup);
                       }
                     }));

@@ -73,6 +73,7 @@ public final class AdminRequests {
           FINALIZE_UPGRADE,
           DECLARE_BROKER_LOST,
           RESTORE_CLUSTER,
+          ACKNOWLEDGE_LOSS,
           GROUP_REQUEST,
           INIT_CLUSTER,
           BODY_NOT_SET ->

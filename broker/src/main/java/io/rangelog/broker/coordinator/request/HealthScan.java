@@ -121,6 +121,12 @@ final class HealthScan {
             new ArrayDeque<>(topic.listStreamsWithCopies()));
     unfinishedTopics.add(scan);
     topic.getOpenStreams().forEach(stream -> addOpenStream(scan, stream));
+    if (topic.isRebuildUnacknowledged()
+        || topic.getOpenStreams().stream()
+            .map(assignments::getStatus)
+            .anyMatch(LeaderStatus::getLossUnacknowledged)) {
+      totals.setLossUnacknowledged(true);
+    }
     SealLog seals = topic.getSealLog();
     totals
         .setTopicCount(totals.getTopicCount() + 1)
