@@ -9,6 +9,8 @@ Otherwise the command has `--disk`, which limits both the retirement and the acc
 **What failed first.** With 60 brokers, a ballot missed its voters before gossip had reported most of the other side, so 2 of 5 simulated cuts still logged the command once. The first log line of an outage now comes 5 to 10 s after its start.
 The metric can still show a command in those first seconds. Using the registry's leader as the sign of a majority was rejected: three lost disks of 90 can stop that group, and need the advice.
 
+The first rule also counted only registered disks as reachable. The schedule `two_replaced_disks` then showed no command, although both new brokers ran. Any process that has sent a frame within 2 s now counts.
+
 **Cost.** The last of three brokers proposes no command, also if the other two are destroyed. It still names them, and refers to the runbook.
 
 **Tests.** `LossAdviceTest`.

@@ -17,7 +17,7 @@ public final class WaitAdvice {
   private final int reachableCount;
 
   /** {@code brokers} are all registered brokers. */
-  public WaitAdvice(List<BrokerInfo> brokers) {
+  public WaitAdvice(List<BrokerInfo> brokers, Predicate<BrokerInfo> isReachable) {
     this.brokers = brokers;
     List<BrokerInfo> members =
         brokers.stream()
@@ -25,7 +25,7 @@ public final class WaitAdvice {
             .filter(broker -> !broker.losses().isLost(broker.diskId()))
             .toList();
     this.brokerCount = members.size();
-    this.reachableCount = (int) members.stream().filter(BrokerInfo::alive).count();
+    this.reachableCount = (int) members.stream().filter(isReachable).count();
   }
 
   public void completeWaits(Health.Builder health) {

@@ -154,7 +154,7 @@ public final class BrokerTracker {
 
   /** Returns the rest of a sentence about whatever waits, with the advice for an operator. */
   public String describeWait(DiskWait wait) {
-    return Findings.describeWait(new WaitAdvice(getGossip()).completeWait(wait));
+    return Findings.describeWait(new WaitAdvice(getGossip(), BrokerInfo::alive).completeWait(wait));
   }
 
   public DeclaredLosses getLosses() {

@@ -74,6 +74,24 @@ class LossAdviceTest {
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
   }
 
+  @Test
+  void brokersThatRunOnUnregisteredDisksCountAsReachable() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+    run.getModel().removeListeners();
+    List<BrokerHost> wiped = List.of(run.getBroker(1), run.getBroker(2));
+    wiped.forEach(BrokerHost::wipeDisk);
+    wiped.forEach(BrokerHost::start);
+    run.runFor(Duration.ofSeconds(20));
+
+    Admin admin = connectToFirstBroker(run);
+
+    assertThat(listCommands(run.await(admin.getHealthWithoutAsync(List.of())).getFindingsList()))
+        .anyMatch(command -> command.contains("declare-lost 1 --accept-data-loss --disk"));
+    assertThat(Objects.requireNonNull(run.getBroker(0).getMemberStatus()).waits())
+        .isNotEmpty()
+        .noneMatch(DiskWait::hasMinority);
+  }
+
   private static Admin connectToFirstBroker(ScriptedRun run) {
     return run.createClient(_ -> ClientConfig.createBuilder(List.of(Hosts.formatBrokerAddress(0))))
         .getSession()

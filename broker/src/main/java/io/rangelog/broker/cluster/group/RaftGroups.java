@@ -1,7 +1,6 @@
 package io.rangelog.broker.cluster.group;
 
 import io.rangelog.broker.cluster.ShardStateMachine;
-import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.GroupMessage;
 import io.rangelog.broker.cluster.proto.GroupWait;
@@ -159,7 +158,7 @@ public final class RaftGroups {
               return wait != null ? wait : leaders.findMemberlessWait(group);
             })
         .filter(Objects::nonNull)
-        .map(wait -> new WaitAdvice(environment.directory().getBrokers()).completeWait(wait))
+        .map(wait -> environment.directory().createWaitAdvice().completeWait(wait))
         .toList();
   }
 

@@ -2,7 +2,6 @@ package io.rangelog.broker.cluster.group;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.RackOutages;
-import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.consensus.raft.FollowerStatus;
 import io.rangelog.consensus.raft.MemberId;
@@ -34,7 +33,7 @@ final class RaftHealth {
     List<Integer> stoppedIds = request.getBrokerIdsList();
     if (stoppedIds.isEmpty()) {
       List<BrokerInfo> brokers = environment.directory().getBrokers();
-      new WaitAdvice(brokers).completeWaits(health);
+      environment.directory().createWaitAdvice().completeWaits(health);
       RackOutages.findAdvisory(brokers, BrokerInfo::alive).ifPresent(health::addAdvisories);
     }
     RaftStatus status = leader.getStatus();

@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster.liveness;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.DowntimeResponse.Downtime;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class BrokerDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerDirectory.class);
   private static final long REVIEW_INTERVAL_NANOS = 250_000_000;
+
+  /** A broker that awaits its registration asks for the root group's leader every second. */
+  private static final long UNREGISTERED_SILENCE_NANOS = 2_000_000_000;
 
   /** Spans several load reports, so that one slow fsync moves no leadership. */
   private static final long SLOW_DISK_TIMEOUT_NANOS = 4_000_000_000L;
@@ -142,6 +146,13 @@ public final class BrokerDirectory {
   /** Returns all registered brokers in ID order. Each reachable one is reported as alive. */
   public List<BrokerInfo> getBrokers() {
     return entries.values().stream().map(this::describeBroker).toList();
+  }
+
+  /** A broker on a new disk is not alive until the root group registers it, but is reachable. */
+  public WaitAdvice createWaitAdvice() {
+    long sinceNanos = local.getUptimeNanos() - UNREGISTERED_SILENCE_NANOS;
+    return new WaitAdvice(
+        getBrokers(), broker -> findProcess(broker.getBrokerId(), sinceNanos) != null);
   }
 
   public List<Integer> getAliveBrokerIds() {

@@ -2,7 +2,7 @@ package io.rangelog.broker.cluster.routing;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
-import io.rangelog.broker.cluster.WaitAdvice;
+import io.rangelog.broker.cluster.liveness.BrokerDirectory;
 import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
 import io.rangelog.broker.cluster.registry.ClusterView;
@@ -53,18 +53,19 @@ public final class HealthCollector {
    * request about a stop gets only the impaired ones, as unreliable.
    */
   static ControlResponse addBrokerFindings(
-      GetHealth request, List<BrokerInfo> brokers, ControlResponse response) {
+      GetHealth request, BrokerDirectory directory, ControlResponse response) {
     if (!response.hasHealth()) {
       return response;
     }
     Health.Builder health = response.getHealth().toBuilder();
+    List<BrokerInfo> brokers = directory.getBrokers();
     if (request.getBrokerIdsCount() > 0) {
       listLiveBrokerIds(brokers, load -> load.checks().getImpairment() != Impairment.NONE).stream()
           .filter(brokerId -> !request.getBrokerIdsList().contains(brokerId))
           .forEach(health::addUnreliableBrokerIds);
       return response.toBuilder().setHealth(health).build();
     }
-    new WaitAdvice(brokers).completeWaits(health);
+    directory.createWaitAdvice().completeWaits(health);
     health.getFindingsBuilderList().forEach(HealthCollector::addMinorityToError);
     addFinding(
         health,

@@ -190,7 +190,7 @@ public final class RequestRouter {
           response ->
               responder.accept(
                   HealthCollector.addBrokerFindings(
-                      request.getGetHealth(), directory.getBrokers(), addGroupWaits(response))));
+                      request.getGetHealth(), directory, addGroupWaits(response))));
     } else if (request.hasShard() && view.hasGroup(request.getShard())) {
       admitCall(request.getShard(), request, responder);
     } else {
