@@ -35,6 +35,8 @@ Encoding into pooled direct buffers would save one copy, and was not tried.
 In Python, a list of 8,000 named tuples cost 1.2 µs per record, and 0.25 µs with the garbage collector off. `RecordList` creates each at its access, which raised one reader from 270,000 to 340,000 records/s.
 Polling ahead on a second thread gained nothing. httpx takes 0.7 µs per record, and `http.client` 0.2 µs, but it has no connection pool. The target of 400,000 records/s was not reached on that machine.
 
+The TypeScript client read 292,000, 377,000 and 358,000 records/s of that size, and sent 59,000/s, at a load average of 50 to 100. It was not profiled.
+
 ## Compression
 
 Netty's `HttpContentCompressor` would run on the server's only event loop, and keep a deflater for each open stream. `GzipEncoder` runs on the handler's thread, with a new deflater for each chunk.
