@@ -25,6 +25,9 @@ final class ChunkCache {
   /** Returns the memory after an incident, but outlasts the gaps between its readers. */
   static final long IDLE_TIMEOUT_NANOS = 600_000_000_000L;
 
+  /** Subscribers that are barely behind read at the same time, or not at all. */
+  static final long SHORT_CHUNK_LIFETIME_NANOS = 500_000_000;
+
   /** Names the chunks that hold the records of {@code intervals} in one stream. */
   record Key(long streamId, IntervalSet intervals) {}
 
@@ -51,7 +54,10 @@ final class ChunkCache {
   /** The least recently used one is first. */
   private final LinkedHashMap<Chunk, Entry> entriesByChunk = new LinkedHashMap<>();
 
-  private final Map<ReadKey, List<Consumer<@Nullable Chunk>>> callbacksByRead = new HashMap<>();
+  /** The oldest is first. */
+ private final LinkedHashMap<Entry, Long> expiryNanosByShortEntry = new LinkedHashMap<>();
+
+ private final Map<ReadKey, List<Consumer<@Nullable Chunk>>> callbacksByRead = new HashMap<>();
   private long sizeBytes;
 
   ChunkCache(long capacityBytes, LongSupplier clock) {
@@ -113,6 +119,18 @@ final class ChunkCache {
     }
   }
 
+  /**
+   * Adds a chunk that expires soon. If it stayed, it would cut the reads and frames of a later
+   * replay into small pieces.
+   */
+  synchronized void addShortChunk(Key key, Chunk chunk) {
+    addChunk(key, chunk);
+    Entry entry = entriesByChunk.get(chunk);
+    if (entry != null) {
+      expiryNanosByShortEntry.put(entry, clock.getAsLong() + SHORT_CHUNK_LIFETIME_NANOS);
+    }
+  }
+
   /** Must follow each use of a chunk that may have added derived data to it. */
   synchronized void updateWeight(Chunk chunk) {
     Entry entry = entriesByChunk.get(chunk);
@@ -166,8 +184,11 @@ final class ChunkCache {
         .forEach(this::removeEntry);
   }
 
-  synchronized void removeIdleChunks() {
+  synchronized void removeExpiredChunks() {
     long nowNanos = clock.getAsLong();
+    while (!expiryNanosByShortEntry.isEmpty() && expiryNanosByShortEntry.firstEntry().getValue() <= nowNanos) {
+      removeEntry(expiryNanosByShortEntry.firstEntry().getKey());
+    }
     while (!entriesByChunk.isEmpty()
         && nowNanos - entriesByChunk.firstEntry().getValue().lastUseNanos > IDLE_TIMEOUT_NANOS) {
       removeEntry(entriesByChunk.firstEntry().getValue());
@@ -203,6 +224,7 @@ final class ChunkCache {
       }
     }
     entriesByChunk.remove(entry.chunk);
+ expiryNanosByShortEntry.remove(entry);
     sizeBytes -= entry.weightBytes;
     entry.chunk.release();
   }

@@ -89,7 +89,7 @@ final class ChunkReader {
   void onTick(long diskTimeoutNanos) {
     diskReads.onTick(diskTimeoutNanos);
     remoteReads.onTick(REMOTE_TIMEOUT_NANOS);
-    cache.removeIdleChunks();
+    cache.removeExpiredChunks();
   }
 
   /**
@@ -127,7 +127,11 @@ final class ChunkReader {
     }
     counters.cacheMissCount.increment();
     chunk = new Chunk(result.blocks(), result.afterPosition(), result.throughPosition(), loop);
-    cache.addChunk(key, chunk);
+    if (result.blocks().stream().mapToInt(Block::getSizeBytes).sum() < chunkBytes) {
+      cache.addShortChunk(key, chunk);
+    } else {
+      cache.addChunk(key, chunk);
+    }
     return chunk;
   }
 

@@ -53,8 +53,12 @@ final class StreamFileReader {
     BlockBoundary start =
         StreamIndex.findScanStart(disk, stream, afterPosition, endOffset, intervalBytes);
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
-      int windowBytes =
-          (int) Math.min((long) maxBytes + intervalBytes, DirectReader.MAX_WINDOW_BYTES);
+      long expectedBytes = maxBytes;
+      if (throughPosition < stream.writtenPosition) {
+        BlockBoundary end = StreamIndex.findScanStart(disk, stream, throughPosition, endOffset, intervalBytes);
+        expectedBytes = Math.clamp(end.offsetBytes() - start.offsetBytes() + intervalBytes, 0, maxBytes);
+      }
+      int windowBytes = (int) Math.min(expectedBytes + intervalBytes, DirectReader.MAX_WINDOW_BYTES);
       BlockScanner scanner =
           new BlockScanner(
               directReader,
