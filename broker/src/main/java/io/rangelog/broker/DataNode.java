@@ -141,7 +141,8 @@ final class DataNode {
         producerStates.getBudget().getAdmission().equals(ProducerAdmission.ALL),
         getLoad().writeDelayNanos(),
         context.storage().getDiskSpace(),
-        forwarding.getStatistics());
+        delivery.getStatistics(),
+ forwarding.getStatistics());
   }
 
   /** Waits until no stream is active here, or until none has left for the drain timeout. */

@@ -1,4 +1,5 @@
 package io.rangelog.broker;
+import io.rangelog.broker.delivery.DeliveryStatistics;
 
 import io.rangelog.broker.forwarding.ForwardingStatistics;
 import io.rangelog.protocol.proto.DiskSpace;
@@ -26,4 +27,5 @@ public record DataStatistics(
     boolean admitsProducerIds,
     long writeDelayNanos,
     DiskSpace diskSpace,
-    ForwardingStatistics forwarding) {}
+    DeliveryStatistics delivery,
+ ForwardingStatistics forwarding) {}

@@ -17,7 +17,7 @@ import java.util.OptionalLong;
  * <p>An instance iterates over the records of a received payload.
  */
 public final class Delivery {
-  /** The bits of a key hash that {@link #writeFirstPosition} ignores: all but the first 16. */
+  /** The bits of a key hash that {@link #widenToPrefix} ignores: all but the first 16. */
   private static final long IGNORED_HASH_MASK = -1L >>> 16;
 
   private final WireReader reader;
@@ -28,8 +28,7 @@ public final class Delivery {
   private int remainingInSlice;
   private long position;
 
-  /** Consecutive blocks of one stream, whose records count in (afterPosition, throughPosition]. */
-  public record Part(long afterPosition, long throughPosition, List<Block> blocks) {}
+  
 
   private record Slice(Block block, int fromIndex, int toIndex) {
     int getSizeBytes() {
@@ -50,7 +49,7 @@ public final class Delivery {
 
   /**
    * Encodes the records of {@code blocks} that lie in {@code intervals} and in (afterPosition,
-   * throughPosition], and returns their count.
+   * throughPosition], and returns their count. Brokers produce equivalent payloads from their chunks.
    */
   public static int write(
       WireWriter writer,
@@ -58,24 +57,14 @@ public final class Delivery {
       long afterPosition,
       long throughPosition,
       List<Block> blocks) {
-    return write(writer, intervals, List.of(new Part(afterPosition, throughPosition, blocks)));
-  }
-
-  /** Encodes the records of {@code intervals} in consecutive parts, and returns their count. */
-  public static int write(WireWriter writer, IntervalSet intervals, List<Part> parts) {
-    long throughPosition = parts.get(parts.size() - 1).throughPosition();
-    List<Slice> slices = new ArrayList<>();
-    for (Part part : parts) {
-      addSlices(intervals, part, slices);
-    }
+    List<Slice> slices = findSlices(intervals, afterPosition, throughPosition, blocks);
     int recordCount = 0;
     int maxSizeBytes = 0;
     for (Slice slice : slices) {
       recordCount += slice.toIndex - slice.fromIndex;
       maxSizeBytes += 2 * WireWriter.MAX_VARINT_BYTES + slice.getSizeBytes();
     }
-    intervals.write(writer);
-    writer.writeLong(throughPosition).writeInt(recordCount);
+    writer.writeBytes(encodeHeader(intervals, throughPosition, recordCount));
     writer.ensureCapacity(maxSizeBytes);
     for (Slice slice : slices) {
       Block block = slice.block;
@@ -87,27 +76,7 @@ public final class Delivery {
     return recordCount;
   }
 
-  /**
-   * As {@link #write}, but encodes only an empty record at the position of the first one. The
-   * intervals match by hash prefix, so that a series of narrower ones cannot reveal a key's hash.
-   */
-  public static int writeFirstPosition(WireWriter writer, IntervalSet intervals, Part part) {
-    List<Slice> slices = new ArrayList<>();
-    addSlices(
-        IntervalSet.copyOf(intervals.getIntervals().stream().map(Delivery::widenToPrefix).toList()),
-        part,
-        slices);
-    OptionalLong firstPosition =
-        slices.stream().mapToLong(slice -> slice.block.getRecordPosition(slice.fromIndex)).min();
-    int recordCount = firstPosition.isPresent() ? 1 : 0;
-    intervals.write(writer);
-    writer.writeLong(part.throughPosition()).writeInt(recordCount);
-    if (firstPosition.isPresent()) {
-      writer.writeVarint(part.throughPosition() - firstPosition.getAsLong()).writeVarint(1);
-      RecordView.write(writer, new byte[0], new byte[0], new byte[0]);
-    }
-    return recordCount;
-  }
+  
 
   /** Encodes what precedes the slices. */
   public static byte[] encodeHeader(IntervalSet intervals, long throughPosition, int recordCount) {
@@ -133,7 +102,7 @@ public final class Delivery {
     return writer;
   }
 
-  /** Returns the hashes that {@link #writeFirstPosition} matches for {@code interval}. */
+  /** Returns the hashes that a subscription to positions only matches for {@code interval}. They match by prefix, so that a series of narrower intervals cannot reveal a key's hash. */
   public static HashInterval widenToPrefix(HashInterval interval) {
     return new HashInterval(
         interval.first() & ~IGNORED_HASH_MASK, interval.last() | IGNORED_HASH_MASK);
@@ -189,14 +158,11 @@ public final class Delivery {
     target.put((byte) value);
   }
 
-  private static void addSlices(IntervalSet intervals, Part part, List<Slice> slices) {
-    List<Block> blocks = part.blocks();
-    for (int index = SortedLists.countAtMost(blocks, Block::getLastPosition, part.afterPosition());
-        index < blocks.size() && blocks.get(index).getPreviousPosition() < part.throughPosition();
-        index++) {
-      Block block = blocks.get(index);
-      int minIndex = block.countRecordsThrough(part.afterPosition());
-      int maxIndex = block.countRecordsThrough(part.throughPosition());
+  private static List<Slice> findSlices(IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
+ List<Slice> slices = new ArrayList<>();
+    for (Block block : blocks) {
+      int minIndex = block.countRecordsThrough(afterPosition);
+      int maxIndex = block.countRecordsThrough(throughPosition);
       for (HashInterval interval : intervals) {
         int from = Math.max(minIndex, block.countRecordsBelow(interval.first()));
         int to =
@@ -205,8 +171,9 @@ public final class Delivery {
                 : Math.min(maxIndex, block.countRecordsBelow(interval.last() + 1));
         if (from < to) {
           slices.add(new Slice(block, from, to));
-        }
-      }
-    }
+ }
+ }
+ }
+ return slices;
   }
 }

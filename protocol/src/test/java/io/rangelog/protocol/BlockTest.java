@@ -40,27 +40,7 @@ class BlockTest {
             new DeliveredRecord(5, 1006));
   }
 
-  @Test
-  void firstPositionRevealsNoContentAndOnlyTheHashPrefix() {
-    // No record has the hash 6, but four share its prefix.
-    assertThat(deliverFirstPosition(new HashInterval(6, 6), 0)).containsExactly(1000L);
-    assertThat(deliverFirstPosition(HashInterval.ALL, 1002)).containsExactly(1003L);
-    assertThat(deliverFirstPosition(HashInterval.ALL.getUpperHalf(), 0)).containsExactly(1005L);
-    assertThat(deliverFirstPosition(new HashInterval(1L << 48, 1L << 48), 0)).isEmpty();
-  }
-
-  private List<Long> deliverFirstPosition(HashInterval interval, long afterPosition) {
-    WireWriter writer = new WireWriter();
-    Delivery.Part part = new Delivery.Part(afterPosition, block.getLastPosition(), List.of(block));
-    Delivery.writeFirstPosition(writer, IntervalSet.of(interval), part);
-    Delivery delivery = new Delivery(writer.toByteArray());
-    List<Long> positions = new ArrayList<>();
-    while (delivery.readRecord()) {
-      assertThat(delivery.getRecord().getValueLength()).isZero();
-      positions.add(delivery.getPosition());
-    }
-    return positions;
-  }
+  
 
   @Test
   void positionsIncreaseWhenTheClockStepsBack() {

@@ -1,4 +1,5 @@
 package io.rangelog.simulated;
+import io.rangelog.runtime.SharedBuffer;
 
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
@@ -87,7 +88,12 @@ public final class SimulatedLoop implements EventLoop {
         starvation.getExtensionNanos());
   }
 
-  /** Charges CPU time to the running task. */
+  @Override
+ public SharedBuffer allocateBuffer(int sizeBytes) {
+ return process.allocateBuffer(sizeBytes);
+ }
+
+ /** Charges CPU time to the running task. */
   void addWork(long workNanos) {
     pendingWorkNanos += workNanos;
   }

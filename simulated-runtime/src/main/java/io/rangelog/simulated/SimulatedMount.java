@@ -323,7 +323,8 @@ final class SimulatedMount implements Disk {
         throw new UnreadableFileException(name, offset, target.remaining(), e);
       }
       workLatencyNanos += drawOperationNanos();
-      file.read(target, offset);
+      disk.countRead(target.remaining());
+ file.read(target, offset);
     }
 
     @Override

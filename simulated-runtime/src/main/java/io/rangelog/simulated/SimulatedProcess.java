@@ -1,4 +1,6 @@
 package io.rangelog.simulated;
+import java.nio.ByteBuffer;
+import io.rangelog.runtime.SharedBuffer;
 
 import io.rangelog.protocol.WireVersion;
 import java.util.ArrayList;
@@ -15,7 +17,8 @@ public final class SimulatedProcess {
   private final List<TerminationListener> terminationListeners = new ArrayList<>();
   private final SimulatedCpu cpu = new SimulatedCpu();
   private long wallClockOffsetNanos;
-  private long maxPassDelayNanos;
+  private int allocatedBufferCount;
+ private long maxPassDelayNanos;
   private int maxWireVersion = WireVersion.CURRENT;
   private boolean paused;
   private boolean alive = true;
@@ -43,6 +46,27 @@ public final class SimulatedProcess {
     SimulatedLoop loop = new SimulatedLoop(this, name);
     loops.add(loop);
     return loop;
+  }
+
+  /** Returns the count of shared buffers that have not been released. */
+  public int getAllocatedBufferCount() {
+    return allocatedBufferCount;
+  }
+
+  /** The buffer counts as direct memory, as it would in production. */
+  SharedBuffer allocateBuffer(int sizeBytes) {
+    allocatedBufferCount++;
+    return new SharedBuffer(ByteBuffer.allocate(sizeBytes)) {
+      @Override
+      public int getDirectBytes() {
+        return sizeBytes;
+      }
+
+      @Override
+      protected void deallocate() {
+        allocatedBufferCount--;
+      }
+    };
   }
 
   public SimulatedCpu getCpu() {

@@ -1,4 +1,5 @@
 package io.rangelog.simulator;
+import io.rangelog.simulator.cluster.BufferLeakCheck;
 
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
@@ -166,6 +167,7 @@ public final class Simulation {
     printTrace("CONVERGENCE");
     convergence.awaitAllStages();
     checkers.checkFinalState();
+ BufferLeakCheck.checkBrokers(cluster, scheduler);
     AvailabilityChecker availabilityChecker =
         new AvailabilityChecker(model, Workload.PROBE_HOST, scenario.founderCount() >= 3);
     for (Workload.Probe probe : workload.getProbes()) {

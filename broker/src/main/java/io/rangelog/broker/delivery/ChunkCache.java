@@ -184,7 +184,11 @@ final class ChunkCache {
         .forEach(this::removeEntry);
   }
 
-  synchronized void removeExpiredChunks() {
+  synchronized void clear() {
+ List.copyOf(entriesByChunk.values()).forEach(this::removeEntry);
+ }
+
+ synchronized void removeExpiredChunks() {
     long nowNanos = clock.getAsLong();
     while (!expiryNanosByShortEntry.isEmpty() && expiryNanosByShortEntry.firstEntry().getValue() <= nowNanos) {
       removeEntry(expiryNanosByShortEntry.firstEntry().getKey());

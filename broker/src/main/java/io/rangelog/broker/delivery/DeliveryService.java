@@ -75,6 +75,36 @@ public final class DeliveryService {
     cache.removeStream(streamId);
   }
 
+  /** Any thread may call this. */
+ public void clearCache() {
+ cache.clear();
+ }
+
+ /** Any thread may call this. */
+ public boolean isSaturated() {
+    return 2 * workers.stream().filter(worker -> worker.getSaturation().isSaturated()).count() >= workers.size();
+  }
+
+  /**
+   * Lets saturated loops redirect consumers if at least half of the other live brokers have spare
+   * capacity. Any thread may call this.
+   */
+  public void setPeerSaturation(long peerCount, long saturatedPeerCount) {
+    boolean mayRedirect = peerCount > 0 && 2 * saturatedPeerCount <= peerCount;
+    workers.forEach(worker -> worker.setMayRedirect(mayRedirect));
+  }
+
+  /** Any thread may call this. */
+  public DeliveryStatistics getStatistics() {
+    return new DeliveryStatistics(
+        isSaturated(),
+        workers.stream().mapToLong(worker -> worker.getSaturation().getLaggingSubscriptionCount()).sum(),
+        workers.stream().mapToLong(DeliveryWorker::getSubscribedIntervalCount).sum(),
+        cache.getSizeBytes(),
+        counters.cacheHitCount.sum(),
+        counters.cacheMissCount.sum());
+  }
+
   /** Returns how long the oldest unfinished disk read has run. Any thread may call this. */
   public long getReadDelayNanos() {
     return workers.stream().mapToLong(DeliveryWorker::getReadDelayNanos).max().orElse(0);

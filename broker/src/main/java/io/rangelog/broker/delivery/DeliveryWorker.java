@@ -49,7 +49,10 @@ final class DeliveryWorker {
   private final Map<Long, StreamSubscribers> subscribersByStreamId = new LinkedHashMap<>();
   private final Queue<StreamSubscribers> waitingStreams = new ArrayDeque<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
-  private boolean ticking;
+  private final SaturationMonitor saturation;
+ private volatile boolean mayRedirect;
+ private volatile long subscribedIntervalCount;
+ private boolean ticking;
   private boolean applyingUpdates;
 
   DeliveryWorker(
@@ -66,6 +69,7 @@ final class DeliveryWorker {
     this.loop = loop;
     this.viewFeed = new ViewFeed(dataLoop, views, this::requestFlush);
     this.counters = counters;
+ this.saturation = new SaturationMonitor(loop.getUsage());
     this.reader = new ChunkReader(storage, cache, counters, loop, config.maxReadBytes());
     this.encoder = new DeliveryEncoder(loop);
     this.meter = new TaskMeter(loop);
@@ -83,6 +87,7 @@ final class DeliveryWorker {
           if (!ticking) {
             ticking = true;
             loop.scheduleRepeating(DataPlaneConfig.TICK_NANOS, this::onTick);
+ loop.scheduleRepeating(SaturationMonitor.SAMPLE_INTERVAL_NANOS, this::sampleLoad);
           }
           return consumer;
         });
@@ -90,6 +95,20 @@ final class DeliveryWorker {
 
   long getReadDelayNanos() {
     return reader.getReadDelayNanos();
+  }
+
+  SaturationMonitor getSaturation() {
+    return saturation;
+  }
+
+  /** Any thread may call this. */
+  long getSubscribedIntervalCount() {
+    return subscribedIntervalCount;
+  }
+
+  /** Any thread may call this. */
+  void setMayRedirect(boolean value) {
+    mayRedirect = value;
   }
 
   void subscribe(ConsumeConnection consumer, long streamId, IntervalSet intervals, long position) {
@@ -174,6 +193,14 @@ final class DeliveryWorker {
     if (flushScheduled.compareAndSet(false, true)) {
       loop.schedule(delayNanos, this::flush);
     }
+  }
+
+  private void sampleLoad() {
+    subscribedIntervalCount = connections.stream().mapToLong(ConsumeConnection::getStepCount).sum();
+    saturation.addSample(
+        loop.getUsage(),
+        subscribersByStreamId.values().stream().flatMap(StreamSubscribers::streamLaggingSubscriptions).toList(),
+        mayRedirect);
   }
 
   private void onTick() {

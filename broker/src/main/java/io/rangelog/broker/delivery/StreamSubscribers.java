@@ -1,4 +1,5 @@
 package io.rangelog.broker.delivery;
+import java.util.stream.Stream;
 
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.HashInterval;
@@ -140,6 +141,19 @@ final class StreamSubscribers {
       sendChunk(subscription, chunk, /* isTail= */ false);
       reader.releaseChunk(chunk);
     }
+  }
+
+  Stream<Subscription> streamLaggingSubscriptions() {
+    return subscriptions.stream().filter(subscription -> !subscription.removed && subscription.isBehind());
+  }
+
+  void redirectSaturated(Subscription subscription) {
+    if (subscription.hasUnsentAdvance) {
+      sendAdvance(subscription);
+    }
+    subscription.markRemoved();
+    subscription.consumer.sendRedirect(
+        subscription.intervals, Redirect.newBuilder().setStreamId(streamId).setSaturated(true));
   }
 
   /** Sends postponed advances, and redirects what this replica has been unable to serve. */

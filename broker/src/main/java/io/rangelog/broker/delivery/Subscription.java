@@ -53,6 +53,11 @@ final class Subscription {
     return consumer.createSelection(intervals);
   }
 
+  /** Includes a subscription whose consumer has stopped reading at the tail. */
+  boolean isBehind() {
+    return isLagging || (isQueued && consumer.getCreditBytes() <= 0);
+  }
+
   boolean isIdle() {
     return !removed && !reading && !isQueued;
   }

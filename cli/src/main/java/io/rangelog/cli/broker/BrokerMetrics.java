@@ -1,4 +1,5 @@
 package io.rangelog.cli.broker;
+import io.rangelog.broker.delivery.DeliveryStatistics;
 
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -131,6 +132,16 @@ final class BrokerMetrics {
         "1 while new producer IDs are refused.",
         data.admitsProducerIds() ? 0 : 1);
     addForwarding(data.forwarding());
+    addDelivery(data.delivery());
+  }
+
+  private void addDelivery(DeliveryStatistics delivery) {
+    addGauge("delivery_saturated", "1 while lagging consumers wait for the delivery threads.", delivery.saturated() ? 1 : 0);
+    addGauge("lagging_subscriptions", "Subscriptions that are behind their stream.", delivery.laggingSubscriptionCount());
+    addGauge("subscribed_intervals", "Subscribed key intervals, and the gaps between them.", delivery.subscribedIntervalCount());
+    addGauge("chunk_cache_bytes", "Memory of the records that lagging consumers share.", delivery.cacheBytes());
+    addCounter("chunk_cache_hits", "Chunks that lagging consumers found in the cache.", delivery.cacheHitCount());
+    addCounter("chunk_cache_misses", "Chunks read into the cache.", delivery.cacheMissCount());
   }
 
   private void addForwarding(ForwardingStatistics forwarding) {

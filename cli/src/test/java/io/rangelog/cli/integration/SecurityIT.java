@@ -1,4 +1,5 @@
 package io.rangelog.cli.integration;
+import io.rangelog.protocol.HeaderFilter;
 
 import static io.rangelog.cli.integration.TestCluster.waitUntil;
 import static io.rangelog.protocol.proto.ConnectionKind.CLIENT_CONSUME;
@@ -203,9 +204,10 @@ class SecurityIT {
       subscribe(leader, tokenName, range, /* positionsOnly= */ true).readFrame(FrameType.REDIRECT);
     }
 
-    Delivery delivery =
-        new Delivery(
-            subscribe(leader, "ops", range, /* positionsOnly= */ true)
+    Subscribe.Builder filteredRequest = Subscribe.newBuilder().setPositionsOnly(true).setFilter(HeaderFilter.parse("secret=a*").toProto());
+    subscribe(leader, "ops", range, filteredRequest).readFrame(FrameType.REDIRECT);
+
+    Delivery delivery = new Delivery(subscribe(leader, "ops", range, /* positionsOnly= */ true)
                 .readFrame(FrameType.DELIVERY));
 
     assertThat(delivery.readRecord()).isTrue();
@@ -425,16 +427,17 @@ class SecurityIT {
   }
 
   private TlsFrameSocket subscribe(
-      String address, String tokenName, TopicState.Range range, boolean positionsOnly)
-      throws IOException {
+      String address, String tokenName, TopicState.Range range, boolean positionsOnly) throws IOException {
+    return subscribe(address, tokenName, range, Subscribe.newBuilder().setPositionsOnly(positionsOnly));
+  }
+
+  private TlsFrameSocket subscribe(String address, String tokenName, TopicState.Range range, Subscribe.Builder request) throws IOException {
     TlsFrameSocket socket = openSocket(address, CLIENT_CONSUME, tokenName);
     socket.sendFrame(
         FrameType.CREDIT, Credit.newBuilder().setSizeBytes(1L << 32).build().toByteArray());
     socket.sendFrame(
         FrameType.SUBSCRIBE,
-        Subscribe.newBuilder()
-            .setStreamId(range.getStreamId())
-            .setPositionsOnly(positionsOnly)
+        request.setStreamId(range.getStreamId())
             .addPositions(
                 IntervalPosition.newBuilder()
                     .setInterval(range.getInterval())

@@ -96,7 +96,7 @@ final class ConfigDraws {
         /* maxBlockBytes= */ Draws.drawCount(random, 64, 256 << 10),
         /* maxBufferedBytes= */ Draws.drawLogUniform(random, 16 << 10, 16 << 20),
         /* maxReadBytes= */ Draws.drawCount(random, 256, 256 << 10),
-        /* chunkCacheBytes= */ Draws.drawLogUniform(random, 16 << 10, 1 << 30),
+        /* chunkCacheBytes= */ Draws.drawLogUniform(random, 16 << 10, 64 << 20),
         defaults.maxFlushDelayNanos(),
         /* repairBytesPerSecond= */ Draws.drawLogUniform(random, 100 << 10, 50 << 20),
         maxProducerCount,

@@ -1,4 +1,6 @@
 package io.rangelog.simulator.upgrade;
+import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.proto.ClusterState;
@@ -49,7 +51,9 @@ final class FormatChecker implements FrameObserver {
           "rangelog.cluster.LeaderMessage." + LeaderMessage.PREPARED_STATE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.DiscoveryResponse.Founder."
               + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
-          "rangelog.DiskWait." + DiskWait.DISKS_FIELD_NUMBER,
+          "rangelog.cluster.BrokerChecks." + BrokerChecks.DELIVERY_SATURATED_FIELD_NUMBER,
+ "rangelog.Redirect." + Redirect.SATURATED_FIELD_NUMBER,
+ "rangelog.DiskWait." + DiskWait.DISKS_FIELD_NUMBER,
           "rangelog.DiskWait." + DiskWait.MINORITY_FIELD_NUMBER,
           "rangelog.Health." + Health.ADVISORIES_FIELD_NUMBER,
           "rangelog.LeaderStatus." + LeaderStatus.COMMITS_SLOW_FIELD_NUMBER,

@@ -1,4 +1,5 @@
 package io.rangelog.simulator.scripted;
+import io.rangelog.simulator.cluster.BufferLeakCheck;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -364,6 +365,7 @@ final class ScriptedRun {
     waitForRepair();
     readTopic();
     checkers.checkFinalState();
+ BufferLeakCheck.checkBrokers(cluster, scheduler);
     return storedRecords;
   }
 
