@@ -27,9 +27,6 @@ final class StreamFileReader {
   /** Exceeds a block of the default size limit plus one record of the maximum size. */
   private static final int MIN_UNVERIFIED_BYTES = 2 * Limits.MAX_RECORD_BYTES;
 
-  /** Lets readers that are far apart share all free memory. Compared in journal/chunk-cache.md. */
-  private static final boolean USES_PAGE_CACHE = Boolean.getBoolean("rangelog.pageCache");
-
   private final StorageConfig config;
   private final Disk disk;
   private final DirectReader directReader;
@@ -55,21 +52,13 @@ final class StreamFileReader {
     int intervalBytes = config.indexIntervalBytes();
     BlockBoundary start =
         StreamIndex.findScanStart(disk, stream, afterPosition, endOffset, intervalBytes);
-    // Direct writes still change the end of the file, so a cached page of it could be stale.
-    boolean isStable =
-        start.offsetBytes() + DirectReader.MAX_WINDOW_BYTES + config.writeBufferBytes() < endOffset;
-    Disk.OpenMode mode =
-        USES_PAGE_CACHE && isStable ? Disk.OpenMode.EXISTING : Disk.OpenMode.EXISTING_DIRECT;
-    try (DiskFile file = disk.open(stream.getDataFileName(), mode)) {
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
       long expectedBytes = maxBytes;
       if (throughPosition < stream.writtenPosition) {
-        BlockBoundary end =
-            StreamIndex.findScanStart(disk, stream, throughPosition, endOffset, intervalBytes);
-        expectedBytes =
-            Math.clamp(end.offsetBytes() - start.offsetBytes() + intervalBytes, 0, maxBytes);
+        BlockBoundary end = StreamIndex.findScanStart(disk, stream, throughPosition, endOffset, intervalBytes);
+        expectedBytes = Math.clamp(end.offsetBytes() - start.offsetBytes() + intervalBytes, 0, maxBytes);
       }
-      int windowBytes =
-          (int) Math.min(expectedBytes + intervalBytes, DirectReader.MAX_WINDOW_BYTES);
+      int windowBytes = (int) Math.min(expectedBytes + intervalBytes, DirectReader.MAX_WINDOW_BYTES);
       BlockScanner scanner =
           new BlockScanner(
               directReader,
