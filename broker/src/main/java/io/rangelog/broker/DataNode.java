@@ -142,7 +142,7 @@ final class DataNode {
         getLoad().writeDelayNanos(),
         context.storage().getDiskSpace(),
         delivery.getStatistics(),
- forwarding.getStatistics());
+        forwarding.getStatistics());
   }
 
   /** Waits until no stream is active here, or until none has left for the drain timeout. */

@@ -1,6 +1,6 @@
 package io.rangelog.broker;
-import io.rangelog.broker.delivery.DeliveryStatistics;
 
+import io.rangelog.broker.delivery.DeliveryStatistics;
 import io.rangelog.broker.forwarding.ForwardingStatistics;
 import io.rangelog.protocol.proto.DiskSpace;
 
@@ -28,4 +28,4 @@ public record DataStatistics(
     long writeDelayNanos,
     DiskSpace diskSpace,
     DeliveryStatistics delivery,
- ForwardingStatistics forwarding) {}
+    ForwardingStatistics forwarding) {}

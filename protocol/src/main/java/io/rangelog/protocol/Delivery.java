@@ -4,7 +4,6 @@ import com.google.protobuf.CodedOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
  * The DELIVERY payload: every record of some intervals, from the subscriber's position through a
@@ -28,8 +27,6 @@ public final class Delivery {
   private int remainingInSlice;
   private long position;
 
-  
-
   private record Slice(Block block, int fromIndex, int toIndex) {
     int getSizeBytes() {
       return block.getRecordOffset(toIndex) - block.getRecordOffset(fromIndex);
@@ -49,7 +46,8 @@ public final class Delivery {
 
   /**
    * Encodes the records of {@code blocks} that lie in {@code intervals} and in (afterPosition,
-   * throughPosition], and returns their count. Brokers produce equivalent payloads from their chunks.
+   * throughPosition], and returns their count. Brokers produce equivalent payloads from their
+   * chunks.
    */
   public static int write(
       WireWriter writer,
@@ -76,8 +74,6 @@ public final class Delivery {
     return recordCount;
   }
 
-  
-
   /** Encodes what precedes the slices. */
   public static byte[] encodeHeader(IntervalSet intervals, long throughPosition, int recordCount) {
     WireWriter writer = new WireWriter();
@@ -102,7 +98,10 @@ public final class Delivery {
     return writer;
   }
 
-  /** Returns the hashes that a subscription to positions only matches for {@code interval}. They match by prefix, so that a series of narrower intervals cannot reveal a key's hash. */
+  /**
+   * Returns the hashes that a subscription to positions only matches for {@code interval}. They
+   * match by prefix, so that a series of narrower intervals cannot reveal a key's hash.
+   */
   public static HashInterval widenToPrefix(HashInterval interval) {
     return new HashInterval(
         interval.first() & ~IGNORED_HASH_MASK, interval.last() | IGNORED_HASH_MASK);
@@ -158,8 +157,9 @@ public final class Delivery {
     target.put((byte) value);
   }
 
-  private static List<Slice> findSlices(IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
- List<Slice> slices = new ArrayList<>();
+  private static List<Slice> findSlices(
+      IntervalSet intervals, long afterPosition, long throughPosition, List<Block> blocks) {
+    List<Slice> slices = new ArrayList<>();
     for (Block block : blocks) {
       int minIndex = block.countRecordsThrough(afterPosition);
       int maxIndex = block.countRecordsThrough(throughPosition);
@@ -171,9 +171,9 @@ public final class Delivery {
                 : Math.min(maxIndex, block.countRecordsBelow(interval.last() + 1));
         if (from < to) {
           slices.add(new Slice(block, from, to));
- }
- }
- }
- return slices;
+        }
+      }
+    }
+    return slices;
   }
 }

@@ -40,8 +40,6 @@ class BlockTest {
             new DeliveredRecord(5, 1006));
   }
 
-  
-
   @Test
   void positionsIncreaseWhenTheClockStepsBack() {
     BlockBuilder builder = new BlockBuilder(1);

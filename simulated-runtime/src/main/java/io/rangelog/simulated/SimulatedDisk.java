@@ -40,7 +40,7 @@ public final class SimulatedDisk {
   private long syncsUntilFailure = -1;
   private long syncCount;
   private long writtenBytes;
- private long readBytes;
+  private long readBytes;
 
   /** The durable state of a disk at one time. */
   public static final class Snapshot {
@@ -218,15 +218,15 @@ public final class SimulatedDisk {
   /** Returns the bytes of all write calls so far. */
   public long getWrittenBytes() {
     return writtenBytes;
- }
+  }
 
- public long getReadBytes() {
- return readBytes;
- }
+  public long getReadBytes() {
+    return readBytes;
+  }
 
- void countRead(int sizeBytes) {
- readBytes += sizeBytes;
- }
+  void countRead(int sizeBytes) {
+    readBytes += sizeBytes;
+  }
 
   /** Returns the file names of each of the latest calls of {@link Disk#syncFiles}, newest first. */
   public List<List<String>> listRecentSyncs() {

@@ -1,8 +1,8 @@
 package io.rangelog.simulated;
-import io.rangelog.runtime.SharedBuffer;
 
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
+import io.rangelog.runtime.SharedBuffer;
 import io.rangelog.runtime.StarvationEstimator;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
@@ -89,11 +89,11 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   @Override
- public SharedBuffer allocateBuffer(int sizeBytes) {
- return process.allocateBuffer(sizeBytes);
- }
+  public SharedBuffer allocateBuffer(int sizeBytes) {
+    return process.allocateBuffer(sizeBytes);
+  }
 
- /** Charges CPU time to the running task. */
+  /** Charges CPU time to the running task. */
   void addWork(long workNanos) {
     pendingWorkNanos += workNanos;
   }

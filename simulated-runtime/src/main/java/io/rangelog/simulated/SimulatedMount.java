@@ -324,7 +324,7 @@ final class SimulatedMount implements Disk {
       }
       workLatencyNanos += drawOperationNanos();
       disk.countRead(target.remaining());
- file.read(target, offset);
+      file.read(target, offset);
     }
 
     @Override

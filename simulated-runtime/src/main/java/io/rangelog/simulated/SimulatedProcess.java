@@ -1,8 +1,8 @@
 package io.rangelog.simulated;
-import java.nio.ByteBuffer;
-import io.rangelog.runtime.SharedBuffer;
 
 import io.rangelog.protocol.WireVersion;
+import io.rangelog.runtime.SharedBuffer;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,7 +18,7 @@ public final class SimulatedProcess {
   private final SimulatedCpu cpu = new SimulatedCpu();
   private long wallClockOffsetNanos;
   private int allocatedBufferCount;
- private long maxPassDelayNanos;
+  private long maxPassDelayNanos;
   private int maxWireVersion = WireVersion.CURRENT;
   private boolean paused;
   private boolean alive = true;

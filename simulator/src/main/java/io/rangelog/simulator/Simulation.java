@@ -1,10 +1,10 @@
 package io.rangelog.simulator;
-import io.rangelog.simulator.cluster.BufferLeakCheck;
 
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.checker.AvailabilityChecker;
 import io.rangelog.simulator.checker.Checkers;
+import io.rangelog.simulator.cluster.BufferLeakCheck;
 import io.rangelog.simulator.cluster.Redundancy;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.fault.ArchiveFaults;
@@ -167,7 +167,7 @@ public final class Simulation {
     printTrace("CONVERGENCE");
     convergence.awaitAllStages();
     checkers.checkFinalState();
- BufferLeakCheck.checkBrokers(cluster, scheduler);
+    BufferLeakCheck.checkBrokers(cluster, scheduler);
     AvailabilityChecker availabilityChecker =
         new AvailabilityChecker(model, Workload.PROBE_HOST, scenario.founderCount() >= 3);
     for (Workload.Probe probe : workload.getProbes()) {

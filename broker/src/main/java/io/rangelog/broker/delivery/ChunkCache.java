@@ -55,9 +55,9 @@ final class ChunkCache {
   private final LinkedHashMap<Chunk, Entry> entriesByChunk = new LinkedHashMap<>();
 
   /** The oldest is first. */
- private final LinkedHashMap<Entry, Long> expiryNanosByShortEntry = new LinkedHashMap<>();
+  private final LinkedHashMap<Entry, Long> expiryNanosByShortEntry = new LinkedHashMap<>();
 
- private final Map<ReadKey, List<Consumer<@Nullable Chunk>>> callbacksByRead = new HashMap<>();
+  private final Map<ReadKey, List<Consumer<@Nullable Chunk>>> callbacksByRead = new HashMap<>();
   private long sizeBytes;
 
   ChunkCache(long capacityBytes, LongSupplier clock) {
@@ -185,12 +185,13 @@ final class ChunkCache {
   }
 
   synchronized void clear() {
- List.copyOf(entriesByChunk.values()).forEach(this::removeEntry);
- }
+    List.copyOf(entriesByChunk.values()).forEach(this::removeEntry);
+  }
 
- synchronized void removeExpiredChunks() {
+  synchronized void removeExpiredChunks() {
     long nowNanos = clock.getAsLong();
-    while (!expiryNanosByShortEntry.isEmpty() && expiryNanosByShortEntry.firstEntry().getValue() <= nowNanos) {
+    while (!expiryNanosByShortEntry.isEmpty()
+        && expiryNanosByShortEntry.firstEntry().getValue() <= nowNanos) {
       removeEntry(expiryNanosByShortEntry.firstEntry().getKey());
     }
     while (!entriesByChunk.isEmpty()
@@ -228,7 +229,7 @@ final class ChunkCache {
       }
     }
     entriesByChunk.remove(entry.chunk);
- expiryNanosByShortEntry.remove(entry);
+    expiryNanosByShortEntry.remove(entry);
     sizeBytes -= entry.weightBytes;
     entry.chunk.release();
   }

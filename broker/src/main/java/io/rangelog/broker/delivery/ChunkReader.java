@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,15 +58,17 @@ final class ChunkReader {
   private final EventLoop loop;
   private final int chunkBytes;
   private final int maxReadBytes;
-  private final ReadQueue diskReads = new ReadQueue();
-  private final ReadQueue remoteReads = new ReadQueue();
+  private final ReadQueue diskReads;
+  private final ReadQueue remoteReads = new ReadQueue(/* hasCachedWork= */ () -> false);
 
   ChunkReader(
       StreamReader storage,
       ChunkCache cache,
       DeliveryCounters counters,
       EventLoop loop,
-      int chunkBytes) {
+      int chunkBytes,
+      BooleanSupplier hasCachedWork) {
+    this.diskReads = new ReadQueue(hasCachedWork);
     this.localSource = new LocalBlockSource(storage);
     this.cache = cache;
     this.counters = counters;
@@ -141,8 +145,8 @@ final class ChunkReader {
   }
 
   /**
-   * Reads one chunk per request, and calls either {@code callback} or {@code onTimeout} in a later
-   * task. Each chunk that ends early or cannot be read lowers {@code endPosition}.
+   * Reads one chunk per request, and calls either {@code callback}, inline if all are in memory, or
+   * {@code onTimeout}. Each chunk that ends early or cannot be read lowers {@code endPosition}.
    *
    * @param requests of distinct streams, by ascending position
    * @param creditBytes bounds how much more than a chunk is read
@@ -154,21 +158,13 @@ final class ChunkReader {
       long creditBytes,
       Consumer<Chunks> callback,
       Runnable onTimeout) {
-    ReadQueue queue = requests.stream().anyMatch(Request::isRemote) ? remoteReads : diskReads;
-    queue.submitRead(
-        requests.isEmpty() ? 0 : requests.getFirst().streamId(),
-        read ->
-            loop.execute(
-                () ->
-                    readNextStream(
-                        requests,
-                        Math.clamp(creditBytes, chunkBytes, maxReadBytes),
-                        new Chunks(new LinkedHashMap<>(), endPosition),
-                        chunks -> {
-                          queue.finishRead(read, () -> callback.accept(chunks));
-                          chunks.chunksByStreamId().values().forEach(this::releaseChunk);
-                        })),
-        onTimeout);
+    Chunks cached = new Chunks(new LinkedHashMap<>(), endPosition);
+    collectChunks(
+        requests,
+        cached,
+        (_, _) -> submitRead(requests, endPosition, creditBytes, callback, onTimeout),
+        callback);
+    releaseChunks(cached);
   }
 
   /** Starts the read that a fast reader will soon need, unless other reads would wait for it. */
@@ -189,6 +185,7 @@ final class ChunkReader {
       Request next = new Request(request.streamId(), request.view(), request.intervals(), position);
       queue.submitRead(
           request.streamId(),
+          position,
           read ->
               readSource(
                   next,
@@ -203,8 +200,41 @@ final class ChunkReader {
     }
   }
 
-  private void readNextStream(
-      List<Request> requests, int maxBytes, Chunks result, Consumer<Chunks> callback) {
+  private void submitRead(
+      List<Request> requests,
+      long endPosition,
+      long creditBytes,
+      Consumer<Chunks> callback,
+      Runnable onTimeout) {
+    ReadQueue queue = requests.stream().anyMatch(Request::isRemote) ? remoteReads : diskReads;
+    int maxBytes = Math.clamp(creditBytes, chunkBytes, maxReadBytes);
+    queue.submitRead(
+        requests.getFirst().streamId(),
+        requests.getFirst().afterPosition(),
+        read ->
+            loop.execute(
+                () ->
+                    collectChunks(
+                        requests,
+                        new Chunks(new LinkedHashMap<>(), endPosition),
+                        (request, onChunk) -> readSource(request, maxBytes, onChunk),
+                        chunks -> {
+                          queue.finishRead(read, () -> callback.accept(chunks));
+                          releaseChunks(chunks);
+                        })),
+        onTimeout);
+  }
+
+  private void releaseChunks(Chunks chunks) {
+    chunks.chunksByStreamId().values().forEach(this::releaseChunk);
+  }
+
+  /** Adds the chunks to {@code result}. {@code onMiss} gets a request and the way to continue. */
+  private void collectChunks(
+      List<Request> requests,
+      Chunks result,
+      BiConsumer<Request, Consumer<@Nullable Chunk>> onMiss,
+      Consumer<Chunks> callback) {
     long nextPosition = requests.isEmpty() ? Long.MAX_VALUE : requests.getFirst().afterPosition();
     int totalBytes =
         result.chunksByStreamId().values().stream()
@@ -223,15 +253,15 @@ final class ChunkReader {
             lastPosition = chunk.getThroughPosition();
           }
           boolean endsEarly = lastPosition < request.view().readablePosition();
-          readNextStream(
+          collectChunks(
               requests.subList(1, requests.size()),
-              maxBytes,
               endsEarly ? result.limitPosition(lastPosition) : result,
+              onMiss,
               callback);
         };
     Chunk cachedChunk = acquireChunk(request);
     if (cachedChunk == null) {
-      readSource(request, maxBytes, onChunk);
+      onMiss.accept(request, onChunk);
     } else {
       onChunk.accept(cachedChunk);
     }
@@ -242,6 +272,7 @@ final class ChunkReader {
     ChunkCache.Key key = request.createKey();
     long position = request.afterPosition();
     if (cache.joinRead(key, position, chunk -> loop.execute(() -> callback.accept(chunk)))) {
+      (request.isRemote() ? remoteReads : diskReads).countMiss();
       Objects.<BlockSource>requireNonNullElse(request.view().remoteSource(), localSource)
           .readBlocks(
               createSourceRequest(request, maxBytes),

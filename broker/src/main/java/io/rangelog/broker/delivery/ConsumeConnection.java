@@ -131,11 +131,11 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   /** Returns the count of subscribed intervals, and of the gaps between them. */
- int getStepCount() {
- return subscriptionNumbers.getStepCount();
- }
+  int getStepCount() {
+    return subscriptionNumbers.getStepCount();
+  }
 
- /** Returns the current views of the streams to which the consumer has recently subscribed. */
+  /** Returns the current views of the streams to which the consumer has recently subscribed. */
   Map<Long, StreamView> getRecentViews() {
     return worker.getViews(recentStreamIds);
   }

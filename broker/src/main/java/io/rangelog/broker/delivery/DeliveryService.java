@@ -76,13 +76,14 @@ public final class DeliveryService {
   }
 
   /** Any thread may call this. */
- public void clearCache() {
- cache.clear();
- }
+  public void clearCache() {
+    cache.clear();
+  }
 
- /** Any thread may call this. */
- public boolean isSaturated() {
-    return 2 * workers.stream().filter(worker -> worker.getSaturation().isSaturated()).count() >= workers.size();
+  /** Any thread may call this. */
+  public boolean isSaturated() {
+    return 2 * workers.stream().filter(worker -> worker.getSaturation().isSaturated()).count()
+        >= workers.size();
   }
 
   /**
@@ -98,7 +99,9 @@ public final class DeliveryService {
   public DeliveryStatistics getStatistics() {
     return new DeliveryStatistics(
         isSaturated(),
-        workers.stream().mapToLong(worker -> worker.getSaturation().getLaggingSubscriptionCount()).sum(),
+        workers.stream()
+            .mapToLong(worker -> worker.getSaturation().getLaggingSubscriptionCount())
+            .sum(),
         workers.stream().mapToLong(DeliveryWorker::getSubscribedIntervalCount).sum(),
         cache.getSizeBytes(),
         counters.cacheHitCount.sum(),

@@ -50,9 +50,9 @@ final class DeliveryWorker {
   private final Queue<StreamSubscribers> waitingStreams = new ArrayDeque<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final SaturationMonitor saturation;
- private volatile boolean mayRedirect;
- private volatile long subscribedIntervalCount;
- private boolean ticking;
+  private volatile boolean mayRedirect;
+  private volatile long subscribedIntervalCount;
+  private boolean ticking;
   private boolean applyingUpdates;
 
   DeliveryWorker(
@@ -69,11 +69,13 @@ final class DeliveryWorker {
     this.loop = loop;
     this.viewFeed = new ViewFeed(dataLoop, views, this::requestFlush);
     this.counters = counters;
- this.saturation = new SaturationMonitor(loop.getUsage());
-    this.reader = new ChunkReader(storage, cache, counters, loop, config.maxReadBytes());
+    this.saturation = new SaturationMonitor(loop.getUsage());
     this.encoder = new DeliveryEncoder(loop);
     this.meter = new TaskMeter(loop);
     this.catchUpScheduler = new CatchUpScheduler(loop, meter);
+    this.reader =
+        new ChunkReader(
+            storage, cache, counters, loop, config.maxReadBytes(), catchUpScheduler::hasBacklog);
   }
 
   Network.Admission admit(boolean acceptsCompression) {
@@ -87,7 +89,7 @@ final class DeliveryWorker {
           if (!ticking) {
             ticking = true;
             loop.scheduleRepeating(DataPlaneConfig.TICK_NANOS, this::onTick);
- loop.scheduleRepeating(SaturationMonitor.SAMPLE_INTERVAL_NANOS, this::sampleLoad);
+            loop.scheduleRepeating(SaturationMonitor.SAMPLE_INTERVAL_NANOS, this::sampleLoad);
           }
           return consumer;
         });
@@ -199,7 +201,9 @@ final class DeliveryWorker {
     subscribedIntervalCount = connections.stream().mapToLong(ConsumeConnection::getStepCount).sum();
     saturation.addSample(
         loop.getUsage(),
-        subscribersByStreamId.values().stream().flatMap(StreamSubscribers::streamLaggingSubscriptions).toList(),
+        subscribersByStreamId.values().stream()
+            .flatMap(StreamSubscribers::streamLaggingSubscriptions)
+            .toList(),
         mayRedirect);
   }
 

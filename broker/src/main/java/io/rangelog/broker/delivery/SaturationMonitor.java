@@ -45,7 +45,8 @@ final class SaturationMonitor {
     boolean isBusy = usage.subtract(previousUsage).getBusyFraction() >= MIN_BUSY_FRACTION;
     previousUsage = usage;
     laggingSubscriptionCount = laggingSubscriptions.size();
-    List<List<Subscription>> consumers = isBusy ? groupByWaitingConsumer(laggingSubscriptions) : List.of();
+    List<List<Subscription>> consumers =
+        isBusy ? groupByWaitingConsumer(laggingSubscriptions) : List.of();
     int previousCount = saturatedSampleCount;
     saturatedSampleCount = consumers.size() < MIN_WAITING_CONSUMER_COUNT ? 0 : previousCount + 1;
     if (isSaturated() && mayRedirect) {

@@ -1,5 +1,4 @@
 package io.rangelog.broker.delivery;
-import java.util.stream.Stream;
 
 import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.protocol.HashInterval;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +144,8 @@ final class StreamSubscribers {
   }
 
   Stream<Subscription> streamLaggingSubscriptions() {
-    return subscriptions.stream().filter(subscription -> !subscription.removed && subscription.isBehind());
+    return subscriptions.stream()
+        .filter(subscription -> !subscription.removed && subscription.isBehind());
   }
 
   void redirectSaturated(Subscription subscription) {

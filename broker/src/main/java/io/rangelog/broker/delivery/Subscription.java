@@ -55,7 +55,7 @@ final class Subscription {
 
   /** Includes a subscription whose consumer has stopped reading at the tail. */
   boolean isBehind() {
-    return isLagging || (isQueued && consumer.getCreditBytes() <= 0);
+    return isLagging || reading || (isQueued && consumer.getCreditBytes() <= 0);
   }
 
   boolean isIdle() {

@@ -27,7 +27,11 @@ import org.junit.jupiter.api.Test;
 
 class DeliveryEncoderTest {
   private static final Selection ALL_RECORDS =
-      new Selection(IntervalSet.ALL, HeaderFilter.MATCH_ALL, /* positionsOnly= */ false, /* compressed= */ false);
+      new Selection(
+          IntervalSet.ALL,
+          HeaderFilter.MATCH_ALL,
+          /* positionsOnly= */ false,
+          /* compressed= */ false);
 
   private record DeliveredRecord(long position, ByteBuffer bytes) {}
 
@@ -46,20 +50,26 @@ class DeliveryEncoderTest {
       long endPosition = builder.getLastPosition();
       Chunk chunk = new Chunk(blocks, startPosition, endPosition, loop);
       for (int frameIndex = 0; frameIndex < 50; frameIndex++) {
-        long after = random.nextBoolean() ? startPosition : random.nextLong(startPosition, endPosition);
+        long after =
+            random.nextBoolean() ? startPosition : random.nextLong(startPosition, endPosition);
         long through = random.nextBoolean() ? endPosition : random.nextLong(after, endPosition) + 1;
         HeaderFilter filter =
-            random.nextBoolean() ? HeaderFilter.MATCH_ALL : HeaderFilter.parse("kind=" + random.nextInt(4));
+            random.nextBoolean()
+                ? HeaderFilter.MATCH_ALL
+                : HeaderFilter.parse("kind=" + random.nextInt(4));
         Selection selection =
-            new Selection(drawIntervals(), filter, /* positionsOnly= */ false, random.nextBoolean());
+            new Selection(
+                drawIntervals(), filter, /* positionsOnly= */ false, random.nextBoolean());
         WireWriter expected = new WireWriter();
         Delivery.write(expected, selection.intervals(), after, through, blocks);
 
-        DeliveryFrame frame = encoder.encodeSharedFrame(selection, new DeliveryEncoder.Part(chunk, after, through));
+        DeliveryFrame frame =
+            encoder.encodeSharedFrame(selection, new DeliveryEncoder.Part(chunk, after, through));
 
         compressedCount += frame.type() == FrameType.COMPRESSED_DELIVERY ? 1 : 0;
         Delivery delivery = decodeAndRelease(frame);
-        assertThat(delivery.getIntervals().getIntervals()).isEqualTo(selection.intervals().getIntervals());
+        assertThat(delivery.getIntervals().getIntervals())
+            .isEqualTo(selection.intervals().getIntervals());
         assertThat(delivery.getThroughPosition()).isEqualTo(through);
         assertThat(listRecords(delivery, HeaderFilter.MATCH_ALL))
             .hasSize(delivery.getRecordCount())
@@ -76,7 +86,8 @@ class DeliveryEncoderTest {
     Chunk chunk = new Chunk(List.of(buildBlock(1000, 1, 2, 3)), 0, 1002, loop);
     Selection selection = ALL_RECORDS.withIntervals(IntervalSet.of(new HashInterval(1, 3)));
 
-    DeliveryFrame frame = encoder.encodeFrame(selection, List.of(new DeliveryEncoder.Part(chunk, 0, 1002)), 1002);
+    DeliveryFrame frame =
+        encoder.encodeFrame(selection, List.of(new DeliveryEncoder.Part(chunk, 0, 1002)), 1002);
 
     assertThat(frame.body()).isSameAs(chunk.getSlices());
   }
@@ -109,21 +120,33 @@ class DeliveryEncoderTest {
 
   private List<Long> findFirstPosition(Chunk chunk, HashInterval interval, long afterPosition) {
     Selection selection =
-        new Selection(IntervalSet.of(interval), HeaderFilter.MATCH_ALL, /* positionsOnly= */ true, /* compressed= */ false);
-    DeliveryEncoder.Part part = new DeliveryEncoder.Part(chunk, afterPosition, chunk.getThroughPosition());
+        new Selection(
+            IntervalSet.of(interval),
+            HeaderFilter.MATCH_ALL,
+            /* positionsOnly= */ true,
+            /* compressed= */ false);
+    DeliveryEncoder.Part part =
+        new DeliveryEncoder.Part(chunk, afterPosition, chunk.getThroughPosition());
     List<DeliveredRecord> records =
-        listRecords(decodeAndRelease(encoder.encodeSharedFrame(selection, part)), HeaderFilter.MATCH_ALL);
+        listRecords(
+            decodeAndRelease(encoder.encodeSharedFrame(selection, part)), HeaderFilter.MATCH_ALL);
     assertThat(records).allMatch(record -> record.bytes().equals(ByteBuffer.allocate(3)));
     return records.stream().map(DeliveredRecord::position).toList();
   }
 
   /** Half of the hashes differ only in their last bits, which the index does not sort by. */
   private long drawHash() {
-    return random.nextBoolean() ? random.nextLong() : (random.nextLong(4) << 62) + random.nextInt(-4, 4);
+    return random.nextBoolean()
+        ? random.nextLong()
+        : (random.nextLong(4) << 62) + random.nextInt(-4, 4);
   }
 
   private IntervalSet drawIntervals() {
-    List<Long> bounds = Stream.generate(this::drawHash).limit(2L * random.nextInt(5)).sorted(Long::compareUnsigned).toList();
+    List<Long> bounds =
+        Stream.generate(this::drawHash)
+            .limit(2L * random.nextInt(5))
+            .sorted(Long::compareUnsigned)
+            .toList();
     List<HashInterval> intervals = new ArrayList<>();
     for (int i = 0; i < bounds.size(); i += 2) {
       intervals.add(new HashInterval(bounds.get(i), bounds.get(i + 1)));
@@ -136,24 +159,36 @@ class DeliveryEncoderTest {
     long position = builder.getLastPosition() + random.nextInt(100);
     return random.nextInt(5) == 0
         ? builder.buildMarkerBlock(position, List.of())
-        : buildBlock(position, LongStream.generate(this::drawHash).limit(random.nextInt(1, 200)).toArray());
+        : buildBlock(
+            position, LongStream.generate(this::drawHash).limit(random.nextInt(1, 200)).toArray());
   }
 
   private Block buildBlock(long position, long... hashes) {
     for (long hash : hashes) {
       byte[] headers =
-          HeaderCodec.encode(List.of(Integer.toString(random.nextInt(3))), _ -> "kind", kind -> kind.getBytes(UTF_8));
+          HeaderCodec.encode(
+              List.of(Integer.toString(random.nextInt(3))),
+              _ -> "kind",
+              kind -> kind.getBytes(UTF_8));
       WireWriter record = new WireWriter();
-      RecordView.write(record, Long.toString(hash).getBytes(UTF_8), new byte[random.nextInt(50)], headers);
+      RecordView.write(
+          record, Long.toString(hash).getBytes(UTF_8), new byte[random.nextInt(50)], headers);
       builder.addRecord(hash, record.getArray(), 0, record.getSize());
     }
     return builder.buildRecordBlock(position, List.of());
   }
 
   private static Delivery decodeAndRelease(DeliveryFrame frame) {
-    byte[] payload = ByteBuffer.allocate(frame.getSizeBytes()).put(frame.header()).put(frame.body().createView()).array();
+    byte[] payload =
+        ByteBuffer.allocate(frame.getSizeBytes())
+            .put(frame.header())
+            .put(frame.body().createView())
+            .array();
     frame.release();
-    return new Delivery(frame.type() == FrameType.DELIVERY ? payload : CompressedDelivery.decompressPayload(payload));
+    return new Delivery(
+        frame.type() == FrameType.DELIVERY
+            ? payload
+            : CompressedDelivery.decompressPayload(payload));
   }
 
   private static List<DeliveredRecord> listRecords(Delivery delivery, HeaderFilter filter) {
@@ -161,7 +196,8 @@ class DeliveryEncoderTest {
     while (delivery.readRecord()) {
       RecordView record = delivery.getRecord();
       if (filter.matchesRecord(record)) {
-        ByteBuffer bytes = ByteBuffer.wrap(record.getArray(), record.getOffset(), record.getLength());
+        ByteBuffer bytes =
+            ByteBuffer.wrap(record.getArray(), record.getOffset(), record.getLength());
         records.add(new DeliveredRecord(delivery.getPosition(), bytes));
       }
     }

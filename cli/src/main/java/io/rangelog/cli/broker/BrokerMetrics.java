@@ -1,5 +1,4 @@
 package io.rangelog.cli.broker;
-import io.rangelog.broker.delivery.DeliveryStatistics;
 
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -14,6 +13,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.rangelog.broker.DataStatistics;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.delivery.DeliveryStatistics;
 import io.rangelog.broker.forwarding.ForwardingStatistics;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.protocol.DiskSpaces;
@@ -136,11 +136,26 @@ final class BrokerMetrics {
   }
 
   private void addDelivery(DeliveryStatistics delivery) {
-    addGauge("delivery_saturated", "1 while lagging consumers wait for the delivery threads.", delivery.saturated() ? 1 : 0);
-    addGauge("lagging_subscriptions", "Subscriptions that are behind their stream.", delivery.laggingSubscriptionCount());
-    addGauge("subscribed_intervals", "Subscribed key intervals, and the gaps between them.", delivery.subscribedIntervalCount());
-    addGauge("chunk_cache_bytes", "Memory of the records that lagging consumers share.", delivery.cacheBytes());
-    addCounter("chunk_cache_hits", "Chunks that lagging consumers found in the cache.", delivery.cacheHitCount());
+    addGauge(
+        "delivery_saturated",
+        "1 while lagging consumers wait for the delivery threads.",
+        delivery.saturated() ? 1 : 0);
+    addGauge(
+        "lagging_subscriptions",
+        "Subscriptions that are behind their stream.",
+        delivery.laggingSubscriptionCount());
+    addGauge(
+        "subscribed_intervals",
+        "Subscribed key intervals, and the gaps between them.",
+        delivery.subscribedIntervalCount());
+    addGauge(
+        "chunk_cache_bytes",
+        "Memory of the records that lagging consumers share.",
+        delivery.cacheBytes());
+    addCounter(
+        "chunk_cache_hits",
+        "Chunks that lagging consumers found in the cache.",
+        delivery.cacheHitCount());
     addCounter("chunk_cache_misses", "Chunks read into the cache.", delivery.cacheMissCount());
   }
 

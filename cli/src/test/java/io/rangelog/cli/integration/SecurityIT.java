@@ -1,5 +1,4 @@
 package io.rangelog.cli.integration;
-import io.rangelog.protocol.HeaderFilter;
 
 import static io.rangelog.cli.integration.TestCluster.waitUntil;
 import static io.rangelog.protocol.proto.ConnectionKind.CLIENT_CONSUME;
@@ -21,6 +20,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
@@ -204,10 +204,15 @@ class SecurityIT {
       subscribe(leader, tokenName, range, /* positionsOnly= */ true).readFrame(FrameType.REDIRECT);
     }
 
-    Subscribe.Builder filteredRequest = Subscribe.newBuilder().setPositionsOnly(true).setFilter(HeaderFilter.parse("secret=a*").toProto());
+    Subscribe.Builder filteredRequest =
+        Subscribe.newBuilder()
+            .setPositionsOnly(true)
+            .setFilter(HeaderFilter.parse("secret=a*").toProto());
     subscribe(leader, "ops", range, filteredRequest).readFrame(FrameType.REDIRECT);
 
-    Delivery delivery = new Delivery(subscribe(leader, "ops", range, /* positionsOnly= */ true)
+    Delivery delivery =
+        new Delivery(
+            subscribe(leader, "ops", range, /* positionsOnly= */ true)
                 .readFrame(FrameType.DELIVERY));
 
     assertThat(delivery.readRecord()).isTrue();
@@ -427,17 +432,22 @@ class SecurityIT {
   }
 
   private TlsFrameSocket subscribe(
-      String address, String tokenName, TopicState.Range range, boolean positionsOnly) throws IOException {
-    return subscribe(address, tokenName, range, Subscribe.newBuilder().setPositionsOnly(positionsOnly));
+      String address, String tokenName, TopicState.Range range, boolean positionsOnly)
+      throws IOException {
+    return subscribe(
+        address, tokenName, range, Subscribe.newBuilder().setPositionsOnly(positionsOnly));
   }
 
-  private TlsFrameSocket subscribe(String address, String tokenName, TopicState.Range range, Subscribe.Builder request) throws IOException {
+  private TlsFrameSocket subscribe(
+      String address, String tokenName, TopicState.Range range, Subscribe.Builder request)
+      throws IOException {
     TlsFrameSocket socket = openSocket(address, CLIENT_CONSUME, tokenName);
     socket.sendFrame(
         FrameType.CREDIT, Credit.newBuilder().setSizeBytes(1L << 32).build().toByteArray());
     socket.sendFrame(
         FrameType.SUBSCRIBE,
-        request.setStreamId(range.getStreamId())
+        request
+            .setStreamId(range.getStreamId())
             .addPositions(
                 IntervalPosition.newBuilder()
                     .setInterval(range.getInterval())

@@ -18,7 +18,8 @@ public final class BufferLeakCheck {
       for (int attemptCount = 0; countUncachedBuffers(host) > 0; attemptCount++) {
         if (attemptCount == MAX_ATTEMPT_COUNT) {
           throw new AssertionError(
-              "broker %d has leaked %d shared buffers".formatted(host.getBrokerId(), countUncachedBuffers(host)));
+              "broker %d has leaked %d shared buffers"
+                  .formatted(host.getBrokerId(), countUncachedBuffers(host)));
         }
         scheduler.runFor(ATTEMPT_INTERVAL_NANOS);
       }

@@ -30,7 +30,7 @@ class LaggingConsumersTest {
   /** Delivers 10 MB/s. */
   private static final CpuModel SLOW_CPU = new CpuModel(4, 0, 0, 0, 100, _ -> 0, _ -> 0);
 
-  private final ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+  private final ScriptedRun run = new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(32 << 10).setChunkCacheBytes(BACKLOG_BYTES / 5).start();
   private final TestProducer producer = run.startProducer("producer");
 
   @Test
@@ -49,16 +49,35 @@ class LaggingConsumersTest {
     sendBacklog();
     ClientHost host = createClient();
     Cursor start =
-        run.await(host.getSession().client().resolveCursorAsync(run.getTopic().name(), StartPosition.earliest()));
+        resolveCursor(host, StartPosition.earliest());
     long startBytes = getDiskReadBytes();
 
     List<TestConsumer> workers =
-        start.split(64).stream().map(slice -> startConsumer(host, StartPosition.after(slice))).toList();
+        startTogether(start.split(64).stream().map(slice -> startConsumer(host, StartPosition.after(slice))));
     run.pollUntil(
-        "the backlog", () -> workers.stream().mapToInt(worker -> worker.getRecords().size()).sum() == RECORD_COUNT);
+        "the backlog",
+        () ->
+            workers.stream().mapToInt(worker -> worker.getRecords().size()).sum() == RECORD_COUNT);
 
-    assertThat(workers.stream().flatMap(worker -> worker.getRecords().stream())).doesNotHaveDuplicates();
+    assertThat(workers.stream().flatMap(worker -> worker.getRecords().stream()))
+        .doesNotHaveDuplicates();
     assertThat(getDiskReadBytes() - startBytes).isBetween(BACKLOG_BYTES / 2, BACKLOG_BYTES * 3 / 2);
+  }
+
+  @Test
+  void consumersThatAreTooFarApartForTheCacheJoinEachOther() {
+    ClientHost host = createClient();
+    List<Cursor> cursors = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      cursors.add(resolveCursor(host, StartPosition.latest()));
+      sendRecords(RECORD_COUNT / 20);
+    }
+    run.getProcess(0).getCpu().setModel(new CpuModel(4, 0, 0, 0, 5, _ -> 0, _ -> 0));
+    long startBytes = getDiskReadBytes();
+
+    waitForBacklog(startTogether(cursors.stream().map(cursor -> startConsumer(createClient(), StartPosition.after(cursor)))));
+
+    assertThat((getDiskReadBytes() - startBytes) / (2.0 * BACKLOG_BYTES)).isLessThan(3);
   }
 
   @Test
@@ -67,12 +86,12 @@ class LaggingConsumersTest {
     TestConsumer liveConsumer = startConsumer(host, StartPosition.earliest());
     // Unlike the earliest position, a recent cursor gets no socket of its own.
     Cursor start =
-        run.await(host.getSession().client().resolveCursorAsync(run.getTopic().name(), StartPosition.latest()));
+        resolveCursor(host, StartPosition.latest());
     sendBacklog();
     run.getNetwork().setIncomingBandwidth(host.getHost(), 12_500_000);
 
     List<TestConsumer> consumers =
-        Stream.generate(() -> startConsumer(host, StartPosition.after(start))).limit(15).toList();
+        startTogether(Stream.generate(() -> startConsumer(host, StartPosition.after(start))).limit(15));
     List<SentRecord> liveRecords = sendLiveRecords();
     assertThat(consumers).allMatch(consumer -> consumer.getRecords().size() < RECORD_COUNT);
     waitForBacklog(consumers);
@@ -95,7 +114,8 @@ class LaggingConsumersTest {
     waitForBacklog(consumers);
 
     assertThat(liveConsumer.getMaxDelay(liveRecords)).isLessThan(Duration.ofMillis(700));
-    assertThat(getDelivery(1).getDeliveredBytes() + getDelivery(2).getDeliveredBytes()).isGreaterThan(4 * BACKLOG_BYTES);
+    assertThat(getDelivery(1).getDeliveredBytes() + getDelivery(2).getDeliveredBytes())
+        .isGreaterThan(4 * BACKLOG_BYTES);
     run.runFor(Duration.ofSeconds(5));
     assertThat(listSaturatedBrokerIds()).isEmpty();
     run.finish();
@@ -104,7 +124,17 @@ class LaggingConsumersTest {
   @Test
   void oneFastReplayIsNotRedirected() {
     sendBacklog();
-    run.getProcess(0).getCpu().setModel(new CpuModel(4, 0, 0, 0, 0, _ -> 0, frame -> frame.type() == FrameType.DELIVERY ? 200_000_000 : 0));
+    run.getProcess(0)
+        .getCpu()
+        .setModel(
+            new CpuModel(
+                4,
+                0,
+                0,
+                0,
+                0,
+                _ -> 0,
+                frame -> frame.type() == FrameType.DELIVERY ? 200_000_000 : 0));
     FrameRules.Rule redirects = run.getFrameRules().record(Frames.hasType(FrameType.REDIRECT));
 
     waitForBacklog(startConsumers(1));
@@ -112,9 +142,17 @@ class LaggingConsumersTest {
     assertThat(redirects.getMatches()).isEmpty();
   }
 
+  private Cursor resolveCursor(ClientHost host, StartPosition start) {
+    return run.await(host.getSession().client().resolveCursorAsync(run.getTopic().name(), start));
+  }
+
   private void sendBacklog() {
+    sendRecords(RECORD_COUNT);
+  }
+
+  private void sendRecords(int recordCount) {
     producer.setValueBytes(VALUE_BYTES);
-    for (int index = 0; index < RECORD_COUNT; index += 10) {
+    for (int index = 0; index < recordCount; index += 10) {
       IntStream.range(index, index + 10).forEach(key -> producer.send("key-" + key));
       producer.waitForSends();
     }
@@ -129,7 +167,14 @@ class LaggingConsumersTest {
   }
 
   private List<TestConsumer> startConsumers(int count) {
-    return Stream.generate(() -> run.startConsumer(0)).limit(count).toList();
+    return startTogether(Stream.generate(() -> run.startConsumer(0)).limit(count));
+  }
+
+  private List<TestConsumer> startTogether(Stream<TestConsumer> lazyConsumers) {
+    FrameRules.Rule credits = run.getFrameRules().hold(Frames.hasType(FrameType.CREDIT));
+    List<TestConsumer> consumers = lazyConsumers.toList();
+    credits.release();
+    return consumers;
   }
 
   private TestConsumer startConsumer(ClientHost host, StartPosition start) {
@@ -142,7 +187,9 @@ class LaggingConsumersTest {
 
   private void waitForBacklog(List<TestConsumer> consumers) {
     SentRecord lastRecord = producer.sendAndWait(Keys.LOWER);
-    run.pollUntil("the backlog", () -> consumers.stream().allMatch(consumer -> consumer.hasReceived(lastRecord)));
+    run.pollUntil(
+        "the backlog",
+        () -> consumers.stream().allMatch(consumer -> consumer.hasReceived(lastRecord)));
   }
 
   private List<Integer> listSaturatedBrokerIds() {

@@ -38,8 +38,13 @@ final class RunBuilder {
   private RaftConfig raft = RaftConfig.createDefault();
   private int maxReadBytes = DataPlaneConfig.createDefault().maxReadBytes();
   private long repairBytesPerSecond = DataPlaneConfig.createDefault().repairBytesPerSecond();
+<<<<<<< HEAD
   private int maxProducerCount = 100_000;
   private long rollSizeBytes = MaintenanceConfig.createDefault().rollSizeBytes();
+=======
+  private long chunkCacheBytes = DataPlaneConfig.createDefault().chunkCacheBytes();
+ private int maxProducerCount = 100_000;
+>>>>>>> 465d4f22 (Start reads by position, so that scattered readers join each other)
 
   RunBuilder(long seed) {
     this.seed = seed;
@@ -112,7 +117,12 @@ final class RunBuilder {
     return this;
   }
 
-  RunBuilder setRepairBytesPerSecond(long repairBytesPerSecond) {
+  RunBuilder setChunkCacheBytes(long chunkCacheBytes) {
+ this.chunkCacheBytes = chunkCacheBytes;
+ return this;
+ }
+
+ RunBuilder setRepairBytesPerSecond(long repairBytesPerSecond) {
     this.repairBytesPerSecond = repairBytesPerSecond;
     return this;
   }
@@ -183,7 +193,7 @@ final class RunBuilder {
         defaults.maxBlockBytes(),
         defaults.maxBufferedBytes(),
         maxReadBytes,
-        defaults.chunkCacheBytes(),
+        chunkCacheBytes,
         defaults.maxFlushDelayNanos(),
         repairBytesPerSecond,
         maxProducerCount,

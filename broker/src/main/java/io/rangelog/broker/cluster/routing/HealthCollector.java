@@ -72,14 +72,16 @@ public final class HealthCollector {
         Finding.Kind.DESCRIPTORS_LOW,
         listLiveBrokerIds(brokers, BrokerLoad::shortOfDescriptors),
         "short of file descriptors: close unused consumers, or raise ulimit -n");
-    List<Integer> saturatedIds = listLiveBrokerIds(brokers, load -> load.checks().getDeliverySaturated());
+    List<Integer> saturatedIds =
+        listLiveBrokerIds(brokers, load -> load.checks().getDeliverySaturated());
     if (!saturatedIds.isEmpty()) {
       health
           .addAdvisoriesBuilder()
           .setKind(Finding.Kind.DELIVERY_SATURATED)
           .setShard(ClusterView.ROOT_GROUP)
           .addAllMissingBrokerIds(saturatedIds)
-          .setError("lagging consumers wait for delivery threads: if this lasts, add brokers or cores");
+          .setError(
+              "lagging consumers wait for delivery threads: if this lasts, add brokers or cores");
     }
     for (Impairment impairment : Impairment.values()) {
       if (impairment != Impairment.NONE) {
