@@ -273,7 +273,8 @@ final class ChunkReader {
     long position = request.afterPosition();
     if (cache.joinRead(key, position, chunk -> loop.execute(() -> callback.accept(chunk)))) {
       (request.isRemote() ? remoteReads : diskReads).countMiss();
-      Objects.<BlockSource>requireNonNullElse(request.view().remoteSource(), localSource)
+      BlockSource source = request.isRemote() ? Objects.requireNonNull(request.view().remoteSource()) : localSource;
+ source
           .readBlocks(
               createSourceRequest(request, maxBytes),
               result -> createChunks(result, position),

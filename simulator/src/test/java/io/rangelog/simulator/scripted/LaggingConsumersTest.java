@@ -1,4 +1,5 @@
 package io.rangelog.simulator.scripted;
+import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
