@@ -38,13 +38,9 @@ final class RunBuilder {
   private RaftConfig raft = RaftConfig.createDefault();
   private int maxReadBytes = DataPlaneConfig.createDefault().maxReadBytes();
   private long repairBytesPerSecond = DataPlaneConfig.createDefault().repairBytesPerSecond();
-<<<<<<< HEAD
   private int maxProducerCount = 100_000;
   private long rollSizeBytes = MaintenanceConfig.createDefault().rollSizeBytes();
-=======
   private long chunkCacheBytes = DataPlaneConfig.createDefault().chunkCacheBytes();
- private int maxProducerCount = 100_000;
->>>>>>> 465d4f22 (Start reads by position, so that scattered readers join each other)
 
   RunBuilder(long seed) {
     this.seed = seed;
