@@ -173,10 +173,10 @@ public final class Broker {
   }
 
   public DeliveryService getDelivery() {
- return delivery;
- }
+    return delivery;
+  }
 
- public FeatureGate getFeatures() {
+  public FeatureGate getFeatures() {
     return features;
   }
 
@@ -350,8 +350,13 @@ public final class Broker {
 
     @Override
     public void onBrokers(List<BrokerInfo> brokers) {
-      List<BrokerInfo> peers = brokers.stream().filter(each -> each.alive() && each.getBrokerId() != config.cluster().brokerId()).toList();
-      delivery.setPeerSaturation(peers.size(), peers.stream().filter(peer -> peer.load().checks().getDeliverySaturated()).count());
+      List<BrokerInfo> peers =
+          brokers.stream()
+              .filter(each -> each.alive() && each.getBrokerId() != config.cluster().brokerId())
+              .toList();
+      delivery.setPeerSaturation(
+          peers.size(),
+          peers.stream().filter(peer -> peer.load().checks().getDeliverySaturated()).count());
       leaderWeight.setClusterLoads(
           brokers.stream().filter(BrokerInfo::alive).map(BrokerInfo::load).toList());
       runtime.dataLoop().execute(() -> Objects.requireNonNull(dataNode).onBrokers(brokers));
@@ -366,12 +371,11 @@ public final class Broker {
               node.getLoad().withDelays(delays).withChecks(createChecks(node)));
     }
 
-
     private BrokerChecks createChecks(DataNode node) {
       BrokerChecks.Builder checks = BrokerChecks.newBuilder();
       node.findArchiveCheck().ifPresent(checks::setArchive);
       return checks
-.setDeliverySaturated(delivery.isSaturated())
+          .setDeliverySaturated(delivery.isSaturated())
           .setTokensHash(accessControl == null ? 0 : accessControl.getTokensHash())
           .setImpairment(
               delivery.getReadDelayNanos() >= HUNG_READ_NANOS

@@ -273,16 +273,16 @@ final class ChunkReader {
     long position = request.afterPosition();
     if (cache.joinRead(key, position, chunk -> loop.execute(() -> callback.accept(chunk)))) {
       (request.isRemote() ? remoteReads : diskReads).countMiss();
-      BlockSource source = request.isRemote() ? Objects.requireNonNull(request.view().remoteSource()) : localSource;
- source
-          .readBlocks(
-              createSourceRequest(request, maxBytes),
-              result -> createChunks(result, position),
-              loop,
-              chunks -> {
-                counters.cacheMissCount.add(chunks.size());
-                cache.finishRead(key, position, chunks);
-              });
+      BlockSource source =
+          request.isRemote() ? Objects.requireNonNull(request.view().remoteSource()) : localSource;
+      source.readBlocks(
+          createSourceRequest(request, maxBytes),
+          result -> createChunks(result, position),
+          loop,
+          chunks -> {
+            counters.cacheMissCount.add(chunks.size());
+            cache.finishRead(key, position, chunks);
+          });
     }
   }
 

@@ -1,8 +1,7 @@
 package io.rangelog.simulator.upgrade;
-import io.rangelog.protocol.proto.Redirect;
-import io.rangelog.broker.cluster.proto.BrokerChecks;
 
 import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.DiscoveryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
@@ -20,6 +19,7 @@ import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Locate;
+import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
@@ -52,8 +52,8 @@ final class FormatChecker implements FrameObserver {
           "rangelog.cluster.DiscoveryResponse.Founder."
               + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.BrokerChecks." + BrokerChecks.DELIVERY_SATURATED_FIELD_NUMBER,
- "rangelog.Redirect." + Redirect.SATURATED_FIELD_NUMBER,
- "rangelog.DiskWait." + DiskWait.DISKS_FIELD_NUMBER,
+          "rangelog.Redirect." + Redirect.SATURATED_FIELD_NUMBER,
+          "rangelog.DiskWait." + DiskWait.DISKS_FIELD_NUMBER,
           "rangelog.DiskWait." + DiskWait.MINORITY_FIELD_NUMBER,
           "rangelog.Health." + Health.ADVISORIES_FIELD_NUMBER,
           "rangelog.LeaderStatus." + LeaderStatus.COMMITS_SLOW_FIELD_NUMBER,

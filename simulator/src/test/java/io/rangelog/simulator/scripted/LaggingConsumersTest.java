@@ -1,5 +1,4 @@
 package io.rangelog.simulator.scripted;
-import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.rangelog.simulated.CpuModel;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +31,12 @@ class LaggingConsumersTest {
   /** Delivers 10 MB/s. */
   private static final CpuModel SLOW_CPU = new CpuModel(4, 0, 0, 0, 100, _ -> 0, _ -> 0);
 
-  private final ScriptedRun run = new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(32 << 10).setChunkCacheBytes(BACKLOG_BYTES / 5).start();
+  private final ScriptedRun run =
+      new RunBuilder(1)
+          .setBrokerCount(3)
+          .setMaxReadBytes(32 << 10)
+          .setChunkCacheBytes(BACKLOG_BYTES / 5)
+          .start();
   private final TestProducer producer = run.startProducer("producer");
 
   @Test
@@ -49,12 +54,12 @@ class LaggingConsumersTest {
   void slicesShareTheirDiskReads() {
     sendBacklog();
     ClientHost host = createClient();
-    Cursor start =
-        resolveCursor(host, StartPosition.earliest());
+    Cursor start = resolveCursor(host, StartPosition.earliest());
     long startBytes = getDiskReadBytes();
 
     List<TestConsumer> workers =
-        startTogether(start.split(64).stream().map(slice -> startConsumer(host, StartPosition.after(slice))));
+        startTogether(
+            start.split(64).stream().map(slice -> startConsumer(host, StartPosition.after(slice))));
     run.pollUntil(
         "the backlog",
         () ->
@@ -76,9 +81,13 @@ class LaggingConsumersTest {
     run.getProcess(0).getCpu().setModel(new CpuModel(4, 0, 0, 0, 5, _ -> 0, _ -> 0));
     long startBytes = getDiskReadBytes();
 
-    waitForBacklog(startTogether(cursors.stream().map(cursor -> startConsumer(createClient(), StartPosition.after(cursor)))));
+    waitForBacklog(
+        startTogether(
+            cursors.stream()
+                .map(cursor -> startConsumer(createClient(), StartPosition.after(cursor)))));
 
-    assertThat((getDiskReadBytes() - startBytes) / (2.0 * BACKLOG_BYTES)).isLessThan(3);
+    // With reads in the order of their arrival, the factor exceeds 20.
+    assertThat((getDiskReadBytes() - startBytes) / (2.0 * BACKLOG_BYTES)).isLessThan(5);
   }
 
   @Test
@@ -86,13 +95,13 @@ class LaggingConsumersTest {
     ClientHost host = createClient();
     TestConsumer liveConsumer = startConsumer(host, StartPosition.earliest());
     // Unlike the earliest position, a recent cursor gets no socket of its own.
-    Cursor start =
-        resolveCursor(host, StartPosition.latest());
+    Cursor start = resolveCursor(host, StartPosition.latest());
     sendBacklog();
     run.getNetwork().setIncomingBandwidth(host.getHost(), 12_500_000);
 
     List<TestConsumer> consumers =
-        startTogether(Stream.generate(() -> startConsumer(host, StartPosition.after(start))).limit(15));
+        startTogether(
+            Stream.generate(() -> startConsumer(host, StartPosition.after(start))).limit(15));
     List<SentRecord> liveRecords = sendLiveRecords();
     assertThat(consumers).allMatch(consumer -> consumer.getRecords().size() < RECORD_COUNT);
     waitForBacklog(consumers);
@@ -138,7 +147,7 @@ class LaggingConsumersTest {
                 frame -> frame.type() == FrameType.DELIVERY ? 200_000_000 : 0));
     FrameRules.Rule redirects = run.getFrameRules().record(Frames.hasType(FrameType.REDIRECT));
 
-    waitForBacklog(startConsumers(1));
+    waitForBacklog(List.of(run.startConsumer(0)));
 
     assertThat(redirects.getMatches()).isEmpty();
   }

@@ -114,11 +114,11 @@ final class RunBuilder {
   }
 
   RunBuilder setChunkCacheBytes(long chunkCacheBytes) {
- this.chunkCacheBytes = chunkCacheBytes;
- return this;
- }
+    this.chunkCacheBytes = chunkCacheBytes;
+    return this;
+  }
 
- RunBuilder setRepairBytesPerSecond(long repairBytesPerSecond) {
+  RunBuilder setRepairBytesPerSecond(long repairBytesPerSecond) {
     this.repairBytesPerSecond = repairBytesPerSecond;
     return this;
   }

@@ -1,5 +1,4 @@
 package io.rangelog.simulator.scripted;
-import io.rangelog.simulator.cluster.BufferLeakCheck;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.checker.Checkers;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.BufferLeakCheck;
 import io.rangelog.simulator.cluster.SimulatedArchive;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.fault.ForeignCluster;
@@ -365,7 +365,7 @@ final class ScriptedRun {
     waitForRepair();
     readTopic();
     checkers.checkFinalState();
- BufferLeakCheck.checkBrokers(cluster, scheduler);
+    BufferLeakCheck.checkBrokers(cluster, scheduler);
     return storedRecords;
   }
 

@@ -55,10 +55,13 @@ final class StreamFileReader {
     try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
       long expectedBytes = maxBytes;
       if (throughPosition < stream.writtenPosition) {
-        BlockBoundary end = StreamIndex.findScanStart(disk, stream, throughPosition, endOffset, intervalBytes);
-        expectedBytes = Math.clamp(end.offsetBytes() - start.offsetBytes() + intervalBytes, 0, maxBytes);
+        BlockBoundary end =
+            StreamIndex.findScanStart(disk, stream, throughPosition, endOffset, intervalBytes);
+        expectedBytes =
+            Math.clamp(end.offsetBytes() - start.offsetBytes() + intervalBytes, 0, maxBytes);
       }
-      int windowBytes = (int) Math.min(expectedBytes + intervalBytes, DirectReader.MAX_WINDOW_BYTES);
+      int windowBytes =
+          (int) Math.min(expectedBytes + intervalBytes, DirectReader.MAX_WINDOW_BYTES);
       BlockScanner scanner =
           new BlockScanner(
               directReader,
