@@ -1,0 +1,58 @@
+# Moving history to the archive
+
+## Problem
+
+About fifteen classes read a closed stream's replica list, and an empty one meant a loss. Local copies also serve three purposes besides reads: they restore
+producer state, they rebuild a scope after a loss, and they are the evidence from which a shard is rebuilt. All of that must work before a copy is deleted.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who may delete objects? | The coordinator, from a ledger in Raft. An upload's name is committed first, so its abandonment can be committed too. | A sweep for unreferenced objects would delete history after a loss of log entries. |
+| How does a broker learn a released stream's closure? | The coordinator sends it when it answers `Locate`. | A request from the broker comes too late, because access control refuses a stream of an unknown topic first. |
+| Where do decoded row groups stay? | In the chunk cache | A second cache needs its own admission rule, and collapses when readers outnumber its entries. |
+| When is an archive checked? | After its upload, and again just before the release | One check leaves a day for undetected damage, and would release copies during an outage. |
+| How is a directory that is not shared noticed? | Each broker must see the marker objects of a majority. | A check by a second broker finds it too, but then repeats the upload for ever. |
+| What does a rebuild know? | Each manifest holds what a closed copy would report, so the archive is one more holder. | |
+| What may a restored cluster delete? | Only its own generation. It adopts earlier objects only up to the restore's position. | A drill that deletes a topic would otherwise destroy the original's history. Adopting later streams would repeat records for cursors that the restore has lowered. |
+
+## Evidence
+
+- Simulation: 61 seeds with store faults (5,008 uploads, 334 repeated after damage, 3,606 releases) and 243 loss runs were clean. In 69 further seeds with store faults, 20 stopped
+  at an unrelated error of the workload's cursor merges, and the rest were clean. Two earlier failures were checkers that did not know the archive.
+- The four `mutations/archive-*` patches, applied together, failed their four tests.
+- Three processes with TLS, tokens and heaps of 256 MiB: a group worker of release 0.2.0 read 400,000 released records after a broker's kill. A truncated object gave
+  `ARCHIVE_DAMAGED`, and the printed command turned it into `DATA_LOST`.
+- One broker with S3 on loopback kept up with 250,000 records/s, and turned 10.08 GB into 2.35 GB. A parcel's 4 to 11 events from those 16 streams took 0.34 to 0.73 s, and
+  1.3 to 1.7 s as a JVM's first read, with about 60 requests and 0.4 MB.
+
+A key costs two requests in series per stream that has owned it, and five in two round trips per row group that has it. Thirty days at 150,000 records/s are 93,000 streams.
+With ten open at a time and 20 ms per request, a read without a start time would take about six minutes; three days take 40 s. Both are calculated. Locating
+several streams ahead would remove most of that.
+
+`bin/simulate-scale history --closed-streams 857000 --archived` is 30 days of 1.5 M records/s in one topic. It ran on a busy machine.
+
+| | Before scans skipped released streams | After |
+|---|---|---|
+| Heap | 333 MB | 333 MB |
+| Longest task of a takeover | 190 to 278 ms | 33 to 151 ms |
+| Longest task after a rack loss | 152 to 235 ms | 164 to 216 ms |
+| Snapshot | 205 to 361 ms | 203 to 331 ms |
+
+The last two miss the target of 200 ms. The snapshot should be encoded in steps, as it is decoded.
+
+## Not measured
+
+The live p99 during uploads and replays, the scaling of a replay with workers, and Amazon S3 itself. Loss runs have no store faults.
+
+## Remaining: continuous backup
+
+1. Each broker writes one object every few seconds, with the committed tails of all streams that it leads, as blocks.
+2. A restore point captures group cursors and producer tables first, and then cuts every stream above what was committed when the last capture ended. It names its
+   tails and archives, and the fingerprints of the tokens' namespaces.
+3. A restore point pins objects for a day. `ObjectDeleter` already waits after a deletion's commit, so that delay is the pin.
+4. `cluster restore --from` passes manifests and tails to `RebuildPlanner`, as `ArchiveInventory` does. A generation then needs a source URI and cluster ID, and `--take-ownership` makes
+   it deletable. That also ends the leak of earlier generations after `cluster restore`.
+
+Replays of producer state decode whole row groups, although the block tables would mostly do. A damaged object could cost only its own positions, and not its stream.
