@@ -49,9 +49,26 @@ fields of responses. Only `RollingUpgradeIT` and the audit run the real old code
 
 The first 40 seeds found one error (seed 25,000,033): a broker confirmed any preparation, also that of a release newer than its own.
 Release 0.2.0 ignores the field, so this would have mattered only in the next upgrade.
+At commit fe9284bd, the first 130 seeds were clean, with 811 upgrades, 235 rollbacks and 106 finalizations.
+
+A review of the state machines found what the schema cannot: a change of `Timeline.rebaseLine`, which group commits apply, would have
+let members of different releases diverge after a restore. It was reverted. Code in `protocol` can be part of a replicated state machine.
+
+## Runs with the real release
+
+The schedule `rolling_upgrade` runs nine brokers with about 4,500 records/s and continuous splits, merges and handoffs. These two
+runs shared a 32-core machine with builds and other tests, whose load average exceeded 90 during the second.
+
+| Clients | Stored records | Splits, merges, handoffs | Violations | Longest delivery in planned steps | During faults |
+|---|---|---|---|---|---|
+| 0.2.0 | 2,514,037 | 1,274, 1,357, 2,019 | None | 0.62 s | 1.32 s |
+| Commit 6258e2d4 | 1,929,639 | 671, 753, 1,371 | None | 2.03 s | 1.91 s |
+
+An earlier run was void, because its workload ended before its steps. The schedule now drains a rack's brokers concurrently.
+`stale_survivor`, `two_replaced_disks` and `retries_after_losses` each passed once with some brokers on 0.2.0.
 
 ## What remains
 
-- No run with real processes combines an accepted data loss with mixed releases, and the loss seeds do not mix them either.
+- The loss seeds do not mix releases, and no run restores a whole cluster in mid-upgrade.
 - A client's channel through a forwarder does not learn its leader's wire version, so it cannot send new produce frames.
 - A request that needs a new broker fails on an old one, although another broker of the cluster may be new.
