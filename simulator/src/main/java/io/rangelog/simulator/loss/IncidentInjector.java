@@ -2,6 +2,7 @@ package io.rangelog.simulator.loss;
 
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
@@ -25,9 +26,11 @@ import java.util.random.RandomGenerator;
  */
 record IncidentInjector(
     Scheduler scheduler,
+    SimulatedNetwork network,
     SimulatedCluster cluster,
     LossWorkload workload,
     DiskLedger ledger,
+    LossOptions options,
     RandomGenerator random,
     Consumer<String> listener) {
   /** Exceeds the 30 s in which a broker moves its leaderships. */
@@ -44,7 +47,7 @@ record IncidentInjector(
   }
 
   /** Takes the runbook's backup, lets the cluster continue, and restores every data directory. */
-  Incident.ClusterRestore restoreCluster(RecoveryOperator operator) {
+  List<Incident> restoreCluster(RecoveryOperator operator) {
     List<BrokerHost> brokers = cluster.getBrokers();
     boolean graceful = stopBrokers(brokers);
     long backupNanos = scheduler.getNowNanos();
@@ -52,21 +55,27 @@ record IncidentInjector(
     Map<Long, Long> savedEnds = getClosedEnds(brokers);
     listener.accept("BACKUP: all brokers, %s".formatted(graceful ? "stopped" : "killed"));
     startBrokers(brokers);
-    runWorkload();
-    pauseClients();
-    stopBrokers(brokers);
-    Map<Long, Long> erasedEnds = getClosedEnds(brokers);
-    savedEnds.forEach(erasedEnds::remove);
-    backups.forEach(BrokerHost::restoreDisk);
-    boolean movesDisks = Draws.drawChance(random, 0.2);
-    if (movesDisks) {
-      brokers.forEach(broker -> broker.getDisk().moveToNewMachine());
+    List<Incident> restores = new ArrayList<>();
+    for (int count = options.repeatsRestores() ? 2 : 1; count > 0; count--) {
+      runWorkload();
+      pauseClients();
+      stopBrokers(brokers);
+      Map<Long, Long> erasedEnds = getClosedEnds(brokers);
+      savedEnds.forEach(erasedEnds::remove);
+      backups.forEach(BrokerHost::restoreDisk);
+      boolean movesDisks = Draws.drawChance(random, 0.2);
+      if (movesDisks) {
+        brokers.forEach(broker -> broker.getDisk().moveToNewMachine());
+      }
+      listener.accept("CLUSTER_RESTORE: on %s machines".formatted(movesDisks ? "new" : "the same"));
+      stepClocks();
+      long restoreNanos = scheduler.getNowNanos();
+      startBrokers(brokers);
+      startPartition();
+      operator.declareRestore();
+      restores.add(new Incident.ClusterRestore(backupNanos, restoreNanos, graceful, erasedEnds));
     }
-    listener.accept("CLUSTER_RESTORE: on %s machines".formatted(movesDisks ? "new" : "the same"));
-    long restoreNanos = scheduler.getNowNanos();
-    startBrokers(brokers);
-    operator.declareRestore();
-    return new Incident.ClusterRestore(backupNanos, restoreNanos, graceful, erasedEnds);
+    return restores;
   }
 
   /** Damages two or more disks, and leaves at least one intact, which may be outdated. */
@@ -117,6 +126,10 @@ record IncidentInjector(
         scheduler.runFor(Draws.drawNanos(random, 1, 2_000));
       }
     }
+    if (options.usesPartitions()) {
+      // The operator would otherwise declare running brokers lost.
+      network.heal();
+    }
     return loss;
   }
 
@@ -158,7 +171,30 @@ record IncidentInjector(
     if (random.nextBoolean()) {
       workload.addTopic();
     }
+    startPartition();
+    stepClocks();
     scheduler.runFor(Draws.drawNanos(random, 1_000, 15_000));
+    stepClocks();
+  }
+
+  private void startPartition() {
+    if (options.usesPartitions() && random.nextBoolean()) {
+      List<String> hosts =
+          new ArrayList<>(cluster.getBrokers().stream().map(BrokerHost::getHost).toList());
+      Collections.shuffle(hosts, random);
+      int count = random.nextInt(1, hosts.size());
+      listener.accept("PARTITION: " + hosts.subList(0, count));
+      network.partition(hosts.subList(0, count), hosts.subList(count, hosts.size()));
+      scheduler.schedule(Draws.drawNanos(random, 500, 20_000), network::heal);
+    }
+  }
+
+  private void stepClocks() {
+    if (options.usesClockSteps() && random.nextBoolean()) {
+      long stepNanos = Draws.drawNanos(random, 1_000, 3_600_000) * (random.nextBoolean() ? 1 : -1);
+      listener.accept("CLOCK_STEP: all brokers by %d ns".formatted(stepNanos));
+      cluster.getBrokers().forEach(broker -> broker.stepClock(stepNanos));
+    }
   }
 
   /** A paused client keeps its stream IDs, routes and leases until after the incident. */

@@ -13,9 +13,14 @@ import java.util.stream.Stream;
  *
  * @param finalRead a read from earliest to the end, after the last incident
  * @param runningReads the consumers and groups that ran through the incidents
+ * @param checkNanos the time since which no record has expired
  */
 record LossChecker(
-    DiskLedger ledger, List<Incident> incidents, ReadLog finalRead, List<ReadLog> runningReads) {
+    DiskLedger ledger,
+    List<Incident> incidents,
+    ReadLog finalRead,
+    List<ReadLog> runningReads,
+    long checkNanos) {
 
   /** Returns whether the running reads have all records and reports that the final read has. */
   boolean haveReadsCaughtUp(List<SentRecord> records) {
@@ -61,6 +66,7 @@ record LossChecker(
         .noneMatch(
             stored ->
                 read.hasReceived(stored)
+                    || read.hasEndedBefore(stored)
                     || hasReceivedDroppedRetry(read, stored)
                     || (mayHavePassed(read, stored) && read.isReportedBehindCursor(stored)));
   }
@@ -145,6 +151,11 @@ record LossChecker(
         incidents.stream().filter(incident -> incident.getEndNanos() >= storedNanos).toList();
     String reason = "no restore dropped it, and each later loss left it on a disk";
     for (StoredRecord stored : candidates) {
+      if (mayHaveExpired(stored, checkNanos)
+          && !wasRemovedBefore(stored, storedNanos)
+          && listUninformedReads(stored).isEmpty()) {
+        return;
+      }
       for (Incident incident : laterIncidents) {
         if (incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored)) {
           if (listUninformedReads(stored).isEmpty()) {
@@ -171,9 +182,28 @@ record LossChecker(
         Property.P1, "%s lacks a record, but %s: %s, %s", finalRead, reason, candidates, evidence);
   }
 
+  private boolean mayHaveExpired(StoredRecord stored, long nowNanos) {
+    return nowNanos - stored.appendNanos() > finalRead.getTopic().retentionNanos();
+  }
+
+  /** Returns whether an incident had removed the unexpired {@code stored} before {@code nanos}. */
+  private boolean wasRemovedBefore(StoredRecord stored, long nanos) {
+    return incidents.stream()
+        .filter(incident -> incident.getEndNanos() < nanos)
+        .anyMatch(
+            incident ->
+                switch (incident) {
+                  case Incident.ClusterRestore restore ->
+                      restore.mayDrop(stored) && stored.appendNanos() > restore.backupNanos();
+                  case Incident.DiskLoss loss ->
+                      loss.hasDestroyed(stored) && !mayHaveExpired(stored, loss.getNanos());
+                });
+  }
+
   private List<ReadLog> listUninformedReads(StoredRecord stored) {
     return Stream.concat(Stream.of(finalRead), runningReads.stream())
         .filter(read -> !read.hasReceived(stored) && !read.isReportedLost(stored))
+        .filter(read -> read.hasStartedAtZero() || !mayHaveExpired(stored, checkNanos))
         .toList();
   }
 }

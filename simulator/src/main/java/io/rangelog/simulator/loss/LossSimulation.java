@@ -33,7 +33,9 @@ public final class LossSimulation {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final SimulationScenario scenario;
+  private final LossOptions options;
   private final Scheduler scheduler;
+  private final SimulatedNetwork network;
   private final History history = new History();
   private final DiskLedger ledger;
   private final SimulatedCluster cluster;
@@ -46,8 +48,9 @@ public final class LossSimulation {
   /** Prepares a run, which prints its trace to {@code traceOutput} unless that is null. */
   public LossSimulation(SimulationScenario scenario, @Nullable PrintWriter traceOutput) {
     this.scenario = scenario;
+    options = LossOptions.drawOptions(scenario.seed());
     scheduler = new Scheduler(scenario.seed());
-    SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
+    network = new SimulatedNetwork(scheduler, scenario.network());
     tracer = traceOutput == null ? null : new Tracer(scheduler, traceOutput);
     if (tracer != null) {
       network.addObserver(tracer);
@@ -59,7 +62,7 @@ public final class LossSimulation {
         new SimulatedCluster(
             scheduler, network, new ClusterModel(history, scheduler::getNowNanos), scenario);
     cluster.observeOnlyStorage(ledger);
-    workload = new LossWorkload(scheduler, network, history, scenario);
+    workload = new LossWorkload(scheduler, network, history, scenario, options);
   }
 
   /** Runs once. A violation or an exception in a broker or client becomes the result's failure. */
@@ -80,7 +83,7 @@ public final class LossSimulation {
   }
 
   private void runIncidents() {
-    printTrace(scenario.toString());
+    printTrace(scenario + " " + options);
     // Each incident has its own generator, so a change of the product keeps a seed's incidents.
     SplittableRandom random = new SplittableRandom(~scenario.seed());
     RecoveryOperator operator =
@@ -98,9 +101,16 @@ public final class LossSimulation {
       scheduler.runFor(Draws.drawNanos(random, 100, 10_000));
       IncidentInjector injector =
           new IncidentInjector(
-              scheduler, cluster, workload, ledger, random.split(), this::handleFault);
+              scheduler,
+              network,
+              cluster,
+              workload,
+              ledger,
+              options,
+              random.split(),
+              this::handleFault);
       if (Draws.drawChance(random, 0.3)) {
-        incidents.add(injector.restoreCluster(operator));
+        incidents.addAll(injector.restoreCluster(operator));
         operator.waitForHealth();
       } else {
         Incident.DiskLoss loss = injector.loseDisks();
@@ -109,6 +119,10 @@ public final class LossSimulation {
         addCount("acceptances of loss", loss.isAccepted() ? 1 : 0);
       }
       printTrace("HEALTHY");
+      if (options.usesRetention() && random.nextBoolean()) {
+        operator.acknowledgeLoss();
+        addCount("acknowledgements of loss", 1);
+      }
     }
     waitUntil("topic creation", () -> !workload.hasPendingCreations());
     scheduler.runFor(Draws.drawNanos(random, 3_000, 15_000));
@@ -124,13 +138,18 @@ public final class LossSimulation {
 
   private void checkTopics() {
     printTrace("FINAL READS");
+    workload.stopRetention().forEach(call -> waitUntil("the end of retention", call::isDone));
     workload.getReadsByTopic().forEach(this::checkTopic);
   }
 
   private void checkTopic(HistoryTopic topic, List<ReadLog> runningReads) {
     ReadLog finalRead = new ReadLog(topic, "the final read", /* atLeastOnce= */ false);
+    if (options.usesClockSteps()) {
+      finalRead.allowReusedPositions();
+    }
     waitUntil(finalRead.toString(), workload.startFinalRead(finalRead)::isFinished);
-    LossChecker checker = new LossChecker(ledger, incidents, finalRead, runningReads);
+    LossChecker checker =
+        new LossChecker(ledger, incidents, finalRead, runningReads, scheduler.getNowNanos());
     List<SentRecord> records =
         history.getRecords().stream().filter(record -> record.getTopic().equals(topic)).toList();
     // The running applications may still have to receive records, or the report of a loss.

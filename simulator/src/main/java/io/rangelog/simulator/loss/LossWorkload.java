@@ -3,6 +3,8 @@ package io.rangelog.simulator.loss;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.history.History;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -29,6 +32,7 @@ final class LossWorkload {
 
   private final RandomGenerator random;
   private final History history;
+  private final LossOptions options;
   private final long seed;
   private final ClientSession adminSession;
   private final List<ClientHost> clientHosts;
@@ -40,7 +44,12 @@ final class LossWorkload {
   private boolean stopped;
 
   LossWorkload(
-      Scheduler scheduler, SimulatedNetwork network, History history, SimulationScenario scenario) {
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      History history,
+      SimulationScenario scenario,
+      LossOptions options) {
+    this.options = options;
     this.random = scheduler.splitRandom();
     this.history = history;
     this.seed = scenario.seed();
@@ -70,7 +79,11 @@ final class LossWorkload {
     pendingCreationCount++;
     createTopic(
         new TopicPlan(
-            new HistoryTopic("topic" + topicCount++, RETENTION_NANOS),
+            new HistoryTopic(
+                "topic" + topicCount++,
+                options.usesRetention() && random.nextBoolean()
+                    ? Draws.drawNanos(random, 10_000, 60_000)
+                    : RETENTION_NANOS),
             Draws.drawCount(random, 1, 4),
             /* autoscale= */ Draws.drawChance(random, 0.3),
             /* splitRecordsPerSecond= */ Draws.drawLogUniform(random, 2, 100),
@@ -82,6 +95,25 @@ final class LossWorkload {
     stopped = true;
     writers.forEach(RetryingWriter::stop);
     readers.forEach(ResumingReader::stopLagging);
+  }
+
+  /** Returns whether records of {@code topic} may expire during a run. */
+  static boolean hasShortRetention(HistoryTopic topic) {
+    return topic.retentionNanos() < RETENTION_NANOS;
+  }
+
+  /**
+   * Raises each short retention, so that no final read expires. A call fails if its topic is gone.
+   */
+  List<CompletableFuture<TopicState>> stopRetention() {
+    TopicSettings settings =
+        TopicSettings.newBuilder()
+            .setRetentionMillis(TimeUnit.NANOSECONDS.toMillis(RETENTION_NANOS))
+            .build();
+    return readsByTopic.keySet().stream()
+        .filter(LossWorkload::hasShortRetention)
+        .map(topic -> adminSession.client().getAdmin().alterTopicAsync(topic.name(), settings))
+        .toList();
   }
 
   boolean hasPendingCreations() {
@@ -142,6 +174,9 @@ final class LossWorkload {
             .loop()
             .execute(new RejoiningWorker(session, history, reads.getLast(), store)::joinGroup);
       }
+    }
+    if (options.usesClockSteps()) {
+      reads.forEach(ReadLog::allowReusedPositions);
     }
     if (random.nextBoolean()) {
       scheduleOperation(topic, Draws.drawNanos(random, 2_000, 30_000));

@@ -34,10 +34,10 @@ final class ReadLog {
       IntervalMap<Long> reportedStarts,
       IntervalMap<Long> startPositions,
       IntervalMap<Long> endPositions) {
-    boolean covers(long keyHash, long position) {
+    boolean covers(long keyHash, long position, boolean ignoresEnd) {
       Long start = reportedStarts.get(keyHash);
       Long end = endPositions.get(keyHash);
-      return end != null && position <= end && (start == null || start < position);
+      return end != null && (ignoresEnd || position <= end) && (start == null || start < position);
     }
 
     boolean liesAbove(long keyHash, long position) {
@@ -56,6 +56,9 @@ final class ReadLog {
   private final List<LossReport> reports = new ArrayList<>();
   private boolean topicMissing;
   private boolean diverged;
+  private boolean expired;
+  private boolean mayReusePositions;
+  private boolean startedAtZero;
 
   /** An {@code atLeastOnce} application may receive a record again. */
   ReadLog(HistoryTopic topic, String name, boolean atLeastOnce) {
@@ -91,12 +94,12 @@ final class ReadLog {
 
   /** A key that is missing from {@code startPositions} has an unknown start. */
   void addLossReport(IntervalMap<Long> startPositions, IntervalMap<Long> endPositions) {
-    reports.add(new LossReport(startPositions, startPositions, endPositions));
+    addReport(new LossReport(startPositions, startPositions, endPositions));
   }
 
   /** Logs the {@code error} of a consumer at {@code cursor}. */
   void addLossReport(DataLostException error, Cursor cursor) {
-    reports.add(
+    addReport(
         new LossReport(
             ReportedLosses.computeStartPositions(error, cursor),
             decodePositions(cursor),
@@ -107,28 +110,52 @@ final class ReadLog {
     return CursorCodec.decode(cursor.toBytes()).positions();
   }
 
-  /** Logs the error that has ended the application: its topic or its cursor's history is gone. */
+  private void addReport(LossReport report) {
+    reports.add(report);
+    if (mayReusePositions) {
+      lastPositionsByKey.clear();
+    }
+  }
+
+  /** Logs the error that has ended the application: its topic or its cursor's records are gone. */
   void addFinalError(Throwable failure) {
-    ClientSession.requireCode(
-        failure,
-        ErrorCode.TOPIC_NOT_FOUND,
-        ErrorCode.CURSOR_TOPIC_DELETED,
-        ErrorCode.CURSOR_DIVERGED);
     if (ClientSession.hasCode(failure, ErrorCode.CURSOR_DIVERGED)) {
       diverged = true;
+    } else if (ClientSession.hasCode(failure, ErrorCode.CURSOR_EXPIRED)
+        && LossWorkload.hasShortRetention(topic)) {
+      expired = true;
     } else {
+      ClientSession.requireCode(failure, ErrorCode.TOPIC_NOT_FOUND, ErrorCode.CURSOR_TOPIC_DELETED);
       topicMissing = true;
     }
+  }
+
+  /**
+   * If most clocks step back, a loss may end below its records, and new ones get their positions.
+   */
+  void allowReusedPositions() {
+    mayReusePositions = true;
+  }
+
+  /** Logs the cursor to which a plain consumer's start from earliest was resolved. */
+  void setStartCursor(Cursor cursor) {
+    startedAtZero = decodePositions(cursor).findIntervals(position -> position > 0).isEmpty();
+  }
+
+  /** Returns whether it started before any record had expired. That is unknown for a group. */
+  boolean hasStartedAtZero() {
+    return startedAtZero;
   }
 
   boolean hasDiverged() {
     return diverged;
   }
 
-  /** Returns whether {@code CURSOR_DIVERGED} ended the application before it passed the record. */
-  boolean hasDivergedBefore(StoredRecord stored) {
-    return diverged
-        && lastPositionsByKey.getOrDefault(stored.record().getKey(), 0L) < stored.position();
+  /** Returns whether an error for its cursor ended the application before it passed the record. */
+  boolean hasEndedBefore(StoredRecord stored) {
+    return (diverged || expired)
+        && (mayReusePositions
+            || lastPositionsByKey.getOrDefault(stored.record().getKey(), 0L) < stored.position());
   }
 
   boolean isTopicMissing() {
@@ -138,9 +165,13 @@ final class ReadLog {
   /** Returns whether the application was told that it may have missed {@code stored}. */
   boolean isReportedLost(StoredRecord stored) {
     return topicMissing
-        || hasDivergedBefore(stored)
+        || diverged
+        || expired
         || reports.stream()
-            .anyMatch(report -> report.covers(stored.record().getKeyHash(), stored.position()));
+            .anyMatch(
+                report ->
+                    report.covers(
+                        stored.record().getKeyHash(), stored.position(), mayReusePositions));
   }
 
   /** Returns whether a report for the key of {@code stored} starts at or above its position. */
@@ -158,7 +189,7 @@ final class ReadLog {
         .anyMatch(
             report ->
                 report.liesAbove(keyHash, stored.position())
-                    && report.covers(keyHash, stored.position()));
+                    && report.covers(keyHash, stored.position(), mayReusePositions));
   }
 
   boolean hasReceived(StoredRecord stored) {

@@ -50,6 +50,10 @@ record RecoveryOperator(
     }
   }
 
+  void acknowledgeLoss() {
+    waitForCall(getAdmin().acknowledgeLossAsync());
+  }
+
   /** Declares the awaited disks lost, and replaces the destroyed machines. */
   void recoverFromLoss(Incident.DiskLoss loss) {
     getScheduler().runFor(SETTLE_NANOS);

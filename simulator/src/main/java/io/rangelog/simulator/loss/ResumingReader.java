@@ -52,7 +52,12 @@ final class ResumingReader {
   private void openConsumer(StartPosition start) {
     session.handleResult(
         session.client().createConsumerAsync(log.getTopic().name(), start, options),
-        this::awaitRecords,
+        consumer -> {
+          if (start instanceof StartPosition.Earliest) {
+            log.setStartCursor(consumer.getCursor());
+          }
+          awaitRecords(consumer);
+        },
         failure -> {
           if (ClientSession.hasCode(failure, ErrorCode.TIMEOUT)) {
             openConsumer(start);

@@ -111,10 +111,13 @@ final class RetryingWriter {
     return records.size() - 1;
   }
 
-  /** No record expires and no limit is reached, so {@code STALE_SEQUENCE} fails the run. */
+  /** No limit is reached, so {@code STALE_SEQUENCE} fails the run unless records expire. */
   private void handleSendFailure(SentRecord record, int sendIndex, Throwable failure) {
-    ClientSession.requireCode(
-        failure, ErrorCode.TIMEOUT, ErrorCode.KEY_UNAVAILABLE, ErrorCode.TOPIC_NOT_FOUND);
+    if (!LossWorkload.hasShortRetention(plan.topic())
+        || !ClientSession.hasCode(failure, ErrorCode.STALE_SEQUENCE)) {
+      ClientSession.requireCode(
+          failure, ErrorCode.TIMEOUT, ErrorCode.KEY_UNAVAILABLE, ErrorCode.TOPIC_NOT_FOUND);
+    }
     stopped |= ClientSession.hasCode(failure, ErrorCode.TOPIC_NOT_FOUND);
     boolean notStored = ((SendException) failure).getOutcome() == SendException.Outcome.NOT_STORED;
     finishSend(

@@ -205,7 +205,7 @@ class LossCheckerTest {
   }
 
   private int checkRecords() {
-    return new LossChecker(ledger, incidents, finalRead, List.of(runningRead))
+    return new LossChecker(ledger, incidents, finalRead, List.of(runningRead), nowNanos)
         .checkRecords(List.of(record));
   }
 

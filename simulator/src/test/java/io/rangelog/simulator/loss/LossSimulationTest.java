@@ -24,6 +24,18 @@ class LossSimulationTest {
   }
 
   @Test
+  void seedsWithLossOptionsAreClean() {
+    long firstOffset = LossOptions.FIRST_SEED - SimulationScenario.FIRST_LOSS_SEED;
+    List<RunResult> results =
+        runCleanSeeds(LongStream.rangeClosed(firstOffset + 1, firstOffset + 10).toArray());
+
+    for (String event :
+        List.of("acknowledgements of loss", "fault PARTITION", "fault CLOCK_STEP")) {
+      assertThat(results).as(event).anyMatch(each -> each.counts().getOrDefault(event, 0L) > 0);
+    }
+  }
+
+  @Test
   void damagedMajorityOfAShardLosesNothingSilently() {
     runCleanSeeds(38, 41);
   }
