@@ -68,6 +68,10 @@ final class ForwarderSearch {
     }
   }
 
+  boolean hasFoundLink() {
+    return foundAddress != null;
+  }
+
   /** Returns the link through which a probe has reached the leader since the last call, if any. */
   @Nullable ForwarderLink takeFoundLink() {
     String address = foundAddress;

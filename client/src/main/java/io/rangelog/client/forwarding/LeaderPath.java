@@ -108,6 +108,11 @@ public final class LeaderPath {
     return connectThrough(link, hello, connectionHandler);
   }
 
+  /** Returns whether a probe has reached the leader since the current connection started. */
+  public boolean hasFoundForwarder() {
+    return search.hasFoundLink();
+  }
+
   /** Returns the backoff of the connections that have failed since the last acknowledgement. */
   public TimeoutBackoff getBackoff() {
     return backoff;

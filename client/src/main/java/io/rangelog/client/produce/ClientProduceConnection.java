@@ -374,8 +374,12 @@ final class ClientProduceConnection implements LeaderPath.Handler {
             + context.loop().getTimeoutExtensionNanos();
   }
 
-  /** Counts one tick, and returns whether the handshake has timed out. */
+  /** Counts one tick, and returns whether the handshake has timed out or is superseded. */
   private boolean checkHandshake() {
+    // With TLS, a direct handshake times out only after several seconds.
+    if (channel == null && path.hasFoundForwarder()) {
+      return true;
+    }
     int extensionTickCount = (int) (computeTimeoutExtensionNanos() / Ticker.INTERVAL_NANOS);
     boolean isFirstHopOpen = channel != null && channel.getLink().isOpen();
     return context.exceedsSilenceTimeout(++handshakeTickCount - extensionTickCount, isFirstHopOpen);
