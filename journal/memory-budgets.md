@@ -14,6 +14,9 @@
 | Always the whole heap | No upgrade step, but the default limits grow eightfold, and no longer fit at once. A broker of release 0.2 could not import what a new one accepts. |
 | **Always the base size, with `stored-state-bytes` to raise it** | Chosen. A cluster that relied on `-Xmx` above 512 MiB must add the setting before it upgrades. |
 
+That rule first applied to spans too. An upgrade without the setting would then have dropped stored spans for good, whereas the other limits only refuse growth.
+With `-Xmx` and no setting, spans therefore keep the released limit. That is the one limit that a smaller heap can still raise; remove the exception once a release has announced the setting.
+
 **The reserve.** Followers and imports add spans without any check, so a check at admission cannot protect the heap. Their whole hard limit is withheld from topics, ranges and producer IDs instead.
 Withholding only the unused part would need a count from the data loop; the fixed reserve counts used spans twice. The groups' 168 MiB and the spans together would leave nothing of a heap of 256 MiB,
 so groups get at most an eighth of the heap. By calculation, a heap of 512 MiB now holds other state up to 50% instead of 90%.

@@ -13,11 +13,15 @@ import java.util.List;
  * default limits, and {@code sharedHeap} divides it.
  *
  * @param directBytes the off-heap memory that the JVM allows, and that the machine has
- * @param storedStateBytes of which the limits on topics, ranges, producer IDs and spans are
- *     fractions
+ * @param storedStateBytes of which the limits on topics, ranges and producer IDs are fractions
+ * @param spanBaseBytes of which the limit on spans is a fraction
  */
 public record MemoryBudgets(
-    long heapBytes, long directBytes, long storedStateBytes, SharedHeapBudget sharedHeap) {
+    long heapBytes,
+    long directBytes,
+    long storedStateBytes,
+    long spanBaseBytes,
+    SharedHeapBudget sharedHeap) {
   // The budgets that are the same for every heap.
   public static final long PENDING_REQUEST_BYTES = 32 << 20;
   public static final long LARGE_RESPONSE_BYTES = 8 << 20;
@@ -57,7 +61,11 @@ public record MemoryBudgets(
 
   public static MemoryBudgets createForSizes(long heapBytes, long directBytes) {
     return new MemoryBudgets(
-        heapBytes, directBytes, computeBaseBytes(heapBytes), new SharedHeapBudget());
+        heapBytes,
+        directBytes,
+        computeBaseBytes(heapBytes),
+        computeBaseBytes(heapBytes),
+        new SharedHeapBudget());
   }
 
   /** Returns a table for this JVM's heap, which nothing measures. */
@@ -66,7 +74,11 @@ public record MemoryBudgets(
   }
 
   public MemoryBudgets withStoredStateBytes(long sizeBytes) {
-    return new MemoryBudgets(heapBytes, directBytes, sizeBytes, sharedHeap);
+    return new MemoryBudgets(heapBytes, directBytes, sizeBytes, sizeBytes, sharedHeap);
+  }
+
+  public MemoryBudgets withSpanBaseBytes(long sizeBytes) {
+    return new MemoryBudgets(heapBytes, directBytes, storedStateBytes, sizeBytes, sharedHeap);
   }
 
   public long getBaseBytes() {
@@ -78,7 +90,7 @@ public record MemoryBudgets(
   }
 
   public int getMaxSpanCount() {
-    return (int) Math.min(Integer.MAX_VALUE, storedStateBytes / 256);
+    return (int) Math.min(Integer.MAX_VALUE, spanBaseBytes / 256);
   }
 
   /** Returns the default limit on uncommitted or unsynced records. */

@@ -164,7 +164,11 @@ final class BrokerOptions {
 
   MemoryBudgets createMemoryBudgets(ProcessLimits limits) {
     MemoryBudgets memory = limits.createMemoryBudgets();
-    long sizeBytes = Objects.requireNonNullElse(storedStateBytes, memory.getBaseBytes());
+    if (storedStateBytes == null) {
+      // Release 0.2 allowed spans for all of -Xmx, and a lower limit would drop stored ones.
+      return limits.isHeapSizeExplicit() ? memory.withSpanBaseBytes(memory.heapBytes()) : memory;
+    }
+    long sizeBytes = storedStateBytes;
     if (sizeBytes < memory.getBaseBytes() || sizeBytes > memory.heapBytes()) {
       throw new IllegalArgumentException(
           "stored-state-bytes must be from %d to the heap limit (-Xmx) of %d, but is %d"

@@ -13,7 +13,12 @@ import java.lang.management.ManagementFactory;
  * @param directBytes the limit of off-heap memory, which holds the tail cache and network buffers
  * @param memoryBytes the memory of the machine, or the limit of the container
  */
-record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long descriptorCount) {
+record ProcessLimits(
+    long heapBytes,
+    long directBytes,
+    long memoryBytes,
+    long descriptorCount,
+    boolean isHeapSizeExplicit) {
   // The lowest limits with which a broker has withstood a producer at full speed.
   private static final long MIN_HEAP_BYTES = 128 << 20;
   private static final long MIN_DIRECT_BYTES = 64 << 20;
@@ -50,8 +55,15 @@ record ProcessLimits(long heapBytes, long directBytes, long memoryBytes, long de
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
             ? system.getMaxFileDescriptorCount()
             : Integer.MAX_VALUE;
+    boolean isHeapSizeExplicit =
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+            .anyMatch(option -> option.startsWith("-Xmx") || option.startsWith("-XX:MaxHeapSize="));
     return new ProcessLimits(
-        heapBytes, directBytes == 0 ? heapBytes : directBytes, memoryBytes, descriptorCount);
+        heapBytes,
+        directBytes == 0 ? heapBytes : directBytes,
+        memoryBytes,
+        descriptorCount,
+        isHeapSizeExplicit);
   }
 
   /**

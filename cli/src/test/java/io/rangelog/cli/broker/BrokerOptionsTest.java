@@ -20,7 +20,7 @@ import picocli.CommandLine;
 
 class BrokerOptionsTest {
   private static final MemoryBudgets LIMITS =
-      new ProcessLimits(512 << 20, 512 << 20, 2L << 30, 1024).createMemoryBudgets();
+      new ProcessLimits(512 << 20, 512 << 20, 2L << 30, 1024, false).createMemoryBudgets();
 
   @TempDir Path directory;
 
@@ -115,7 +115,7 @@ class BrokerOptionsTest {
   @Test
   void defaultBuffersShrinkToFitTheMemoryLimits() {
     MemoryBudgets smallLimits =
-        new ProcessLimits(128 << 20, 64 << 20, 1 << 30, 1024).createMemoryBudgets();
+        new ProcessLimits(128 << 20, 64 << 20, 1 << 30, 1024, false).createMemoryBudgets();
     BrokerConfig config = parseOptions().createBrokerConfig(smallLimits);
 
     assertThat(config.storage().tailCacheBytes()).isEqualTo(16 << 20);

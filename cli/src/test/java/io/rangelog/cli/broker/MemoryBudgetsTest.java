@@ -43,6 +43,16 @@ class MemoryBudgetsTest {
   }
 
   @Test
+  void explicitHeapKeepsTheReleasedLimitOnSpans() {
+    ProcessLimits limits = new ProcessLimits(16L << 30, 16L << 30, Long.MAX_VALUE, 1024, true);
+    BrokerOptions options = parseOptions();
+
+    BrokerConfig config = options.createBrokerConfig(options.createMemoryBudgets(limits));
+
+    assertThat(config.dataPlane().maxSpanCount()).isEqualTo((16L << 30) / 256);
+  }
+
+  @Test
   void storedStateCanBeRaisedToTheWholeHeap() {
     BrokerOptions options = parseOptions("--stored-state-bytes=2147483648");
 
@@ -103,12 +113,12 @@ class MemoryBudgetsTest {
   }
 
   private static ProcessLimits createLimits(long heapMebibytes) {
-    return new ProcessLimits(heapMebibytes << 20, heapMebibytes << 20, Long.MAX_VALUE, 1024);
+    return new ProcessLimits(heapMebibytes << 20, heapMebibytes << 20, Long.MAX_VALUE, 1024, false);
   }
 
   /** The default heap is 60% of the memory. */
   private static ProcessLimits createContainerLimits(long memoryMebibytes) {
     long heapBytes = (memoryMebibytes << 20) / 100 * 60;
-    return new ProcessLimits(heapBytes, heapBytes, memoryMebibytes << 20, 1024);
+    return new ProcessLimits(heapBytes, heapBytes, memoryMebibytes << 20, 1024, false);
   }
 }
