@@ -72,6 +72,7 @@ public final class ControlClient {
   private String previousAddress = "";
   private long nextRequestId = 1;
   private int slowHandshakeCount;
+  private long lastHeartbeatLatencyNanos;
 
   /** The refused handshakes since a link last opened. */
   private int refusalCount;
@@ -310,8 +311,13 @@ public final class ControlClient {
       // A heartbeat needs several attempts within a session timeout.
       boolean isLookup =
           request.hasGetRoutes() || request.hasLocate() || request.getGroupRequest().hasHeartbeat();
+      // Each repeated heartbeat is another Raft entry for a coordinator that is already slow.
+      long slownessFactor =
+          request.getGroupRequest().hasHeartbeat()
+              ? 2 * lastHeartbeatLatencyNanos / LOOKUP_ATTEMPT_TIMEOUT_NANOS
+              : 0;
       return (isLookup ? LOOKUP_ATTEMPT_TIMEOUT_NANOS : ADMIN_ATTEMPT_TIMEOUT_NANOS)
-              * Math.min(3, 1 + silentAttemptCount / 4)
+              * Math.min(3, 1 + Math.max(silentAttemptCount / 4, slownessFactor))
           + (request.getGroupRequest().hasWatch() ? GroupLimits.MAX_WATCH_TIME.toNanos() : 0)
           + getNetworkDelayNanos();
     }
@@ -524,6 +530,9 @@ public final class ControlClient {
         ControlResponses.checkResponse(call.request, response);
         ControlResponses.listAddresses(response).forEach(context.brokers()::addAddress);
         unavailableCount = 0;
+        if (call.request.getGroupRequest().hasHeartbeat()) {
+          lastHeartbeatLatencyNanos = loop.getMonotonicNanos() - call.startNanos;
+        }
         call.finish();
         call.onResponse.accept(response);
       } else if (call.link == this) {

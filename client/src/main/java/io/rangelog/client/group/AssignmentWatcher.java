@@ -19,6 +19,7 @@ final class AssignmentWatcher {
   private final LongConsumer onGenerationEnded;
   private ControlRequest.@Nullable Builder pendingRequest;
   private long nextWatchNanos;
+  private boolean failing;
 
   AssignmentWatcher(
       EventLoop loop, ControlClient control, GroupId group, LongConsumer onGenerationEnded) {
@@ -41,14 +42,21 @@ final class AssignmentWatcher {
         pendingRequest,
         response -> {
           pendingRequest = null;
+          failing = false;
           if (response.getGroupResponse().getAssignmentChanged()) {
             onGenerationEnded.accept(generation);
           }
         },
         error -> {
           pendingRequest = null;
+          failing = true;
           nextWatchNanos = loop.getMonotonicNanos() + GroupLimits.MAX_WATCH_TIME.toNanos();
         });
+  }
+
+  /** Returns whether the last request failed, as all do until an upgrade is finalized. */
+  boolean isFailing() {
+    return failing;
   }
 
   void stop() {

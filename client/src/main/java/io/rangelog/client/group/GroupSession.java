@@ -266,7 +266,7 @@ final class GroupSession implements Ticker.Listener {
     worker.renewSession(membership, sendTime, sent);
     nextRequestNanos =
         sendTime.monotonicNanos()
-            + (response.getAssignment().getAwaitsKeys()
+            + (response.getAssignment().getAwaitsKeys() && watcher.isFailing()
                 ? AWAITING_HEARTBEAT_INTERVAL_NANOS
                 : Math.min(MAX_HEARTBEAT_INTERVAL_NANOS, options.sessionTimeout().toNanos() / 3));
   }

@@ -122,6 +122,25 @@ class GroupSessionTest {
         .hasSize(1000);
   }
 
+  @Test
+  void slowAnswersDoNotMultiplyTheHeartbeatsOfAWorkerThatAwaitsKeys() {
+    producer.sendAndWait(Keys.UPPER);
+    new TestWorker(run, DEFAULTS).waitForBatch();
+    String host = new TestWorker(run, DEFAULTS).getHost().getHost();
+    run.getNetwork().setExtraLatency(host, 300_000_000);
+    run.runFor(Duration.ofSeconds(10));
+
+    FrameRules.Rule heartbeats =
+        run.getFrameRules()
+            .record(
+                frame ->
+                    frame.getSourceHost().equals(host)
+                        && Frames.parseRequest(frame).getGroupRequest().hasHeartbeat());
+    run.runFor(Duration.ofSeconds(10));
+
+    assertThat(heartbeats.getMatches().size()).isBetween(8, 10);
+  }
+
   private GroupDescription describeGroup() {
     return run.await(admin.describeGroupAsync(topic, GROUP));
   }
