@@ -29,9 +29,11 @@ final class ProcessStatus {
 
   /** A zombie counts once its last thread has ended; in a container, nothing may ever reap it. */
   static boolean hasExited(ProcessHandle process) {
-    return !process.isAlive()
-        || (readField(process, "State").orElse("").startsWith("Z")
-            && readField(process, "Threads").orElse("").equals("1"));
+    // The parent may reap the process between any two of these reads, so isAlive comes last.
+    String state = readField(process, "State").orElse("");
+    return state.startsWith("X")
+        || (state.startsWith("Z") && Integer.parseInt(readField(process, "Threads").orElse("0")) <= 1)
+        || !process.isAlive();
   }
 
   static long readDiskReadBytes(ProcessHandle process) {
