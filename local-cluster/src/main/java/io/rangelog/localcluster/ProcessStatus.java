@@ -32,7 +32,8 @@ final class ProcessStatus {
     // The parent may reap the process between any two of these reads, so isAlive comes last.
     String state = readField(process, "State").orElse("");
     return state.startsWith("X")
-        || (state.startsWith("Z") && Integer.parseInt(readField(process, "Threads").orElse("0")) <= 1)
+        || (state.startsWith("Z")
+            && Integer.parseInt(readField(process, "Threads").orElse("0")) <= 1)
         || !process.isAlive();
   }
 
