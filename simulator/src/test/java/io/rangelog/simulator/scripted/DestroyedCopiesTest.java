@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.observation.Hosts;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -440,21 +442,26 @@ class DestroyedCopiesTest {
   @ValueSource(booleans = {false, true})
   void retryIsStoredAsSoonAsTheLossIsReported(boolean isReportedByDescription) {
     destroyClosedStream(1);
-    // The coordinator would fence its own broker without a frame.
     var shard = awaitResult(client.getAdmin().getClusterStatusAsync()).getShards(0);
+    List<Integer> memberIds = shard.getMemberBrokerIdsList();
+    // The shard must keep its coordinator and its majority while the owners get no fence.
     List<Integer> ownerIds =
-        shard.getMemberBrokerIdsList().stream()
-            .filter(brokerId -> brokerId != shard.getCoordinatorBrokerId())
+        IntStream.range(0, BROKER_COUNT)
+            .boxed()
+            .filter(id -> id != shard.getCoordinatorBrokerId() && !replicaIds.contains(id))
+            .sorted(Comparator.comparing(memberIds::contains))
             .limit(3)
             .toList();
     handOffTopic(ownerIds);
     sendRecord(2);
+    ClientConfig.Builder config =
+        ClientConfig.createBuilder(Hosts.formatBrokerAddress(shard.getCoordinatorBrokerId()));
     FrameRules rules = new FrameRules(network);
     FrameRules.Rule fences = rules.hold(Frames.hasCommand(StreamCommand::hasFence));
     FrameRules.Rule relayedFences =
         rules.hold(
             Frames.hasType(FrameType.PEER_CONTROL)
-                .and(Frames.isTo(ownerIds.get(0)).or(Frames.isTo(ownerIds.get(1))))
+                .and(ownerIds.stream().map(Frames::isTo).reduce(Predicate::or).orElseThrow())
                 .and(_ -> fences.hasMatched()));
     declareLosses(replicaIds.subList(0, 2));
     var _ =
@@ -462,6 +469,7 @@ class DestroyedCopiesTest {
     assertThat(scheduler.runUntil(fences::hasMatched, Duration.ofSeconds(10).toNanos())).isTrue();
     scheduler.schedule(Duration.ofSeconds(2).toNanos(), fences::release);
     scheduler.schedule(Duration.ofSeconds(2).toNanos(), relayedFences::release);
+    client = new ClientHost(scheduler, network, "observer", config).getSession().client();
 
     if (isReportedByDescription) {
       assertThat(IntStream.range(0, 100_000).anyMatch(_ -> countLostRuns() > 0)).isTrue();
