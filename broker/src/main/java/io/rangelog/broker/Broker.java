@@ -227,7 +227,7 @@ public final class Broker {
   }
 
   public BrokerProbe createProbe() {
-    return new BrokerProbe(config.cluster().brokerId(), runtime, clusterNode, () -> dataNode);
+    return new BrokerProbe(config.cluster().brokerId(), runtime, clusterNode, () -> dataNode, accessControl);
   }
 
   private Broker listenAndJoin() {

@@ -1,5 +1,8 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.security.TokenTraffic;
+import io.rangelog.broker.security.AccessControl;
+import java.util.Map;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.CatchUpCheck;
 import io.rangelog.broker.cluster.ClusterNode;
@@ -26,12 +29,15 @@ public final class BrokerProbe {
   private final BrokerRuntime runtime;
   private final ClusterNode clusterNode;
   private final Supplier<@Nullable DataNode> dataNodeSupplier;
+  private final @Nullable AccessControl accessControl;
 
   BrokerProbe(
       int brokerId,
       BrokerRuntime runtime,
       ClusterNode clusterNode,
-      Supplier<@Nullable DataNode> dataNodeSupplier) {
+      Supplier<@Nullable DataNode> dataNodeSupplier,
+      @Nullable AccessControl accessControl) {
+    this.accessControl = accessControl;
     this.brokerId = brokerId;
     this.runtime = runtime;
     this.clusterNode = clusterNode;
@@ -53,6 +59,11 @@ public final class BrokerProbe {
 
   public Optional<ArchiveStore> findArchiveStore() {
     return Optional.ofNullable(runtime.findArchiveStore());
+  }
+
+  /** The result has only the topics that {@code token} may see. */
+  public Map<TokenTraffic.Flow, Long> sumClientBytes(String token) {
+    return accessControl == null ? Map.of() : accessControl.sumClientBytes(token);
   }
 
   public int getBrokerId() {

@@ -18,7 +18,7 @@ class TokensFileFuzzTest {
             Tokens.VERSION_1_HEADER + line + " # comment",
             header
                 + line
-                + " groups=a.* namespace="
+                + " produce-rate=100000 groups=a.* namespace="
                 + TokenTable.parse(header).deriveNamespace("a"))
         .map(text -> text.getBytes(UTF_8));
   }

@@ -65,6 +65,14 @@ public interface Connection {
    */
   default void setStateBytes(long sizeBytes) {}
 
+  /**
+   * Counts a produce request or a delivery toward the client's quota. Returns the nanoseconds for
+   * which the handler must take or send no further records.
+   */
+  default long chargeQuota(int sizeBytes) {
+    return 0;
+  }
+
   /** Stops or resumes reading. Frames that were already read may still arrive after a stop. */
   void setReadEnabled(boolean enabled);
 

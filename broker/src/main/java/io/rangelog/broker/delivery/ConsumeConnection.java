@@ -55,6 +55,7 @@ final class ConsumeConnection implements ConnectionHandler {
   private long requestCount;
   private long nanosSinceReceipt;
   private long creditBytes;
+  private long quotaPauseNanos;
   private long lastTaskNumber;
   private HeaderFilter filter = HeaderFilter.MATCH_ALL;
 
@@ -97,10 +98,10 @@ final class ConsumeConnection implements ConnectionHandler {
 
   /** Returns whether there is credit. If not, {@code subscription} gets a turn once there is. */
   boolean requestCredit(Subscription subscription) {
-    if (creditBytes <= 0) {
+    if (getCreditBytes() <= 0) {
       subscriptionsAwaitingCredit.add(subscription);
     }
-    return creditBytes > 0;
+    return getCreditBytes() > 0;
   }
 
   void cancelTurn(Subscription subscription) {
@@ -110,12 +111,12 @@ final class ConsumeConnection implements ConnectionHandler {
 
   /** Returns whether a tailing subscription may be sent a frame. */
   boolean hasWindow() {
-    return creditBytes > 0 && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return getCreditBytes() > 0 && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
   }
 
   /** Returns whether a lagging subscription may be sent a frame. */
   boolean hasCatchUpWindow() {
-    return creditBytes > 0 && !socket.isFull();
+    return getCreditBytes() > 0 && !socket.isFull();
   }
 
   Selection createSelection(IntervalSet intervals) {
@@ -126,8 +127,9 @@ final class ConsumeConnection implements ConnectionHandler {
     return positionsOnly;
   }
 
+  /** Returns 0 while the quota pauses the session. */
   long getCreditBytes() {
-    return creditBytes;
+    return quotaPauseNanos > 0 ? 0 : creditBytes;
   }
 
   /** Returns the count of subscribed intervals, and of the gaps between them. */
@@ -147,6 +149,7 @@ final class ConsumeConnection implements ConnectionHandler {
   /** Takes over the reference to {@code frame}. */
   void sendDelivery(DeliveryFrame frame) {
     creditBytes -= frame.uncompressedBytes();
+    quotaPauseNanos = connection.chargeQuota(frame.getSizeBytes());
     if (nanosSinceReceipt < MAX_RECEIPT_INTERVAL_NANOS) {
       heartbeat.onFrameSent();
     }
@@ -161,6 +164,10 @@ final class ConsumeConnection implements ConnectionHandler {
 
   void onTick() {
     nanosSinceReceipt += DataPlaneConfig.TICK_NANOS;
+    if (quotaPauseNanos > 0) {
+      quotaPauseNanos -= DataPlaneConfig.TICK_NANOS;
+      resumeSubscriptions();
+    }
     heartbeat.onTick();
     reportStateBytes();
   }
@@ -231,7 +238,11 @@ final class ConsumeConnection implements ConnectionHandler {
       throw new MalformedDataException("invalid credit of " + sizeBytes + " bytes");
     }
     creditBytes += sizeBytes;
-    if (creditBytes > 0) {
+    resumeSubscriptions();
+  }
+
+  private void resumeSubscriptions() {
+    if (getCreditBytes() > 0) {
       // None is urgent, so that they take turns at the credit.
       subscriptionsAwaitingCredit.forEach(
           subscription -> socket.addSubscription(subscription, /* isUrgent= */ false));

@@ -1,5 +1,6 @@
 package io.rangelog.broker.produce;
 
+import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.ClientHeartbeat;
 import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.RecordSender;
@@ -65,6 +66,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   // No record from this serial number on has been passed to a leader.
   private long appendedEndSerial;
   private long partialReadCount;
+  private long quotaPauseNanos;
   private boolean readEnabled = true;
   private boolean closed;
 
@@ -176,6 +178,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     if (closed) {
       return;
     }
+    if (quotaPauseNanos > 0) {
+      setQuotaPause(quotaPauseNanos - DataPlaneConfig.TICK_NANOS);
+    }
     heartbeat.onTick();
     connection.setStateBytes(
         (long) (minAttemptsByTopicId.size() + refusals.getProducerCount())
@@ -193,6 +198,10 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private void onProduce(byte[] payload) {
     PendingRequest request = new PendingRequest(this, payload, nextSerial);
     startRequest(request.getAttempt());
+    long pauseNanos = connection.chargeQuota(payload.length);
+    if (pauseNanos > 0) {
+      setQuotaPause(pauseNanos);
+    }
     service.getAdmissionQueue().admitRecords(request);
     nextSerial = request.computeEndSerial();
     if (!request.isFinished() && service.canQueueRequest(request.getTopicId())) {
@@ -217,12 +226,21 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   void setReadEnabled(boolean enabled) {
     readEnabled = enabled;
-    connection.setReadEnabled(enabled);
+    connection.setReadEnabled(isReading());
+  }
+
+  private void setQuotaPause(long pauseNanos) {
+    quotaPauseNanos = pauseNanos;
+    connection.setReadEnabled(isReading());
+  }
+
+  private boolean isReading() {
+    return readEnabled && quotaPauseNanos <= 0;
   }
 
   /** Plain heartbeats would keep a client on a connection that delivers none of its requests. */
   private byte[] encodeReceipt() {
-    return readEnabled
+    return isReading()
         ? new WireWriter(2 * Long.BYTES)
             .writeVarint(nextSerial)
             .writeVarint(partialReadCount)

@@ -1,5 +1,6 @@
 package io.rangelog.broker.security;
 
+import java.util.Map;
 import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProducerId;
@@ -29,6 +30,7 @@ public final class AccessControl {
   private final BiConsumer<ControlRequest, Consumer<ControlResponse>> router;
   private final TopicNames names;
   private final PendingBytes pendingBytes = new PendingBytes();
+  private final TokenTraffic traffic = new TokenTraffic();
   private final Set<GuardedConnection> connections = new LinkedHashSet<>();
   private volatile TokenTable tokens;
 
@@ -96,6 +98,19 @@ public final class AccessControl {
       case CONNECTION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           createRefusal("connection kind " + hello.getKindValue() + " has no rule");
     };
+  }
+
+  /** Returns the bytes of produce requests and deliveries since the broker's start. It has only
+   * the topics whose health {@code token} may see. */
+  public Map<TokenTraffic.Flow, Long> sumClientBytes(String token) {
+    Grant grant = token.isEmpty() ? null : tokens.findGrant(Tokens.hashToken(token));
+    return grant == null
+        ? Map.of()
+        : traffic.sumBytes(name -> grant.clusterAdmin() || AccessRules.isVisible(grant, name));
+  }
+
+  TokenTraffic getTraffic() {
+    return traffic;
   }
 
   TopicNames getNames() {

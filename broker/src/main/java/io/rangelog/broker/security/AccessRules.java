@@ -151,7 +151,7 @@ final class AccessRules {
     return health.toBuilder().clearFindings().addAllFindings(findings).build();
   }
 
-  private static boolean isVisible(Grant grant, String topicName) {
+  static boolean isVisible(Grant grant, String topicName) {
     return Stream.of(Right.values()).anyMatch(right -> grant.allowsTopic(right, topicName));
   }
 

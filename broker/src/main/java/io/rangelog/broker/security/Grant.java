@@ -15,7 +15,8 @@ public record Grant(
     String name,
     Map<Right, List<String>> patternsByRight,
     boolean clusterAdmin,
-    Isolation isolation) {
+    Isolation isolation,
+    Quotas quotas) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,63}");
 
   public Grant {
@@ -26,6 +27,19 @@ public record Grant(
 
   public Grant(String name, Map<Right, List<String>> patternsByRight, boolean clusterAdmin) {
     this(name, patternsByRight, clusterAdmin, Isolation.NONE);
+  }
+
+  public Grant(
+      String name,
+      Map<Right, List<String>> patternsByRight,
+      boolean clusterAdmin,
+      Isolation isolation) {
+    this(name, patternsByRight, clusterAdmin, isolation, Quotas.NONE);
+  }
+
+  /** Returns whether version 1 of the tokens file can state this grant. */
+  boolean hasOnlyRights() {
+    return isolation.equals(Isolation.NONE) && quotas.equals(Quotas.NONE);
   }
 
   /** The message quotes no value, which could be a token that was pasted by mistake. */

@@ -13,6 +13,8 @@ public final class GrantFormat {
   private static final String CLUSTER_ADMIN = "cluster-admin";
   private static final String GROUPS = "groups=";
   private static final String NAMESPACE = "namespace=";
+  private static final String PRODUCE_RATE = "produce-rate=";
+  private static final String CONSUME_RATE = "consume-rate=";
 
   private GrantFormat() {}
 
@@ -22,6 +24,7 @@ public final class GrantFormat {
     Map<Right, List<String>> patternsByRight = new EnumMap<>(Right.class);
     List<String> groupPatterns = new ArrayList<>();
     ProducerNamespace namespace = null;
+    Quotas quotas = Quotas.NONE;
     for (String field : fields) {
       String prefix = field.substring(0, field.indexOf('=') + 1);
       String value = field.substring(prefix.length());
@@ -32,6 +35,10 @@ public final class GrantFormat {
           throw new IllegalArgumentException("a token can have only one namespace");
         }
         namespace = parseNamespace(value, namespaceFactory);
+      } else if (prefix.equals(PRODUCE_RATE)) {
+        quotas = new Quotas(parseRate(value), quotas.consumeRate());
+      } else if (prefix.equals(CONSUME_RATE)) {
+        quotas = new Quotas(quotas.produceRate(), parseRate(value));
       } else if (!field.equals(CLUSTER_ADMIN)) {
         patternsByRight
             .computeIfAbsent(parseRight(prefix), _ -> new ArrayList<>())
@@ -42,7 +49,8 @@ public final class GrantFormat {
         name,
         patternsByRight,
         fields.contains(CLUSTER_ADMIN),
-        new Isolation(groupPatterns.isEmpty() ? Isolation.ALL_GROUPS : groupPatterns, namespace));
+        new Isolation(groupPatterns.isEmpty() ? Isolation.ALL_GROUPS : groupPatterns, namespace),
+        quotas);
   }
 
   public static String formatFields(Grant grant) {
@@ -62,6 +70,12 @@ public final class GrantFormat {
     if (isolation.namespace() != null) {
       fields.add(NAMESPACE + isolation.namespace());
     }
+    if (grant.quotas().produceRate() != 0) {
+      fields.add(PRODUCE_RATE + grant.quotas().produceRate());
+    }
+    if (grant.quotas().consumeRate() != 0) {
+      fields.add(CONSUME_RATE + grant.quotas().consumeRate());
+    }
     return fields.toString();
   }
 
@@ -75,7 +89,7 @@ public final class GrantFormat {
             grant.name(),
             grant.patternsByRight(),
             grant.clusterAdmin(),
-            grant.isolation().equals(Isolation.NONE) ? "" : grant.isolation());
+            grant.hasOnlyRights() ? "" : grant.isolation() + " " + grant.quotas());
   }
 
   /** The fingerprint keeps a line from mapping the IDs differently under another file's key. */
@@ -90,6 +104,13 @@ public final class GrantFormat {
     return namespace;
   }
 
+  private static long parseRate(String value) {
+    if (!value.matches("[0-9]{1,18}")) {
+      throw new IllegalArgumentException("a rate must be a whole number of bytes per second");
+    }
+    return Long.parseLong(value);
+  }
+
   private static List<String> splitPatterns(String value) {
     return List.of(value.split(",", -1));
   }
@@ -102,6 +123,6 @@ public final class GrantFormat {
             () ->
                 new IllegalArgumentException(
                     "a right must be produce=PATTERNS, consume=PATTERNS, admin=PATTERNS or"
-                        + " cluster-admin, and any other field groups=PATTERNS or namespace=NAME:FINGERPRINT"));
+                        + " cluster-admin, and any other field groups=PATTERNS, namespace=NAME:FINGERPRINT," + " produce-rate=BYTES or consume-rate=BYTES"));
   }
 }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.security;
 
+import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
@@ -34,6 +35,9 @@ final class GuardedConnection implements Connection, ConnectionHandler {
 
   /** Null once the connection is closed. */
   private @Nullable ConnectionHandler handler;
+
+  /** That of the latest produce request or subscription. */
+  private TokenTraffic.@Nullable Meter meter;
 
   private boolean closed;
 
@@ -70,6 +74,10 @@ final class GuardedConnection implements Connection, ConnectionHandler {
     if (type == FrameType.SUBSCRIBE) {
       checkSubscription(payload, MIN_RECHECK_DELAY_NANOS);
     } else {
+      if (type == FrameType.PRODUCE) {
+        long topicId = new ProduceRequest(payload).getTopicId();
+        selectMeter(Right.PRODUCE, control.getNames().findCachedName(topicId));
+      }
       Objects.requireNonNull(handler).onFrame(type, payload);
     }
   }
@@ -124,6 +132,11 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public long chargeQuota(int sizeBytes) {
+    return meter == null ? 0 : meter.chargeBytes(sizeBytes, loop.getMonotonicNanos());
+  }
+
+  @Override
   public void setReadEnabled(boolean enabled) {
     connection.setReadEnabled(enabled);
   }
@@ -147,6 +160,7 @@ final class GuardedConnection implements Connection, ConnectionHandler {
                 topicName == null
                     ? grant.allowsAllTopics(right)
                     : grant.allowsTopic(right, topicName))) {
+      selectMeter(Right.CONSUME, topicName);
       Objects.requireNonNull(handler).onFrame(FrameType.SUBSCRIBE, payload);
     } else if (topicName == null
         && recheckDelayNanos <= MAX_RECHECK_DELAY_NANOS
@@ -175,6 +189,10 @@ final class GuardedConnection implements Connection, ConnectionHandler {
       // In a timer task, unlike in onFrame, the exception would stop the broker.
       abort("malformed frame: " + e.getMessage());
     }
+  }
+
+  private void selectMeter(Right right, @Nullable String topicName) {
+    meter = control.getTraffic().createMeter(grant, right, Objects.requireNonNullElse(topicName, ""));
   }
 
   private void abort(String reason) {

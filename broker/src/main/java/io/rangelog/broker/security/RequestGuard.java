@@ -1,5 +1,7 @@
 package io.rangelog.broker.security;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -15,6 +17,7 @@ record RequestGuard(
     TopicNames names,
     PendingBytes pendingBytes,
     BiConsumer<ControlRequest, Consumer<ControlResponse>> router) {
+  private static final Logger LOG = LoggerFactory.getLogger(RequestGuard.class);
   private static final int MAX_QUOTED_NAME_LENGTH = 256;
 
   /** Calls {@code responder} exactly once, possibly inline. */
@@ -33,6 +36,7 @@ record RequestGuard(
         request,
         response -> {
           pendingBytes.releaseBytes(grant.name(), sizeBytes);
+          ChangeLog.describeChange(grant, request, response).ifPresent(LOG::info);
           responder.accept(AccessRules.filterResponse(grant, response));
         });
   }

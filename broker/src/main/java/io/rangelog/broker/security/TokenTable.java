@@ -148,7 +148,7 @@ public final class TokenTable {
     Grant grant =
         GrantFormat.parseGrant(
             fields.getFirst(), fields.subList(2, fields.size()), this::deriveNamespace);
-    if (!supportsIsolation() && !grant.isolation().equals(Isolation.NONE)) {
+    if (!supportsIsolation() && !grant.hasOnlyRights()) {
       throw createVersionError();
     }
     if (grantsByHash.put(fields.get(1), grant) != null) {

@@ -49,6 +49,10 @@ final class TopicNames {
     return topicId == null ? null : findOrFetchName(topicId);
   }
 
+  @Nullable String findCachedName(long topicId) {
+    return namesByTopicId.get(topicId);
+  }
+
   /** The fetch retries, so {@code topicId} must be that of a local stream and not client input. */
   @Nullable String findOrFetchName(long topicId) {
     String name = namesByTopicId.get(topicId);

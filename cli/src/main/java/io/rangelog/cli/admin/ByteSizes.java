@@ -5,13 +5,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The text form of sizes, such as {@code 4096}, {@code 500MB} and {@code 2GiB}. */
-final class ByteSizes {
+public final class ByteSizes {
   private static final String PREFIXES = "KMGTP";
   private static final Pattern FORMAT = Pattern.compile("([0-9]+)(?:B|([KMGTP])(i?)B)?");
 
   private ByteSizes() {}
 
-  static long parseSize(String optionName, String text) {
+  public static long parseSize(String optionName, String text) {
     Matcher matcher = FORMAT.matcher(text);
     if (matcher.matches()) {
       int exponent = matcher.group(2) == null ? 0 : PREFIXES.indexOf(matcher.group(2)) + 1;

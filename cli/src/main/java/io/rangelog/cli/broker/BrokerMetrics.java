@@ -1,5 +1,6 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.broker.security.TokenTraffic;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -38,7 +39,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** The metrics of one scrape. Their count is independent of topics, ranges and clients. */
+/** The metrics of one scrape. Only those of tokens grow with the topics and clients. */
 final class BrokerMetrics {
   private static final String PREFIX = "rangelog_";
 
@@ -98,6 +99,19 @@ final class BrokerMetrics {
         "archive_read_bytes",
         "Bytes fetched for reads and checks of the archive.",
         store.getReadBytes());
+  }
+
+  void addClientBytes(TokenTraffic.Flow flow, long sizeBytes) {
+    addCounter(
+        "client_bytes",
+        "Bytes of produce requests and deliveries.",
+        sizeBytes,
+        "token",
+        flow.tokenName(),
+        "topic",
+        flow.topicName(),
+        "direction",
+        flow.right().getKeyword());
   }
 
   void addDataPlane(DataStatistics data) {

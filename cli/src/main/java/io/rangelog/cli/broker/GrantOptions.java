@@ -1,5 +1,7 @@
 package io.rangelog.cli.broker;
 
+import io.rangelog.broker.security.Quotas;
+import io.rangelog.cli.admin.ByteSizes;
 import io.rangelog.broker.security.Grant;
 import io.rangelog.broker.security.Isolation;
 import io.rangelog.broker.security.NamePatterns;
@@ -12,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code token create}. A rotation inherits the isolation that they do not set. */
+/** The options of {@code token create}. A rotation inherits the isolation and quotas that they do not set. */
 final class GrantOptions {
   @Option(
       names = "--produce",
@@ -56,6 +58,18 @@ final class GrantOptions {
       description = "Allow all groups, and share producer IDs with all tokens without a namespace.")
   private boolean omitsIsolation;
 
+  @Option(
+      names = "--produce-rate",
+      paramLabel = "SIZE",
+      description = "Bytes per second to each broker, such as 10MB (default: 0, no limit).")
+  private @Nullable String produceRate;
+
+  @Option(
+      names = "--consume-rate",
+      paramLabel = "SIZE",
+      description = "Bytes per second from each broker (default: 0, no limit).")
+  private @Nullable String consumeRate;
+
   Grant createGrant(String name, TokenTable tokens) {
     return new Grant(
         name,
@@ -64,7 +78,19 @@ final class GrantOptions {
             Right.CONSUME, consumePatterns,
             Right.ADMIN, adminPatterns),
         clusterAdmin,
-        new Isolation(selectGroupPatterns(name, tokens), selectNamespace(name, tokens)));
+        new Isolation(selectGroupPatterns(name, tokens), selectNamespace(name, tokens)),
+        selectQuotas(tokens.findGrantByName(name)));
+  }
+
+  private Quotas selectQuotas(@Nullable Grant rotated) {
+    Quotas inherited = rotated == null ? Quotas.NONE : rotated.quotas();
+    return new Quotas(
+        produceRate == null
+            ? inherited.produceRate()
+            : ByteSizes.parseSize("--produce-rate", produceRate),
+        consumeRate == null
+            ? inherited.consumeRate()
+            : ByteSizes.parseSize("--consume-rate", consumeRate));
   }
 
   private @Nullable ProducerNamespace selectNamespace(String name, TokenTable tokens) {

@@ -70,7 +70,7 @@ final class MonitoringRoutes {
     return List.of(
         Route.create(HttpMethod.GET, "/healthz", _ -> checkLiveness()),
         Route.create(HttpMethod.GET, "/readyz", _ -> checkReadiness()),
-        Route.create(HttpMethod.GET, "/metrics", _ -> scrapeMetrics()));
+        Route.create(HttpMethod.GET, "/metrics", request -> scrapeMetrics(request.findBearerToken())));
   }
 
   private Response checkLiveness() throws InterruptedException {
@@ -117,7 +117,7 @@ final class MonitoringRoutes {
         : Optional.of(status.mode().name().toLowerCase(Locale.ROOT));
   }
 
-  private Response scrapeMetrics() throws IOException, InterruptedException {
+  private Response scrapeMetrics(String token) throws IOException, InterruptedException {
     scrapeLock.lockInterruptibly();
     try {
       if (jvmRegistry == null) {
@@ -131,6 +131,7 @@ final class MonitoringRoutes {
       metrics.addDelays(delayMonitor.getDelays(), delayMonitor.getPausedSeconds());
       metrics.addHttpResponses(getResponseCounts.get());
       data.ifPresent(metrics::addDataPlane);
+      probe.sumClientBytes(token).forEach(metrics::addClientBytes);
       probe.findArchiveStore().ifPresent(metrics::addArchive);
       if (member.isPresent()) {
         metrics.addCluster(

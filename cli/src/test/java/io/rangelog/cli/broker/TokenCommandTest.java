@@ -38,14 +38,16 @@ class TokenCommandTest {
 
   @Test
   void namespaceOutlivesARotationAndARevocation() throws IOException {
-    runToken("create a --groups=x*").requireSuccess();
+    String creation = "create a --groups=x* --produce-rate=1MB --consume-rate=2MB";
+    runToken(creation).requireSuccess();
     String expected = listTokens().getFirst();
+    assertThat(expected).endsWith(" produce-rate=1000000 consume-rate=2000000");
 
     runToken("create a").requireSuccess();
     assertThat(listTokens()).containsExactly(expected, expected);
 
     Files.writeString(file, Files.readAllLines(file).getFirst());
-    runToken("create a --groups=x*").requireSuccess();
+    runToken(creation).requireSuccess();
     assertThat(listTokens()).containsExactly(expected);
   }
 

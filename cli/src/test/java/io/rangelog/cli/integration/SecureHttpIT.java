@@ -1,5 +1,11 @@
 package io.rangelog.cli.integration;
 
+import java.util.stream.Stream;
+import java.util.Random;
+import java.time.Duration;
+import java.net.http.HttpResponse;
+import java.net.http.HttpRequest;
+import java.net.URI;
 import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -32,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SecureHttpIT {
   private static final String RECORDS_PATH = "/v1/topics/parcels/records";
+  private static final Duration MIN_QUOTA_PAUSE = Duration.ofMillis(1_500);
   private static final String WORKERS_PATH = "/v1/topics/parcels/groups/reader/workers";
 
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
@@ -128,6 +135,52 @@ class SecureHttpIT {
 
     assertThat(appendedCounts).containsExactly(3, 3, 0);
     assertThat(joinStatuses).containsExactly(201, 403, 201);
+  }
+
+  @Test
+  void quotasDelayRecordsWhoseBytesTheMetricsCount() throws Exception {
+    admin.sendPost("/v1/topics", "{\"name\": \"limited\"}");
+    String token =
+        createToken(
+            "slow", "--produce=limited --consume=limited --produce-rate=100KB --consume-rate=100KB");
+    HttpCaller caller = new HttpCaller(client, url, token);
+    waitForProduceStatus(caller, 403);
+    String path = "/v1/topics/limited/records";
+    byte[] value = new byte[300_000];
+    new Random(1).nextBytes(value);
+    String line =
+        "{\"key\": \"k\", \"value\": \"%s\"}".formatted(Base64.getEncoder().encodeToString(value));
+
+    // Each pause is a lower bound, which a slow machine cannot break.
+    long startNanos = System.nanoTime();
+    // A new automatic producer would send its first record twice, to learn the send time.
+    assertThat(caller.sendPost(path + "?producerId=p&firstSequence=0", line).status()).isEqualTo(200);
+    assertThat(caller.sendPost(path, createInput(0, 1)).status()).isEqualTo(200);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(MIN_QUOTA_PAUSE);
+
+    startNanos = System.nanoTime();
+    Iterator<String> events = caller.openEvents("/v1/topics/limited/events?from=earliest", "");
+    skipEventsThrough(events, "\"k\"");
+    admin.sendPost(path, "{\"key\": \"last\", \"value\": \"\"}");
+    skipEventsThrough(events, "\"last\"");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(MIN_QUOTA_PAUSE);
+
+    HttpRequest.Builder scrape = HttpRequest.newBuilder(URI.create(url + "/metrics"));
+    assertThat(client.send(scrape.build(), HttpResponse.BodyHandlers.ofString()).body())
+        .contains("rangelog_ready")
+        .doesNotContain("client_bytes");
+    scrape.header("Authorization", "Bearer " + token);
+    assertThat(client.send(scrape.build(), HttpResponse.BodyHandlers.ofString()).body())
+        .doesNotContain("parcels")
+        .containsPattern("direction=.produce.,token=.slow.,topic=.limited.} 4\\d{5}\\.")
+        .containsPattern("direction=.consume.,token=.slow.,topic=.limited.} [34]\\d{5}\\.");
+    assertThat(CLUSTER.getBroker(0).getLogFile())
+        .content()
+        .containsOnlyOnce("Token 'admin' requested {topic_name: \"limited\" create_topic");
+  }
+
+  private static void skipEventsThrough(Iterator<String> events, String text) {
+    assertThat(Stream.generate(events::next).anyMatch(line -> line.contains(text))).isTrue();
   }
 
   @Test

@@ -19,13 +19,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** One client per bearer token, opened by its first request and closed when idle. Thread-safe. */
 final class ClientPool implements AutoCloseable {
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
-  private static final Pattern BEARER = Pattern.compile("(?i)bearer +(\\p{Graph}{1,1024})");
   private static final Set<ErrorCode> CLIENT_FAILURE_CODES =
       Set.of(ErrorCode.UNAUTHENTICATED, ErrorCode.TLS_FAILED, ErrorCode.INTERNAL);
 
@@ -190,17 +187,13 @@ final class ClientPool implements AutoCloseable {
 
   /** Returns the empty string for a request without a token. */
   private static String readToken(Request request) {
-    String header = request.findHeader(HttpHeaderNames.AUTHORIZATION);
-    if (header == null) {
-      return "";
-    }
-    Matcher matcher = BEARER.matcher(header);
-    if (!matcher.matches()) {
+    String token = request.findBearerToken();
+    if (token.isEmpty() && request.findHeader(HttpHeaderNames.AUTHORIZATION) != null) {
       throw new HttpException(
           HttpResponseStatus.UNAUTHORIZED,
           "UNAUTHENTICATED",
           "the Authorization header must have the form 'Bearer TOKEN'");
     }
-    return matcher.group(1);
+    return token;
   }
 }

@@ -1,5 +1,8 @@
 package io.rangelog.gateway.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.rangelog.runtime.Durations;
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A complete request that matched a route. Invalid values throw IllegalArgumentException. */
 public final class Request {
+  private static final Pattern BEARER = Pattern.compile("(?i)bearer +(\\p{Graph}{1,1024})");
+
   private final HttpHeaders headers;
   private final Map<String, List<String>> parameters;
   private final Source source;
@@ -30,6 +35,12 @@ public final class Request {
 
   public @Nullable String findHeader(CharSequence name) {
     return headers.get(name);
+  }
+
+  /** Returns the empty string unless the Authorization header has a bearer token. */
+  public String findBearerToken() {
+    Matcher matcher = BEARER.matcher(String.valueOf(findHeader(HttpHeaderNames.AUTHORIZATION)));
+    return matcher.matches() ? matcher.group(1) : "";
   }
 
   public String getPathParameter(String name) {

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.workload;
 
+import io.rangelog.broker.security.Quotas;
 import io.rangelog.broker.security.Grant;
 import io.rangelog.broker.security.Isolation;
 import io.rangelog.broker.security.Right;
@@ -13,6 +14,8 @@ import java.util.StringJoiner;
 /** Two tokens per client host, as during a rotation. Each host has its own producer namespace. */
 final class WorkloadTokens {
   private static final String HEADER = Tokens.VERSION_2_HEADER_PREFIX + "5a".repeat(32);
+
+  private static final String LIMITED_HOST = "client0";
 
   private WorkloadTokens() {}
 
@@ -33,7 +36,8 @@ final class WorkloadTokens {
               host.equals(Workload.PROBE_HOST)
                   ? Isolation.NONE
                   : new Isolation(
-                      List.of("group*"), TokenTable.parse(HEADER).deriveNamespace(host)));
+                      List.of("group*"), TokenTable.parse(HEADER).deriveNamespace(host)),
+              host.equals(LIMITED_HOST) ? new Quotas(100_000, 300_000) : Quotas.NONE);
       for (boolean isRotated : List.of(false, true)) {
         lines.add(TokenTable.formatLine(createSecurity(host, isRotated).token(), grant));
       }

@@ -1,0 +1,56 @@
+package io.rangelog.broker.security;
+
+import java.util.function.Predicate;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+
+/** Counts the bytes of each token name on one broker, and applies its {@link Quotas}. Thread-safe. */
+public final class TokenTraffic {
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  /** An idle token may use the bytes of this duration at once. */
+  private static final long BURST_NANOS = NANOS_PER_SECOND;
+
+  /** Further topics are counted without their names, since deleted ones keep their counters. */
+  static final int MAX_FLOW_COUNT = 10_000;
+
+  /** {@code topicName} is empty if it is unknown. {@code right} is produce or consume. */
+  public record Flow(String tokenName, Right right, String topicName) {}
+
+  private final Map<Flow, LongAdder> bytesByFlow = new ConcurrentHashMap<>();
+
+  /** Per flow without a topic, the monotonic time by which its rate covers all charged bytes. */
+  private final Map<Flow, AtomicLong> coveredNanosByFlow = new ConcurrentHashMap<>();
+
+  record Meter(LongAdder bytes, AtomicLong coveredNanos, long bytesPerSecond) {
+    /** Returns how long the caller must pause. Pauses end in the order of their charges. */
+    long chargeBytes(int sizeBytes, long nowNanos) {
+      bytes.add(sizeBytes);
+      if (bytesPerSecond == 0) {
+        return 0;
+      }
+      long costNanos = sizeBytes * NANOS_PER_SECOND / bytesPerSecond;
+      long endNanos = coveredNanos.updateAndGet(nanos -> Math.max(nanos, nowNanos) + costNanos);
+      return Math.max(0, endNanos - nowNanos - BURST_NANOS);
+    }
+  }
+
+  Meter createMeter(Grant grant, Right right, String topicName) {
+    Flow total = new Flow(grant.name(), right, "");
+    Flow flow = new Flow(grant.name(), right, topicName);
+    boolean hasRoom = bytesByFlow.size() < MAX_FLOW_COUNT || bytesByFlow.containsKey(flow);
+    return new Meter(
+        bytesByFlow.computeIfAbsent(hasRoom ? flow : total, _ -> new LongAdder()),
+        coveredNanosByFlow.computeIfAbsent(total, _ -> new AtomicLong(Long.MIN_VALUE)),
+        right == Right.PRODUCE ? grant.quotas().produceRate() : grant.quotas().consumeRate());
+  }
+
+  Map<Flow, Long> sumBytes(Predicate<String> includesTopic) {
+    return bytesByFlow.entrySet().stream()
+        .filter(entry -> includesTopic.test(entry.getKey().topicName()))
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().sum()));
+  }
+}
