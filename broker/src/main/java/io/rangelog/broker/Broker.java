@@ -227,7 +227,8 @@ public final class Broker {
   }
 
   public BrokerProbe createProbe() {
-    return new BrokerProbe(config.cluster().brokerId(), runtime, clusterNode, () -> dataNode, accessControl);
+    return new BrokerProbe(
+        config.cluster().brokerId(), runtime, clusterNode, () -> dataNode, accessControl);
   }
 
   private Broker listenAndJoin() {

@@ -1,13 +1,12 @@
 package io.rangelog.broker;
 
-import io.rangelog.broker.security.TokenTraffic;
-import io.rangelog.broker.security.AccessControl;
-import java.util.Map;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.CatchUpCheck;
 import io.rangelog.broker.cluster.ClusterNode;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.routing.HealthCollector;
+import io.rangelog.broker.security.AccessControl;
+import io.rangelog.broker.security.TokenTraffic;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -17,6 +16,7 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.rangelog.broker.produce;
 
-import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.data.ClientHeartbeat;
+import io.rangelog.broker.data.DataPlaneConfig;
 import io.rangelog.broker.leader.IncomingRecord;
 import io.rangelog.broker.leader.RecordSender;
 import io.rangelog.broker.security.TopicAccess;

@@ -1,6 +1,5 @@
 package io.rangelog.broker.security;
 
-import java.util.Map;
 import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProducerId;
@@ -18,6 +17,7 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -100,8 +100,10 @@ public final class AccessControl {
     };
   }
 
-  /** Returns the bytes of produce requests and deliveries since the broker's start. It has only
-   * the topics whose health {@code token} may see. */
+  /**
+   * Returns the bytes of produce requests and deliveries since the broker's start. It has only the
+   * topics whose health {@code token} may see.
+   */
   public Map<TokenTraffic.Flow, Long> sumClientBytes(String token) {
     Grant grant = token.isEmpty() ? null : tokens.findGrant(Tokens.hashToken(token));
     return grant == null

@@ -1,9 +1,9 @@
 package io.rangelog.broker.security;
 
-import io.rangelog.protocol.proto.StatusCode;
 import com.google.protobuf.TextFormat;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
 import java.util.Optional;
 

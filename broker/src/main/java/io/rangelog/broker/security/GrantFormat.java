@@ -123,6 +123,7 @@ public final class GrantFormat {
             () ->
                 new IllegalArgumentException(
                     "a right must be produce=PATTERNS, consume=PATTERNS, admin=PATTERNS or"
-                        + " cluster-admin, and any other field groups=PATTERNS, namespace=NAME:FINGERPRINT," + " produce-rate=BYTES or consume-rate=BYTES"));
+                        + " cluster-admin, and any other field groups=PATTERNS, namespace=NAME:FINGERPRINT,"
+                        + " produce-rate=BYTES or consume-rate=BYTES"));
   }
 }

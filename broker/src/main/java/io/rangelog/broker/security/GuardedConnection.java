@@ -1,9 +1,9 @@
 package io.rangelog.broker.security;
 
-import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Redirect;
@@ -192,7 +192,8 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   private void selectMeter(Right right, @Nullable String topicName) {
-    meter = control.getTraffic().createMeter(grant, right, Objects.requireNonNullElse(topicName, ""));
+    meter =
+        control.getTraffic().createMeter(grant, right, Objects.requireNonNullElse(topicName, ""));
   }
 
   private void abort(String reason) {

@@ -1,7 +1,5 @@
 package io.rangelog.broker.security;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -10,6 +8,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks the control requests of one token, and passes the allowed ones to the router. */
 record RequestGuard(

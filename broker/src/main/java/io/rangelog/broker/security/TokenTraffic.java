@@ -1,13 +1,15 @@
 package io.rangelog.broker.security;
 
-import java.util.function.Predicate;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Counts the bytes of each token name on one broker, and applies its {@link Quotas}. Thread-safe. */
+/**
+ * Counts the bytes of each token name on one broker, and applies its {@link Quotas}. Thread-safe.
+ */
 public final class TokenTraffic {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 

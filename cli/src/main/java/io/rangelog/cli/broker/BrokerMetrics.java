@@ -1,6 +1,5 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.broker.security.TokenTraffic;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -16,6 +15,7 @@ import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.delivery.DeliveryStatistics;
 import io.rangelog.broker.forwarding.ForwardingStatistics;
+import io.rangelog.broker.security.TokenTraffic;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.protocol.DiskSpaces;
 import io.rangelog.protocol.Findings;

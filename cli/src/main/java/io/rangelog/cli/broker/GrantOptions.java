@@ -1,20 +1,23 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.broker.security.Quotas;
-import io.rangelog.cli.admin.ByteSizes;
 import io.rangelog.broker.security.Grant;
 import io.rangelog.broker.security.Isolation;
 import io.rangelog.broker.security.NamePatterns;
 import io.rangelog.broker.security.ProducerNamespace;
+import io.rangelog.broker.security.Quotas;
 import io.rangelog.broker.security.Right;
 import io.rangelog.broker.security.TokenTable;
+import io.rangelog.cli.admin.ByteSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of {@code token create}. A rotation inherits the isolation and quotas that they do not set. */
+/**
+ * The options of {@code token create}. A rotation inherits the isolation and quotas that they do
+ * not set.
+ */
 final class GrantOptions {
   @Option(
       names = "--produce",

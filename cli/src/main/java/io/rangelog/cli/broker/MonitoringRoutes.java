@@ -70,7 +70,8 @@ final class MonitoringRoutes {
     return List.of(
         Route.create(HttpMethod.GET, "/healthz", _ -> checkLiveness()),
         Route.create(HttpMethod.GET, "/readyz", _ -> checkReadiness()),
-        Route.create(HttpMethod.GET, "/metrics", request -> scrapeMetrics(request.findBearerToken())));
+        Route.create(
+            HttpMethod.GET, "/metrics", request -> scrapeMetrics(request.findBearerToken())));
   }
 
   private Response checkLiveness() throws InterruptedException {

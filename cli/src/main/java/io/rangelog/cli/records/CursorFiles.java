@@ -16,6 +16,9 @@ final class CursorFiles {
   private CursorFiles() {}
 
   static Cursor readCursor(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IOException("cursor file " + file + " is a directory");
+    }
     try {
       return Cursor.parse(TextFiles.readText(file, "cursor file " + file));
     } catch (RangelogException e) {

@@ -1,11 +1,5 @@
 package io.rangelog.cli.integration;
 
-import java.util.stream.Stream;
-import java.util.Random;
-import java.time.Duration;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
-import java.net.URI;
 import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,16 +11,22 @@ import io.rangelog.cli.CommandResult;
 import io.rangelog.localcluster.LocalCredentials;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.security.cert.CertificateFactory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -142,7 +142,8 @@ class SecureHttpIT {
     admin.sendPost("/v1/topics", "{\"name\": \"limited\"}");
     String token =
         createToken(
-            "slow", "--produce=limited --consume=limited --produce-rate=100KB --consume-rate=100KB");
+            "slow",
+            "--produce=limited --consume=limited --produce-rate=100KB --consume-rate=100KB");
     HttpCaller caller = new HttpCaller(client, url, token);
     waitForProduceStatus(caller, 403);
     String path = "/v1/topics/limited/records";
@@ -154,7 +155,8 @@ class SecureHttpIT {
     // Each pause is a lower bound, which a slow machine cannot break.
     long startNanos = System.nanoTime();
     // A new automatic producer would send its first record twice, to learn the send time.
-    assertThat(caller.sendPost(path + "?producerId=p&firstSequence=0", line).status()).isEqualTo(200);
+    assertThat(caller.sendPost(path + "?producerId=p&firstSequence=0", line).status())
+        .isEqualTo(200);
     assertThat(caller.sendPost(path, createInput(0, 1)).status()).isEqualTo(200);
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(MIN_QUOTA_PAUSE);
 

@@ -1,15 +1,15 @@
 package io.rangelog.gateway.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.rangelog.runtime.Durations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A complete request that matched a route. Invalid values throw IllegalArgumentException. */

@@ -1,8 +1,8 @@
 package io.rangelog.simulator.workload;
 
-import io.rangelog.broker.security.Quotas;
 import io.rangelog.broker.security.Grant;
 import io.rangelog.broker.security.Isolation;
+import io.rangelog.broker.security.Quotas;
 import io.rangelog.broker.security.Right;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.client.ClientSecurity;
