@@ -4,6 +4,7 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
@@ -80,9 +81,10 @@ public final class ClientHost {
       SimulatedNetwork network, SimulatedProcess process, ClientConfig config) {
     process.setMaxPassDelayNanos(20_000);
     EventLoop loop = process.createLoop("io");
+    Network attached = network.attach(process);
+    // TLS lengthens a client's handshake timeout, so only a client with a token claims it.
+    Network clientNetwork = config.security().tls() ? new TrustedNetwork(attached) : attached;
     return new ClientSession(
-        process.getScheduler(),
-        loop,
-        RangelogClient.create(config, loop, new TrustedNetwork(network.attach(process))));
+        process.getScheduler(), loop, RangelogClient.create(config, loop, clientNetwork));
   }
 }
