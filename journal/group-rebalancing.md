@@ -1,0 +1,78 @@
+# Moving keys between workers
+
+When 200 groups each restarted a worker every 4 s, release 0.2.0 reached a p99 of 15 to 32 s on three brokers of one core. Every join or leave
+changed every slice, and each change replaced the worker's consumer. Two related faults were a restart loop that starved keys, and a storm of expired sessions.
+
+## Keys that stay
+
+| Option | Verdict |
+|---|---|
+| An unsubscribe message | Not built. Brokers of the previous release would need a second mechanism. |
+| Replace only the session that has a removed interval, on the same socket | Chosen. Its other keys resubscribe in one round trip, and keep their prefetched records. |
+
+The prefetch queue may hold records of a key that has left, and even returned. `BatchReader` masks them until it reaches the marker of that move.
+A consumer with an end is still replaced.
+
+## Keys that move
+
+| Wait | Before | Now |
+|---|---|---|
+| For the owner's commit | The key stopped when it was revoked. A worker learns that from the answer to a commit, so it waited a whole interval. | It flows until the next commit, which also releases it. |
+| For the new owner's heartbeat | Up to 1 s | The coordinator holds a *watch* per worker, and answers it at a change. |
+
+In `GroupRebalanceTest`, a restart delayed records by 996 ms with every change but the watch, and by less than 500 ms with it. Heartbeats every 250 ms
+were not tried, since they quadruple the requests; the watch adds a quarter.
+
+Exactly equal shares make each change cut every slice. With a tolerance of an eighth, a join or leave among 200 equal slices changes at most 8.
+`StickySlices` gives a new worker the slice of one that has left, so 20 replacements among 16 workers end with 39 intervals and no realignment.
+Reserving a slice for its absent worker, as Kafka's static membership does, was rejected, because its keys would wait for the whole restart.
+
+## A restart loop
+
+A dead HTTP worker stays a member until its processing timeout, so a loop keeps several in the group. Keys passed between them at joins as well as at expiries,
+so a rule for expiries alone was not enough. Names were no evidence either: they need not be unique or stable. `GroupBalancer` uses commits and seniority.
+With a timeout of 10 s, the longest delay fell from over 100 s to 10 s on real processes. Without the rule about stalled workers, the simulated loop has 45 to 48 s, which is its length.
+
+## Expired sessions
+
+The first guesses were a missing backoff of joins, and sessions that are renewed too late. Neither was changed. The causes that tests confirm are these:
+
+| Cause | Fix | Test in `GroupSessionTest` |
+|---|---|---|
+| A broker stops reading a control connection at 256 unanswered requests. 4,800 workers on one client thus need answers within 53 ms. | One connection per 64 workers | `thousandWorkersOfOneClientKeepTheirSessionsWhileAnswersAreSlow` |
+| A heartbeat was repeated after 500 ms on a new connection, and a worker that awaited keys sent five per second. | The timeout follows the last latency, up to 1.5 s. The watch replaces the polling. | `slowAnswersDoNotMultiplyTheHeartbeatsOfAWorkerThatAwaitsKeys` |
+
+## Measurements
+
+Three unpinned brokers, records of 216 bytes, 300 ranges, four clients, and one commit per worker and second. The 32-core machine was shared, at a load average of
+30 to 50, and each figure is one run. The new build also has the brokers' chunk cache, which explains most of the replay's gain. No run had a gap or a repeat.
+
+| | 0.2.0 | `a092903c` |
+|---|---|---|
+| 200 groups of 8 restart a worker every 4 s, at 3,000 records/s: p99 and maximum | 987 ms, 2.8 s | 89 ms, 403 ms |
+| The p99 of an unrelated consumer meanwhile, in two windows | 29 and 80 ms | 28 and 29 ms |
+| 600 groups of 32 at 200 records/s: commit p99 in the last three windows | 893, 336 and 692 ms | 145, 144 and 128 ms |
+| Expired sessions in that run | 0 | 0 |
+| 64 workers replay 648 MB: time and disk reads | 8.8 s, 15 GB | 1.3 s, 0.34 GB |
+| The same with 16 workers | Not run | 3.5 s, 0.79 GB |
+| The same with 1 worker | Not run | 1.4 s, 0.27 GB |
+
+The load average rose during the run with 16 workers, and it was not repeated.
+
+**Groups still fail on brokers without spare CPU.** Three scenarios ran at once on one otherwise idle machine, each with three brokers of one core, in three runs per build.
+The brokers were saturated from the start. `a0a68b40` lacks the second fix of the previous section.
+
+| | 0.2.0's client and read path | `a0a68b40` |
+|---|---|---|
+| `group-restarts.json`: deliveries/s, of the required 1 M | 0.04 M; two runs did not finish | 0.46, 0.47 and 0.57 M |
+| Its plain consumers' p99 | 2.7 s | 78, 75 and 92 ms |
+| 600 groups of 32: expired sessions in 30 s (two runs finished) | 11,753 and 8,699; no recovery | 3,994 and 1,492; the lag fell at the end |
+
+The groups of the first scenario never caught up, and its checker counted 9,000 to 75,000 violations, whose kinds were not recorded. An overloaded repeat had only
+duplicates and an unfinished drain. Duplicates are expected once sessions expire, but were not traced to expiries.
+
+## What remains
+
+- Repeat both scenarios alone on pinned cores, three times per build.
+- At 4,700 commits/s, the control loop had as many profile samples as all delivery loops. Applying the commits was an eighth of it, and most of the rest was forwarding and framing. One request per client and shard would remove much of that.
+- A killed worker that restarts within its session timeout joins beside its old self, and so does not get its slice back.

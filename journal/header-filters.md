@@ -1,0 +1,19 @@
+# Header filters
+
+A service that needed 5% of the events received them all. A filter tests header values for equality, membership or a prefix. These are the decisions in the client and in groups.
+
+| Question | Choice | Why |
+|---|---|---|
+| A broker of the previous release | The client also applies the filter | An error would stop a consumer at each failover in mid-upgrade. The second test hides a broker that sends too much, so the simulator checks the frames. |
+| Does a cursor name its filter? | No | A cursor is a set of positions, and stays valid with any filter. |
+| Does a group? | Yes, from its first worker | A worker with a narrower filter would commit past records that the others need. An old client sends none, and is refused like any other. |
+| Does a reset clear it? | No | The first worker after the reset could then change it by mistake. |
+| `type=` and `a=1,b=2` | Errors | An unset variable, or a second condition in a list of values, would silently skip records. |
+| A malformed header | Meets no condition | Brokers store headers unchecked, and one record must not stop a consumer. |
+| A group's lag | Two probes | Only matching records are lag, but any record can expire the cursor. A token without `consume` gets only the unfiltered probe, since prefixes would reveal header values. |
+
+A condition's values are sorted, and those that a prefix covers are removed. One binary search then decides it, and equal filters have equal bytes.
+
+The simulator derives each record's headers from its ID, and computes the expected result from that ID, without `HeaderFilter`.
+
+No command changes a group's filter. A new group can start after the old one's cursor.
