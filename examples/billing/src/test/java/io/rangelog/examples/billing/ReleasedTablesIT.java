@@ -8,8 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.examples.testing.ExampleFixture;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +42,7 @@ class ReleasedTablesIT {
         new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", clusterDirectory.toString())
             .start();
     assertThat(tar.waitFor()).as("exit code of tar").isZero();
+    copyStateFiles(clusterDirectory);
     String jdbcUrl = POSTGRES.createSchema();
     executeStatement(jdbcUrl, Files.readString(clusterDirectory.resolve("tables.sql")));
     assertThat(queryColumn(jdbcUrl, SELECT_TOTALS)).containsExactly("1000 500500");
@@ -54,5 +60,39 @@ class ReleasedTablesIT {
       }
       assertThat(queryColumn(jdbcUrl, SELECT_TOTALS)).containsExactly("1500 1125750");
     }
+  }
+
+  /** The boot memory of this run would reveal the archive as an old backup in the next one. */
+  @AfterEach
+  void deleteMachineState() throws IOException {
+    try (Stream<Path> files = Files.list(getStateDirectory())) {
+      for (Path file : files.toList()) {
+        String diskId = file.getFileName().toString().replace("disk-", "");
+        try (DirectoryStream<Path> memories =
+            Files.newDirectoryStream(Path.of("/dev/shm"), "rangelog-" + diskId + "-*")) {
+          for (Path memory : memories) {
+            Files.delete(memory);
+          }
+        } catch (NoSuchFileException e) {
+          // Only Linux has boot memory.
+        }
+        Files.delete(file);
+      }
+    }
+  }
+
+  /** Without its state directory, the archive would count as restored on a new machine. */
+  private static void copyStateFiles(Path clusterDirectory) throws IOException {
+    try (Stream<Path> files = Files.walk(clusterDirectory)) {
+      for (Path file : files.filter(path -> path.getParent().endsWith("state/rangelog")).toList()) {
+        Files.copy(file, getStateDirectory().resolve(file.getFileName()));
+      }
+    }
+  }
+
+  private static Path getStateDirectory() throws IOException {
+    Path home = Path.of("target/state").toAbsolutePath();
+    assertThat(System.getenv("XDG_STATE_HOME")).isEqualTo(home.toString());
+    return Files.createDirectories(home.resolve("rangelog"));
   }
 }
