@@ -1,5 +1,7 @@
 # Two backups on new machines rewound a shard without a wait
 
+**Update.** [A restore now needs `cluster restore`](declared-restore.md). A graceful move of a majority without its state directories needs an acceptance too.
+
 An independent model tester found this (`operator3/01`).
 
 **How it showed.** A follower of a shard was killed, and a topic was created. The two other members then started from the runbook's backups on new machines, together with the follower.

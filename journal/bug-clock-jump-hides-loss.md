@@ -1,5 +1,7 @@
 # After a clock jump and an accepted loss, a cursor skipped new records
 
+**Update.** After finalization, [history IDs](declared-restore.md#one-history-id-per-cursor) fix what remained. The test that is described below as expected to fail passes.
+
 An independent model tester found this (`known/K02`).
 
 **How it showed.** A leader's clock jumped an hour ahead, and a consumer read its records. The clock was corrected, and their loss was accepted.

@@ -1,5 +1,8 @@
 # Records that a recovery had discarded returned behind a cursor
 
+**Update.** The open cases are now a limit of the [fault model](../docs/fault-model.md): the record may still return behind a cursor, but within a span that `DATA_LOST` has reported.
+`DiscardedTailTest` and `LossChecker` assert that.
+
 The simulator's loss runs found this (seeds 30010166, 30010440, 30010566 and 30010783 at b338c3d7). **It is fixed for the runbook's
 backups, and open for backups of killed brokers and for an accepted loss.**
 

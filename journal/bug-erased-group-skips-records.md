@@ -1,5 +1,8 @@
 # A group that an accepted loss had erased started again at `latest`
 
+**Update.** [A restore now needs `cluster restore`](declared-restore.md), so the refusal also applies on new machines (`GroupRestoreTest#groupThatIsNewerThanTheBackupNeedsAReset`).
+After finalization, it lasts until [`cluster acknowledge-loss`](declared-restore.md#one-acknowledgement-in-place-of-timers) instead of 7 days.
+
 **Found by** reading, as a remainder of the [rebuild](bug-forgotten-topics.md), which restores no consumer groups.
 
 **How it showed.** A worker with the start `latest` was restarted after its group's shard had been lost. It created the group again, and skipped the surviving records after its last commit without an error.

@@ -1,5 +1,7 @@
 # `merge` took a rebuilt shard's cursor for the earlier one
 
+**Update.** After finalization, [history IDs](declared-restore.md#one-history-id-per-cursor) replace the forks. Cursors of different histories need `resolveCursor` before a merge.
+
 **Found by** a model developer, by reading.
 
 **How it showed.** After an accepted loss had erased 9 or more forks, a new cursor counted as comparable to one from before the loss, and as the earlier of the two. `merge` then lowers its positions, against C11, so records are read again.

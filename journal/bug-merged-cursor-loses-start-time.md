@@ -1,5 +1,7 @@
 # A merged cursor lost the earlier of two future start times
 
+**Update.** With a [declared restore](declared-restore.md), the future start of a version 1 cursor still falls, but its consumer gets `DATA_LOST` first.
+
 An independent model tester found this on real processes. [Timelines](bug-restore-with-earlier-clocks.md) had introduced it.
 
 **How it showed.** Two key slices started one and two hours ahead, and their cursors were merged. After a move of the cluster to new machines,

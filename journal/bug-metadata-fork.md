@@ -1,5 +1,7 @@
 # Restored brokers forked the metadata, and the healing halted the healthy side
 
+**Update.** [A restore now needs `cluster restore`](declared-restore.md), so restored founders no longer lead alone. The test that is described below as expected to fail passes.
+
 An independent model tester found this (`known/K04`, `known/K05`), and the lead L14.
 
 ## Cause

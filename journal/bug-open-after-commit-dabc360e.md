@@ -1,5 +1,7 @@
 # Bugs that were found at commit dabc360e, and are open
 
+**Update.** `LostStateRule` [no longer uses the wall clock](declared-restore.md#one-acknowledgement-in-place-of-timers) after finalization, which fixes the second bug.
+
 Independent model testers showed these on real processes. No fix was tried, and none has an expected-to-fail test.
 
 | Bug | How it showed | Cause, from reading | Possible fix |

@@ -1,5 +1,8 @@
 # A rebuilt topic got an outdated retention, which deleted its surviving records
 
+**Update.** After finalization, the retention of a rebuilt topic waits for [`cluster acknowledge-loss`](declared-restore.md#one-acknowledgement-in-place-of-timers). That is the option rejected below, with a command that ends it.
+The test that is described below as expected to fail passes.
+
 An independent model tester found this (`03-rebuild-reverts-raised-retention`).
 
 **How it showed.** A topic's retention was raised from 30 s to 30 days. Its shard and its open stream were then destroyed. The [rebuild](bug-forgotten-topics.md)

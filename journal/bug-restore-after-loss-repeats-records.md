@@ -1,5 +1,7 @@
 # A restore from before a loss lowered cursors to a fork that the loss had forgotten
 
+**Update.** After finalization, [history IDs](declared-restore.md#one-history-id-per-cursor) replace the forks. A cursor or store from after a loss that the restore has erased gets `CURSOR_DIVERGED` (`ForgottenForkTest`).
+
 A model found this by reading, while it fixed [a related bug](bug-stale-worker-rewinds-group.md).
 
 **How it showed.** In the simulator, a cluster with one fork, F, was backed up. The topic's shard was then lost and rebuilt, and a group with a store read on.

@@ -1,5 +1,8 @@
 # After a restore with earlier clocks, cursors skipped records and generations fell
 
+**Update.** After finalization, [history IDs](declared-restore.md#one-history-id-per-cursor) replace the forks. A cursor from between two restores gets `CURSOR_DIVERGED` (`TopicHistoryRestoreTest`).
+The test of generations that is described below as expected to fail passes with a [declared restore](declared-restore.md).
+
 This was left open by the fixes of [stream IDs](bug-reused-stream-ids.md) and [generations](bug-generations-reused-after-restore.md), whose bugs
 independent model testers found.
 

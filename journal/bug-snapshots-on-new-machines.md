@@ -1,5 +1,7 @@
 # Snapshots of running brokers lost records silently on new machines
 
+**Update.** [A restore now needs `cluster restore`](declared-restore.md), also on new machines. The rule below that let a whole cluster continue without a command is gone.
+
 An independent model tester found this (`operator/snapshots-on-new-machines-lose-records-silently`).
 
 **How it showed.** Three of four brokers were restored on new machines, from snapshots that were taken while they ran. Later acknowledged

@@ -79,3 +79,18 @@ that they lack is new. The leader therefore opens the keys at once, and rejects 
 - The Open stays pending during the replay. That needs no new metadata, and a failover or a further loss still leads to a complete rebuild. But those ranges cannot split or
   move meanwhile, and a new leader starts the replay again. Both need the replay's progress in the coverage, and a change that marks a scope rebuilt apart from its Open.
 - I first held only the resending producer's records. That gained nothing: a client probes a rejected interval with its oldest record, so its other producers waited anyway.
+
+## Runs
+
+| Code | Loss seeds | Failures |
+|---|---|---|
+| With `cluster restore` | 120 from 30,400,001 | None |
+| With history IDs | 250 from 30,410,001 | None |
+| With acknowledgements, and with retention, partitions, clock steps and repeated restores in the runs | 700 from 31,000,001 | 31000346, at commit `3903c918` |
+
+Seed 31000346 is open. All replicas of a stream were destroyed at 8.8 s, its retention ended at 23.4 s, and the acceptance was complete at 25.3 s. A later resend of one of its
+records got `DUPLICATE`. That is correct if retention removed the stream before the acceptance, which the trace suggests but does not prove. `LossChecker.wasRemovedBefore` compares
+the expiry with the time of the destruction.
+
+On real processes, the schedules `cluster_restore`, `return_to_smaller_cluster`, `backup_before_growth` and `expired_retries_after_loss` pass. How the duration of a restore grows
+with the stored bytes has not been measured.
