@@ -64,6 +64,15 @@ runs shared a 32-core machine with builds and other tests, whose load average ex
 | 0.2.0 | 2,514,037 | 1,274, 1,357, 2,019 | None | 0.62 s | 1.32 s |
 | Commit 6258e2d4 | 1,929,639 | 671, 753, 1,371 | None | 2.03 s | 1.91 s |
 
+Two more runs, at commit 8a0cf9fc, ran side by side on an otherwise idle 32-core AMD EPYC machine:
+
+| Clients | Stored records | Splits, merges, handoffs | Violations | Longest delivery in planned steps | During faults |
+|---|---|---|---|---|---|
+| 0.2.0 | 1,348,935 | 763, 852, 1,650 | None | 1.11 s | 1.26 s |
+| That commit | 1,349,447 | 852, 941, 1,603 | None | 0.47 s | 1.06 s |
+
+The first misses the target of 1 s by one measured record, during the upgrade of a whole rack. Its cause is not established.
+
 An earlier run was void, because its workload ended before its steps. The schedule now drains a rack's brokers concurrently.
 `stale_survivor`, `two_replaced_disks` and `retries_after_losses` each passed once with some brokers on 0.2.0.
 
