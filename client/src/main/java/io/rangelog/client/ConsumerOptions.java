@@ -1,7 +1,6 @@
 package io.rangelog.client;
 
 import com.google.protobuf.ByteString;
-import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.Limits;
 import java.time.Instant;
 import java.util.Objects;

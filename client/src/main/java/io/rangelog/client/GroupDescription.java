@@ -1,6 +1,5 @@
 package io.rangelog.client;
 
-import io.rangelog.protocol.HeaderFilter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

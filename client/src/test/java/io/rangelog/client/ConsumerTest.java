@@ -13,7 +13,6 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
-import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.RecordView;

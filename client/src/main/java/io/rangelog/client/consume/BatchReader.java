@@ -53,7 +53,7 @@ final class BatchReader {
 
   BatchReader(PrefetchQueue queue, ResolvedStart start, ConsumerOptions options) {
     ByteString key = options.key();
-    this.filter = options.filter();
+    this.filter = HeaderFilter.parseConditions(options.filter().formatConditions());
     this.key = key == null ? null : key.toByteArray();
     this.queue = queue;
     this.endLine = findComparableEndLine(start);

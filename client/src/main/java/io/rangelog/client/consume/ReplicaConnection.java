@@ -77,7 +77,7 @@ final class ReplicaConnection implements ConnectionHandler {
       LagMeter lagMeter,
       Listener listener) {
     this.lagMeter = lagMeter;
-    this.filter = options.filter();
+    this.filter = HeaderFilter.parseConditions(options.filter().formatConditions());
     this.context = context;
     this.address = address;
     this.listener = listener;

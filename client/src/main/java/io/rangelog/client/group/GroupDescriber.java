@@ -4,10 +4,10 @@ import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.GroupDescription.Lag;
+import io.rangelog.client.HeaderFilter;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.group.LagProbe.Measurement;
 import io.rangelog.client.group.LagProbe.TopicEnd;
-import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
@@ -89,7 +89,7 @@ final class GroupDescriber {
                     end.isEmpty()
                         ? upperBound
                         : probeLag(
-                            HeaderFilter.fromProto(summary.getFilter()),
+                            toFilter(summary),
                             end.get(),
                             filter ->
                                 new LagProbe(
@@ -190,7 +190,7 @@ final class GroupDescriber {
                         computeCursorAge(worker, measurement.unreadLine(), nowNanos)))
             .toList(),
         measurement.lag(),
-        HeaderFilter.fromProto(summary.getFilter()));
+        toFilter(summary));
   }
 
   private Duration computeCursorAge(
@@ -199,6 +199,11 @@ final class GroupDescriber {
     return line.isEmpty()
         ? Duration.ZERO
         : LagProbe.computeAge(PositionLines.findMinPosition(line), nowNanos, topic.getSettings());
+  }
+
+  private static HeaderFilter toFilter(GroupSummary summary) {
+    return HeaderFilter.parseConditions(
+        io.rangelog.protocol.HeaderFilter.fromProto(summary.getFilter()).formatConditions());
   }
 
   private static IntervalSet toSlice(GroupSummary.Worker worker) {

@@ -9,6 +9,7 @@ import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
@@ -95,8 +96,10 @@ final class GroupSession implements Ticker.Listener {
                 options.start() instanceof StartPosition.Latest
                     || options.start() instanceof StartPosition.AtTime)
             .setStartCursor(startCursor);
-    if (!options.consumerOptions().filter().matchesAll()) {
-      join.setFilter(options.consumerOptions().filter().toProto());
+    HeaderFilter filter =
+        HeaderFilter.parseConditions(options.consumerOptions().filter().formatConditions());
+    if (!filter.matchesAll()) {
+      join.setFilter(filter.toProto());
     }
     Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Header;
+import io.rangelog.client.HeaderFilter;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.examples.testing.ExampleFixture;
-import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.rangelog.simulator.history;
 
-import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.client.HeaderFilter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -27,7 +27,8 @@ public enum ReadFilter {
     this.headerFilter = HeaderFilter.parseConditions(List.of(conditions));
   }
 
-  public static ReadFilter fromHeaderFilter(HeaderFilter filter) {
+  public static ReadFilter fromConditions(List<String> conditions) {
+    HeaderFilter filter = HeaderFilter.parseConditions(conditions);
     return Arrays.stream(values())
         .filter(each -> each.headerFilter.equals(filter))
         .findFirst()

@@ -163,7 +163,9 @@ public final class ClientFrameObserver implements FrameObserver {
         .filtersBySessionId
         .computeIfAbsent(
             getSessionId(frame),
-            _ -> ReadFilter.fromHeaderFilter(HeaderFilter.fromProto(subscribe.getFilter())));
+            _ ->
+                ReadFilter.fromConditions(
+                    HeaderFilter.fromProto(subscribe.getFilter()).formatConditions()));
     getSubscribedStreamIds(frame).add(subscribe.getStreamId());
     for (IntervalPosition entry : subscribe.getPositionsList()) {
       getSubscriptions(frame)
