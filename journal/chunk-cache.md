@@ -70,4 +70,4 @@ in the runs above. The catch-up runs alternated.
 - A redirect makes a second replica read the same bytes. That probably explains the group replay's 2.3.
 - Saturation means busy delivery threads. A full network interface is not detected.
 - The limit of 786,432 subscribed intervals per broker is unchanged. By arithmetic, 600 groups of 32 workers fit on three evenly loaded brokers with up to 60 intervals per worker. That was not run.
-- `group-restarts.json` fell behind from its start in two runs, before the client's changes to groups, and ended with over 20,000 violations of unrecorded kinds. A fifth of it drained with none.
+- `group-restarts.json` fell behind from its start in two runs, before the client's changes to groups, and ended with over 20,000 violations of unrecorded kinds. A fifth of it drained with none. The likely cause is [the checker](measuring-lag.md).

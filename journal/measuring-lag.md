@@ -14,5 +14,9 @@ A run whose consumers end behind says `LAGGING`, and still exits with 0, because
 A group's workers share one checker, since keys move between them. A group may repeat records after a refused commit, and the repeat can arrive before
 the refusal. The checker therefore counts repeats, and fails at the end if they exceed the records that refused commits covered.
 
+The first version counted only commits that returned false. On overloaded brokers, `group-restarts.json` then reported 9,000 to 75,000 violations. A worker's `close`
+gives up after its session timeout, and *fails* its last commit instead. With 100 groups and a majority paused for 5 s, one run had 37,609 unexplained repeats of 37,983. Once failed
+commits counted too, the next run had 54,342 repeats and no violation. The bound is a count per group, so it does not prove that each repeated record is one of those.
+
 A filtered service must be checked for gaps without a bit per record that it does not receive. The header's value is therefore a function of the key, and each value
 has its own sequence numbers. Filters on headers that change from record to record of one key are left to the simulator.

@@ -87,7 +87,9 @@ final class RangelogGroupConsumer implements DriverConsumer {
                 (isStored, failure) -> {
                   if (failure != null) {
                     commitFailure = failure;
-                  } else if (!isStored) {
+                  }
+                  // A close fails the commits that the cluster has not answered in time.
+                  if (failure != null || !isStored) {
                     member.refusedCommitListener().accept(recordCount);
                   }
                 });
