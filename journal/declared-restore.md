@@ -58,6 +58,9 @@ The tests are `TopicHistoryRestoreTest` and `LossAfterClockJumpTest`.
 - The cost: a restore from before an earlier loss used to be exact if the clocks were right, and now refuses the cursors from after that loss.
 
 `Timeline`'s forks remain for clusters that are not finalized, and can go with support for 0.2.0.
+A declared restore adds a fork with a position and one for its loss, so the fallback to the last fork lowered nothing. My first fix changed a replicated command without a gate, and
+reverting it made consumers skip records (`TimelineRestoreTest#abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution`). Clients now use the fork with the position, and commits
+keep the released rule (`Timeline.ForkFallback`).
 
 ## One acknowledgement in place of timers
 

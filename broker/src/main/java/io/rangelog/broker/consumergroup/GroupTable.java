@@ -270,9 +270,11 @@ final class GroupTable {
         isSuperseded(group.timeline, cursor.timeline(), heartbeat)
             ? group.timeline.advanceTo(cursor.timeline())
             : group.timeline;
-    IntervalMap<Long> line = timeline.rebaseLine(group.line, group.timeline);
+    Timeline.ForkFallback fallback = Timeline.ForkFallback.LAST_FORK;
+    IntervalMap<Long> line = timeline.rebaseLine(group.line, group.timeline, fallback);
     IntervalMap<Long> committed =
-        PositionLines.restrictLine(cursor.rebaseOnto(timeline).positions(), worker.ownedKeys());
+        PositionLines.restrictLine(
+            cursor.rebaseOnto(timeline, fallback).positions(), worker.ownedKeys());
     if (heartbeat.getCursorSequence() == 0) {
       return setLines(group, timeline, PositionLines.mergeLines(line, committed), null);
     }
@@ -285,7 +287,7 @@ final class GroupTable {
         group,
         timeline,
         PositionLines.overlayLine(line, committed),
-        timeline.rebaseLine(group.getStartLine(), group.timeline));
+        timeline.rebaseLine(group.getStartLine(), group.timeline, fallback));
   }
 
   /**

@@ -35,6 +35,15 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
     public static final long LOSS_POSITION = Long.MAX_VALUE;
   }
 
+  /** Selects the fork to which a line falls if the fork between two timelines is unknown. */
+  public enum ForkFallback {
+    /** A restore adds two forks with one ID, of which the first has the position. */
+    LAST_RESTORE,
+
+    /** The rule of release 0.2.0. Replicated commands need it to apply alike on all members. */
+    LAST_FORK
+  }
+
   public Timeline {
     if (forks.size() != Math.min(forkCount, MAX_LISTED_FORK_COUNT)) {
       throw new IllegalArgumentException(forks.size() + " forks for a forkCount of " + forkCount);
@@ -149,6 +158,11 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
    * not share fall to the fork or the cut between them. {@code source} must not diverge.
    */
   public IntervalMap<Long> rebaseLine(IntervalMap<Long> line, Timeline source) {
+    return rebaseLine(line, source, ForkFallback.LAST_RESTORE);
+  }
+
+  public IntervalMap<Long> rebaseLine(
+      IntervalMap<Long> line, Timeline source, ForkFallback fallback) {
     if (isPrefixOf(source) || line.isEmpty()) {
       return line;
     }
@@ -158,7 +172,7 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
     if (hasHistoryId()) {
       return history.applyCuts(withHistory(TopicHistory.INITIAL).rebaseLine(line, source), 0);
     }
-    long forkPosition = findForkFrom(source).position();
+    long forkPosition = findForkFrom(source, fallback).position();
     IntervalMap<Long> rebased = new IntervalMap<>(line);
     rebased.put(line.findIntervals(position -> position > forkPosition), forkPosition);
     return rebased;
@@ -178,7 +192,7 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
    * listed, that is a later one, so no position falls too far. For the same reason it is the last
    * one if {@code source} may only have forgotten the others at a loss.
    */
-  private Fork findForkFrom(Timeline source) {
+  private Fork findForkFrom(Timeline source, ForkFallback fallback) {
     long forkNumber = forkCount - forks.size();
     for (Fork fork : forks) {
       Fork sourceFork = source.findFork(++forkNumber);
@@ -188,10 +202,17 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
       if (sourceFork != null && !sourceFork.equals(fork)) {
         boolean mayBeForgotten =
             fork.position() != Fork.LOSS_POSITION && source.hasLossUnknownTo(this);
-        return mayBeForgotten ? getLastFork() : fork;
+        return mayBeForgotten ? findFallbackFork(fallback) : fork;
       }
     }
-    return getLastFork();
+    return findFallbackFork(fallback);
+  }
+
+  private Fork findFallbackFork(ForkFallback fallback) {
+    Fork last = getLastFork();
+    return fallback == ForkFallback.LAST_FORK
+        ? last
+        : forks.stream().filter(fork -> fork.id() == last.id()).findFirst().orElseThrow();
   }
 
   private Fork getLastFork() {

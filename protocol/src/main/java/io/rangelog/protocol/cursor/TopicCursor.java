@@ -86,11 +86,15 @@ public record TopicCursor(
    * if it is later or diverges.
    */
   public TopicCursor rebaseOnto(Timeline target) {
+    return rebaseOnto(target, Timeline.ForkFallback.LAST_RESTORE);
+  }
+
+  public TopicCursor rebaseOnto(Timeline target, Timeline.ForkFallback fallback) {
     boolean usesHistoryIds = target.hasHistoryId() || timeline.hasHistoryId();
     if (usesHistoryIds ? timeline.divergesFrom(target) : target.isPrefixOf(timeline)) {
       return this;
     }
-    IntervalMap<Long> rebased = new IntervalMap<>(target.rebaseLine(positions, timeline));
+    IntervalMap<Long> rebased = new IntervalMap<>(target.rebaseLine(positions, timeline, fallback));
     Set<Long> times = Set.copyOf(timePositions);
     positions.getEntries().stream()
         .filter(entry -> times.contains(entry.value()))
