@@ -37,9 +37,8 @@ record LossChecker(
   /** Checks the topic's {@code records}, and returns how many of them were lost or dropped. */
   int checkRecords(List<SentRecord> records) {
     for (ReadLog read : runningReads) {
-      // One incident gives a topic a history ID, and only a later one can erase that.
-      if (read.hasDiverged() && incidents.size() < 2) {
-        throw new Violation(Property.P3, "%s got CURSOR_DIVERGED after one incident", read);
+      if (read.hasDiverged() && !mayHaveErasedHistoryId()) {
+        throw new Violation(Property.P3, "%s got CURSOR_DIVERGED, but no history ID was erased", read);
       }
       for (ReadLog.Delivery delivery : finalRead.getDeliveries()) {
         if (isSkipped(read, delivery)) {
@@ -59,6 +58,26 @@ record LossChecker(
       missingCount += checkRecord(record) ? 1 : 0;
     }
     return missingCount;
+  }
+
+  /**
+   * A restore or an accepted loss creates a history ID. Only a later accepted loss, or the restore
+   * of an earlier backup, can erase it.
+   */
+  private boolean mayHaveErasedHistoryId() {
+    Incident previous = null;
+    for (Incident incident : incidents) {
+      if (incident instanceof Incident.DiskLoss loss && !loss.isAccepted()) {
+        continue;
+      }
+      if (previous != null
+          && !(incident instanceof Incident.ClusterRestore restore
+              && restore.backupNanos() > previous.getEndNanos())) {
+        return true;
+      }
+      previous = incident;
+    }
+    return false;
   }
 
   private boolean isSkipped(ReadLog read, ReadLog.Delivery delivery) {

@@ -145,7 +145,7 @@ public final class LossSimulation {
   private void checkTopic(HistoryTopic topic, List<ReadLog> runningReads) {
     ReadLog finalRead = new ReadLog(topic, "the final read", /* atLeastOnce= */ false);
     if (options.usesClockSteps()) {
-      finalRead.allowReusedPositions();
+      finalRead.allowReusedPositions(scheduler::getNowNanos);
     }
     waitUntil(finalRead.toString(), workload.startFinalRead(finalRead)::isFinished);
     LossChecker checker =

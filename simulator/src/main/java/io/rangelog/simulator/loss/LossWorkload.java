@@ -176,7 +176,7 @@ final class LossWorkload {
       }
     }
     if (options.usesClockSteps()) {
-      reads.forEach(ReadLog::allowReusedPositions);
+      reads.forEach(read -> read.allowReusedPositions(adminSession.scheduler()::getNowNanos));
     }
     if (random.nextBoolean()) {
       scheduleOperation(topic, Draws.drawNanos(random, 2_000, 30_000));

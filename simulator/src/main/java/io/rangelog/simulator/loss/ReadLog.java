@@ -1,5 +1,6 @@
 package io.rangelog.simulator.loss;
 
+import java.util.function.LongSupplier;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
@@ -33,8 +34,12 @@ final class ReadLog {
   private record LossReport(
       IntervalMap<Long> reportedStarts,
       IntervalMap<Long> startPositions,
-      IntervalMap<Long> endPositions) {
-    boolean covers(long keyHash, long position, boolean ignoresEnd) {
+      IntervalMap<Long> endPositions,
+      long reportNanos) {
+    boolean covers(StoredRecord stored, boolean mayReusePositions) {
+      long keyHash = stored.record().getKeyHash();
+      long position = stored.position();
+      boolean ignoresEnd = mayReusePositions && stored.appendNanos() < reportNanos;
       Long start = reportedStarts.get(keyHash);
       Long end = endPositions.get(keyHash);
       return end != null && (ignoresEnd || position <= end) && (start == null || start < position);
@@ -54,6 +59,7 @@ final class ReadLog {
   private final Set<SentRecord> records = new HashSet<>();
   private final Map<String, Long> lastPositionsByKey = new HashMap<>();
   private final List<LossReport> reports = new ArrayList<>();
+  private LongSupplier clock = () -> 0;
   private boolean topicMissing;
   private boolean diverged;
   private boolean expired;
@@ -94,7 +100,7 @@ final class ReadLog {
 
   /** A key that is missing from {@code startPositions} has an unknown start. */
   void addLossReport(IntervalMap<Long> startPositions, IntervalMap<Long> endPositions) {
-    addReport(new LossReport(startPositions, startPositions, endPositions));
+    addReport(new LossReport(startPositions, startPositions, endPositions, clock.getAsLong()));
   }
 
   /** Logs the {@code error} of a consumer at {@code cursor}. */
@@ -103,7 +109,7 @@ final class ReadLog {
         new LossReport(
             ReportedLosses.computeStartPositions(error, cursor),
             decodePositions(cursor),
-            decodePositions(error.getResumeCursor())));
+            decodePositions(error.getResumeCursor()), clock.getAsLong()));
   }
 
   static IntervalMap<Long> decodePositions(Cursor cursor) {
@@ -132,8 +138,10 @@ final class ReadLog {
 
   /**
    * If most clocks step back, a loss may end below its records, and new ones get their positions.
+   * A report then also covers the records above its end that precede it by {@code simulatedClock}.
    */
-  void allowReusedPositions() {
+  void allowReusedPositions(LongSupplier simulatedClock) {
+    clock = simulatedClock;
     mayReusePositions = true;
   }
 
@@ -171,7 +179,7 @@ final class ReadLog {
             .anyMatch(
                 report ->
                     report.covers(
-                        stored.record().getKeyHash(), stored.position(), mayReusePositions));
+                        stored, mayReusePositions));
   }
 
   /** Returns whether a report for the key of {@code stored} starts at or above its position. */
@@ -189,7 +197,7 @@ final class ReadLog {
         .anyMatch(
             report ->
                 report.liesAbove(keyHash, stored.position())
-                    && report.covers(keyHash, stored.position(), mayReusePositions));
+                    && report.covers(stored, mayReusePositions));
   }
 
   boolean hasReceived(StoredRecord stored) {

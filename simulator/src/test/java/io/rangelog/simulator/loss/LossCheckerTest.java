@@ -3,6 +3,8 @@ package io.rangelog.simulator.loss;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.simulator.history.History;
@@ -92,6 +94,32 @@ class LossCheckerTest {
   void detectsADroppedRecordFromBeforeTheBackup() {
     incidents.add(new Incident.ClusterRestore(11, 20, /* graceful= */ true, Map.of()));
     assertViolation("no restore dropped it");
+  }
+
+  @Test
+  void acceptsADivergedCursorOnlyAfterAnIncidentThatCanEraseAHistoryId() {
+    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    runningRead.addFinalError(new RangelogException(ErrorCode.CURSOR_DIVERGED, "unknown ID"));
+    addLoss(/* survivingPosition= */ 100);
+    incidents.add(new Incident.ClusterRestore(30, 40, /* graceful= */ true, Map.of()));
+    incidents.add(new Incident.ClusterRestore(50, 60, /* graceful= */ true, Map.of()));
+    assertViolation("no history ID was erased");
+
+    incidents.add(new Incident.ClusterRestore(50, 70, /* graceful= */ true, Map.of()));
+    assertThat(checkRecords()).isZero();
+  }
+
+  @Test
+  void reportCoversNoLaterRecordAboveItsEndInARunWithClockSteps() {
+    List.of(finalRead, runningRead).forEach(read -> read.allowReusedPositions(() -> nowNanos));
+    addLoss(/* survivingPosition= */ 99).markAccepted();
+    nowNanos = 5;
+    reportLoss(0, 50, finalRead, runningRead);
+    assertViolation("no DATA_LOST covered it");
+
+    nowNanos = 30;
+    reportLoss(50, 60, finalRead, runningRead);
+    assertThat(checkRecords()).isOne();
   }
 
   @Test

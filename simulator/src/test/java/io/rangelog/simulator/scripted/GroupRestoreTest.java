@@ -484,7 +484,7 @@ class GroupRestoreTest {
 
   private void processRecords(Worker worker) {
     for (int count = 0; count < 50; count++) {
-      commitToStore(worker, ResumingConsumer.pollPastLosses(worker.consumer()));
+      commitToStore(worker, cluster.pollPastRestores(worker.consumer()));
       cluster.runFor(Duration.ofMillis(100));
     }
   }

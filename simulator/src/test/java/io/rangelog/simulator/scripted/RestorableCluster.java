@@ -2,6 +2,11 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.DataLostException;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import java.util.HashMap;
+import java.util.Map;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.client.Admin;
@@ -37,8 +42,10 @@ final class RestorableCluster {
           .limit(BROKER_COUNT)
           .toList();
   private final List<SimulatedProcess> processes = new ArrayList<>();
+  private final Map<GroupConsumer, Integer> lossCountsByWorker = new HashMap<>();
   private Duration clockOffset = Duration.ZERO;
   private int clientCount;
+  private int restoreCount;
   private boolean replacesMachines;
   private boolean runsPreviousRelease;
 
@@ -93,6 +100,18 @@ final class RestorableCluster {
     };
   }
 
+  /** Returns the next batch of {@code worker}, which may get one {@code DATA_LOST} per restore. */
+  GroupBatch pollPastRestores(GroupConsumer worker) {
+    try {
+      return worker.pollNow();
+    } catch (DataLostException _) {
+      assertThat(lossCountsByWorker.merge(worker, 1, Integer::sum))
+          .as("the DATA_LOST count of one worker")
+          .isLessThanOrEqualTo(restoreCount);
+      return worker.pollNow();
+    }
+  }
+
   void runFor(Duration duration) {
     scheduler.runFor(duration.toNanos());
   }
@@ -113,6 +132,7 @@ final class RestorableCluster {
     Admin admin = createClient().getSession().client().getAdmin();
     if (declaresRestore) {
       await(admin.restoreClusterAsync());
+      restoreCount++;
     }
     await(admin.listTopicsAsync());
   }

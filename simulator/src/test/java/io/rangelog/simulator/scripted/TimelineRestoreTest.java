@@ -169,7 +169,9 @@ class TimelineRestoreTest {
     restartCluster(1);
     produceRecords("early");
 
-    assertThat(readToEnd(Cursor.parse(CursorCodec.encode(version1)))).startsWith(DATA_LOST);
+    assertThat(readToEnd(Cursor.parse(CursorCodec.encode(version1))))
+        .startsWith(DATA_LOST)
+        .containsExactlyInAnyOrderElementsOf(listValues(1, "early"));
   }
 
   @ParameterizedTest
@@ -292,7 +294,7 @@ class TimelineRestoreTest {
 
   private void processRecords(GroupConsumer worker, boolean usesStore) {
     for (int count = 0; count < 80; count++) {
-      GroupBatch batch = ResumingConsumer.pollPastLosses(worker);
+      GroupBatch batch = cluster.pollPastRestores(worker);
       Runnable writer = () -> batch.forEach(record -> output.add(decodeValue(record)));
       if (usesStore) {
         worker.commit(
