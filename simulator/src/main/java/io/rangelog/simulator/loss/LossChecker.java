@@ -215,7 +215,7 @@ record LossChecker(
                   case Incident.ClusterRestore restore ->
                       restore.mayDrop(stored) && stored.appendNanos() > restore.backupNanos();
                   case Incident.DiskLoss loss ->
-                      loss.hasDestroyed(stored) && !mayHaveExpired(stored, loss.getNanos());
+                      loss.hasDestroyed(stored) && !ledger.wasReleased(stored) && !mayHaveExpired(stored, loss.getNanos());
                 });
   }
 
