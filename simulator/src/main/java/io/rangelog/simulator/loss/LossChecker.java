@@ -38,7 +38,8 @@ record LossChecker(
   int checkRecords(List<SentRecord> records) {
     for (ReadLog read : runningReads) {
       if (read.hasDiverged() && !mayHaveErasedHistoryId()) {
-        throw new Violation(Property.P3, "%s got CURSOR_DIVERGED, but no history ID was erased", read);
+        throw new Violation(
+            Property.P3, "%s got CURSOR_DIVERGED, but no history ID was erased", read);
       }
       for (ReadLog.Delivery delivery : finalRead.getDeliveries()) {
         if (isSkipped(read, delivery)) {
@@ -215,7 +216,9 @@ record LossChecker(
                   case Incident.ClusterRestore restore ->
                       restore.mayDrop(stored) && stored.appendNanos() > restore.backupNanos();
                   case Incident.DiskLoss loss ->
-                      loss.hasDestroyed(stored) && !ledger.wasReleased(stored) && !mayHaveExpired(stored, loss.getNanos());
+                      loss.hasDestroyed(stored)
+                          && !ledger.wasReleased(stored)
+                          && !mayHaveExpired(stored, loss.getNanos());
                 });
   }
 

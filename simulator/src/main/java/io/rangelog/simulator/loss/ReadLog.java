@@ -1,6 +1,5 @@
 package io.rangelog.simulator.loss;
 
-import java.util.function.LongSupplier;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** The records and the reports of loss that one application received, starting from earliest. */
 final class ReadLog {
@@ -109,7 +109,8 @@ final class ReadLog {
         new LossReport(
             ReportedLosses.computeStartPositions(error, cursor),
             decodePositions(cursor),
-            decodePositions(error.getResumeCursor()), clock.getAsLong()));
+            decodePositions(error.getResumeCursor()),
+            clock.getAsLong()));
   }
 
   static IntervalMap<Long> decodePositions(Cursor cursor) {
@@ -137,8 +138,8 @@ final class ReadLog {
   }
 
   /**
-   * If most clocks step back, a loss may end below its records, and new ones get their positions.
-   * A report then also covers the records above its end that precede it by {@code simulatedClock}.
+   * If most clocks step back, a loss may end below its records, and new ones get their positions. A
+   * report then also covers the records above its end that precede it by {@code simulatedClock}.
    */
   void allowReusedPositions(LongSupplier simulatedClock) {
     clock = simulatedClock;
@@ -175,11 +176,7 @@ final class ReadLog {
     return topicMissing
         || diverged
         || expired
-        || reports.stream()
-            .anyMatch(
-                report ->
-                    report.covers(
-                        stored, mayReusePositions));
+        || reports.stream().anyMatch(report -> report.covers(stored, mayReusePositions));
   }
 
   /** Returns whether a report for the key of {@code stored} starts at or above its position. */

@@ -2,15 +2,13 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.client.DataLostException;
-import io.rangelog.client.GroupBatch;
-import io.rangelog.client.GroupConsumer;
-import java.util.HashMap;
-import java.util.Map;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.DataLostException;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
@@ -21,7 +19,9 @@ import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 

@@ -1,0 +1,94 @@
+# Review of the tests that release 0.3.0 changed
+
+No test may be loosened to get a pass. This record is model-reviewed: a model that wrote none of the changes read every modification and deletion of an existing test,
+checker, workload, audit schedule, case and mutation from commit `d3357f26` to **`0b6dbaa8`**. The verdicts come from reading, unless a run is named.
+New test files were read only where they replace a deleted one. No mutation, audit schedule or test with real processes was run, and the binary fixtures were not opened.
+
+## A product bug
+
+`TimelineRestoreTest#abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution` failed at `a092903c` (seed 1), before finalization only. A cursor is taken after one restore, and a
+backup from before that restore is then restored with earlier clocks. A consumer from that cursor skipped all 16 new records, and got no `DATA_LOST`. Each restore adds a fork with
+`LOSS_POSITION`, and from `145e5bd5` on `Timeline.findForkFrom` chose that one, which lowers no position. The test was left unchanged.
+
+## Weaker, and tightened
+
+| File | What it let pass | Now |
+|---|---|---|
+| `GroupRestoreTest`, `TimelineRestoreTest` | Workers ignored any number of `DATA_LOST` errors, also in tests without a restore. | While it processes records, a worker may get one per restore. |
+| `TimelineRestoreTest#futureStartOfAnEarlierRelease...` | Anything after the first error | The exact values |
+| `LossChecker` | `CURSOR_DIVERGED` after any two incidents | One incident must be able to create a history ID, and a later one to erase it. |
+| `ReadLog` | With clock steps, one report covered all later losses of its keys. | Its end is ignored only for records from before the report. |
+| `ClientHost` | All simulated clients had the longer handshake timeouts of TLS. | Commit `ebc472fe` undid that. |
+
+With these changes, `GroupRestoreTest`, `LossCheckerTest`, `LossSimulationTest` and the other 33 cases of `TimelineRestoreTest` passed. So did 29 loss seeds from 31,000,011, of which
+11 had clock steps and 4 had diverged cursors.
+
+One rule was wrong, and was corrected after those runs. `LossChecker.wasRemovedBefore` counted a record as destroyed although it had been released to the archive, so seed 38000017 failed
+on a correct `DUPLICATE`. The record must still have expired, with no uninformed reader. That seed now passes.
+
+## What stays weaker
+
+- **`AvailabilityChecker`** (`f41dc478`) excuses a refusal of a healthy key when the span budget is exhausted. The manual documents the refusal, but it is an exception to "other ranges keep serving".
+  The refusal may also come after any delay, and behind a send to the same key.
+- **`SavedState`** skips its merge whenever history IDs differ, also without a loss. **`StreamModel`** takes any stream without replicas for an archived one.
+  Narrower conditions for these two and for `AvailabilityChecker` were left out, because `SimulationTest` was not run to its end with them.
+- **`Reader` and `SliceWorker`** (`f41dc478`) accept a documented refusal of a start by time after any clock steps above 1 s, without proof that a leader's clock was behind.
+- **`ReadLog`, `LossChecker`, `RejoiningWorker`, `ResumingReader` and `RetryingWriter`.** `CURSOR_DIVERGED` is judged by the run's incidents, not by the topic's. With a short retention, any `CURSOR_EXPIRED` or
+  `STALE_SEQUENCE` passes. With clock steps, a report resets the check of order and repeats. Only seeds from 31,000,000 have those two conditions.
+- **`FaultKind`, `ConfigDraws` and `ReaderStyle`** have new draws, so a seed that once showed a bug now runs another schedule. Some readers have filters, and check fewer records.
+- **`FormatChecker`** is new, and says that its discardable fields affect no answer. Eight can, although each leads back to the behaviour of 0.2.0:
+  without `needs_current_timeline` a deposed coordinator may return an outdated timeline, and without `only_lags` an old coordinator truncates under an earlier acceptance.
+  `predecessors` changes an error code, `advisories` the health, and `DiskWait`'s `disks`, `minority` and `needs_restore` the proposed command, as does the shard's `needs_restore`.
+  Of the other nine, `lost_runs` and `history_id` were traced in the code, and the rest judged by their definitions. It inspects no fields of responses to clients, or of produce frames.
+- **`MemoryBudgetSumTest`** became `MemoryBudgetsTest`. That sums the product's own rows, starts no JVM, no longer asserts the limit on topics, and omits the archive's 400 MiB, which by their author's estimate
+  would break its bound of 80%.
+- **`SmallRequestReserveTest`, `SendBudgetTest`, `HeapSharingTest` and `RetainedBodiesTest`** went with their classes. `ProduceBudgetTest` is stricter about stalled owners. It lacks the expected failure for a body of 2 MiB in a
+  small heap, which can still be refused, and a waiting request is now refused instead.
+- **`GroupRestoreTest#workerOfAnAbandonedHistory...`** runs only before finalization, with clocks 100 years ahead.
+- **`SliceLayoutTest#leaveMovesOnly...`** allows an imbalance of 12.6% instead of 0.1%. The manual promises an eighth.
+- **`RandomRestoreTest`** moves one disk between backup and restore, although any minority could move.
+- **`DeliveryChecker`** bounds a group's repeats by their count, not by their identity. Plain consumers are checked as before.
+- **Mutations.** `loss-run-damaged-shard-majority` now makes the same change as `raft-damaged-majority-needs-acceptance`, and `loss-run-rolled-back-replicas` the same as `recovery-counts-forgotten-incarnations`.
+
+## Changed because the specified behaviour changed
+
+| Specification | Files |
+|---|---|
+| [A restore is declared, and is an accepted loss](declared-restore.md) | `AbandonedHistoryTest`, `OldDiskTest`, `RestoreTest`, the broker's `TestCluster`, `RestorableCluster`, `CursorRestoreTest`, `RolledBackReplicasTest`, `FormerMachineTest`, `LineageTest`, `ReleasedFormatsIT`, `ReleasedTablesIT`, `backup_schedules.py`, and the deleted mutation `raft-restore-needs-no-later-commit`, whose code is gone and whose test remains |
+| History IDs and `cluster acknowledge-loss`, in the same entry | `ForgottenForkTest`, `TopicShardTest`, `GroupShardTest`, `RetryAfterStateLossTest`, `GroupApplication`, `GroupWorker` |
+| [A discarded tail may return within a reported span](../docs/fault-model.md) | `DiscardedTailTest`, and that rule of `LossChecker` |
+| [Archived streams need no local copy](../docs/archive.md) | `Convergence`, `DiskChecker`, `SubscriptionChecker`, `Redundancy`, `ScriptedRun`, `ArchitectureTest` |
+| A filter selects the records | `AnswerChecker`, `CursorChecker`, `DurabilityChecker`, `GroupChecker` |
+| [A revoked key flows until the next commit](../docs/consumer-groups.md) | `ConsumerGroupTest` |
+| A new checkpoint store needs a reset | `CheckpointClaimTest`, and three tests of `GroupRestoreTest` |
+| [`safe-to-stop` needs a drain, readiness waits, and a minority proposes no command](../docs/runbook.md) | `ConcurrentMaintenanceTest`, `OperationsIT`, `RackHealthTest`, the coordinator's `AcceptedLossTest` |
+| Tokens have groups and namespaces | `SecurityIT`, `SecurityOptionsTest`, and `SecureHttpIT`, which replaces the case `producer-id-and-group-not-bound-to-token` |
+| The gateway's new budgets, and `valueJson` | `ClientPoolTest`, `HttpConsumerPoolTest`, `RunningWorkerMemoryTest`, `EncodingBudgetTest`, `http_client.py` |
+| New format and wire versions, and the minimum of memory | `RandomCommandTest`, `ChannelTest`, `BrokerOptionsTest` |
+| The console shows the time of old figures, and reports a deleted topic | `ConsoleIT` |
+
+## As strict, or stricter
+
+- **An expected failure became a plain test:** `CopyListTest`, `DestroyedCopiesTest`, `HttpServerTest`, `LossAfterClockJumpTest`, `MetadataRebuildTest`.
+- **A check moved with its code:** from `BlockTest` to `DeliveryEncoderTest`, and the byte order mark from `TokenTableTest` to `TokenCommandTest`.
+- **Only new cases, new features of a fixture, or new signatures:**
+  - In audit: `pom.xml`, `cluster.py`, `workload_schedules.py`.
+  - In bench: `Lane`, `RunVerifier`, `TopicLedger`, `DeliveryCheckerTest`, `GeneratorTest`, `FakeDriver`, `ScenarioRunTest`.
+  - In broker: `ConnectionStateTest`, `DataPlaneFixture`, `TestDataNode`, `CopyGuardTest`, `FormationTest`, `TestBroker`, `FrameChannelTest`, `FakeBroker`, `FakeCluster`,
+    `HistoryTest`, `RecoveryWaitTest`, `ReportedRateTest`, `ForwardingFixture`, `AutomaticIdExpiryTest`, `OwnSequencesTest`, `ProducerStateTest`, `SendClockJumpTest`,
+    `SpanBudgetTest`, `RequestGuardTest`.
+  - In cases: `README.md`.
+  - In cli: `MainTest`, `HeapHeadroomTest`, `HeapMonitorTest`, `HttpOptionsTest`, `BrokerProcessIT`, `GatewayTrustTest`, `GroupIT`, `HttpDataLossIT`, `HttpIT`, `ScenarioIT`,
+    `SingleBrokerIT`, `TestCluster`, `test_http_api.py`.
+  - In client: `ConsumerTest`, `BatchReaderTest`, `SliceReaderTest`.
+  - In connectors: `RangelogSourceIT`.
+  - In consensus: `ElectionWaitTest`, `SimulatedMember`.
+  - In fuzz: `ProducerStatePageFuzzTest`, `CursorFuzzTest`, `DeliveryFuzzTest`, `Samples`, `FrameFuzzTest`.
+  - In gateway: `GatewayTokenTest`, `OpenApiTest`, `TestRequests`, `RecordParserTest`.
+  - In protocol: `CompressedDeliveryTest`.
+  - In runtime: `ClientAccountsHeapTest`, `ClientAccountsTest`, `NettyRuntimeTest`.
+  - In simulator: `Simulation`, `BrokerHost`, `SimulatedCluster`, `Faults`, `History`, `Property`, `Read`, `SentRecord`, `DiskLedger`, `IncidentInjector`, `LossSimulation`,
+    `LossWorkload`, `RecoveryOperator`, `ClientFrameObserver`, `ClusterListener`, `Hosts`, `ObservedCoordinator`, `ObservedDelivery`, `ShardObserver`, `StepDetector`,
+    `StorageObserver`, `TopicView`, `TopicViews`, `HistoryRun`, `ScaleCommand`, `SyntheticHistory`, `SimulationScenario`, `TopicPlan`, `AutomaticWriter`, `ChurnWriter`, `Operator`,
+    `OutboxWriter`, `Workload`, `SimulationTest`, `InvariantCheckerTest`, `LossCheckerTest`, `LossSimulationTest`, `GroupSessionTest`, `RunBuilder`, `StartInOutageTest`.
+  - In storage: `DamageTest`, `UnreadableSectorTest`.
