@@ -1,14 +1,15 @@
 # Review of the tests that release 0.3.0 changed
 
 No test may be loosened to get a pass. This record is model-reviewed: a model that wrote none of the changes read every modification and deletion of an existing test,
-checker, workload, audit schedule, case and mutation from commit `d3357f26` to **`0b6dbaa8`**. The verdicts come from reading, unless a run is named.
+checker, workload, audit schedule, case and mutation from commit `d3357f26` to **`e6bab058`**. The verdicts come from reading, unless a run is named.
 New test files were read only where they replace a deleted one. No mutation, audit schedule or test with real processes was run, and the binary fixtures were not opened.
 
 ## A product bug
 
 `TimelineRestoreTest#abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution` failed at `a092903c` (seed 1), before finalization only. A cursor is taken after one restore, and a
 backup from before that restore is then restored with earlier clocks. A consumer from that cursor skipped all 16 new records, and got no `DATA_LOST`. Each restore adds a fork with
-`LOSS_POSITION`, and from `145e5bd5` on `Timeline.findForkFrom` chose that one, which lowers no position. The test was left unchanged.
+`LOSS_POSITION`, and from `145e5bd5` on `Timeline.findForkFrom` chose that one, which lowers no position.
+Commit `e6bab058` fixed the product, and the unchanged test passes.
 
 ## Weaker, and tightened
 
@@ -20,7 +21,7 @@ backup from before that restore is then restored with earlier clocks. A consumer
 | `ReadLog` | With clock steps, one report covered all later losses of its keys. | Its end is ignored only for records from before the report. |
 | `ClientHost` | All simulated clients had the longer handshake timeouts of TLS. | Commit `ebc472fe` undid that. |
 
-With these changes, `GroupRestoreTest`, `LossCheckerTest`, `LossSimulationTest` and the other 33 cases of `TimelineRestoreTest` passed. So did 29 loss seeds from 31,000,011, of which
+With these changes, `GroupRestoreTest`, `LossCheckerTest`, `LossSimulationTest` and `TimelineRestoreTest` passed. So did 29 loss seeds from 31,000,011, of which
 11 had clock steps and 4 had diverged cursors.
 
 One rule was wrong, and was corrected after those runs. `LossChecker.wasRemovedBefore` counted a record as destroyed although it had been released to the archive, so seed 38000017 failed
@@ -47,7 +48,8 @@ on a correct `DUPLICATE`. The record must still have expired, with no uninformed
 - **`GroupRestoreTest#workerOfAnAbandonedHistory...`** runs only before finalization, with clocks 100 years ahead.
 - **`SliceLayoutTest#leaveMovesOnly...`** allows an imbalance of 12.6% instead of 0.1%. The manual promises an eighth.
 - **`RandomRestoreTest`** moves one disk between backup and restore, although any minority could move.
-- **`DeliveryChecker`** bounds a group's repeats by their count, not by their identity. Plain consumers are checked as before.
+- **`DeliveryChecker`** bounds a group's repeats by their count, not by their identity. Plain consumers are checked as before. After a benchmark had reported violations, `b64eb458`
+  made `RangelogGroupConsumer` count failed commits too. At-least-once delivery allows those repeats, but a failed commit that was stored still widens the bound.
 - **Mutations.** `loss-run-damaged-shard-majority` now makes the same change as `raft-damaged-majority-needs-acceptance`, and `loss-run-rolled-back-replicas` the same as `recovery-counts-forgotten-incarnations`.
 
 ## Changed because the specified behaviour changed
