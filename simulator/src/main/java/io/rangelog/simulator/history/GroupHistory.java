@@ -52,7 +52,9 @@ public final class GroupHistory {
 
   /** Records that the application has changed the start of a group that does not exist yet. */
   public void changeStartToEarliest(long nowNanos) {
+    ReadFilter filter = read.getFilter();
     read = new Read(read.getTopic(), "group " + name, new Read.Earliest(), nowNanos);
+    read.setFilter(filter);
   }
 
   public Batch addPoll(String worker, long generation, List<Delivery> deliveries, long nowNanos) {
