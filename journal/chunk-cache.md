@@ -61,10 +61,24 @@ in the runs above. The catch-up runs alternated.
 | `group-replay.json`, 64 workers | 30 times the bytes, in an earlier study | 2.3 times, in 6 s (1 run). Two runs before the redirects and the client's new replica selection read them once, in 5 s. | 2 times |
 | `filters.json`, brokers of 2 cores; 1 run each | Unfiltered, on the new build: 2,860 MB/s and 1.8 cores of delivery | 56 MB/s (2.0%) and 0.8 cores | 3%; no more CPU |
 
+## A later comparison, one cluster at a time
+
+`98348660` alternated with `40ce475c` three times on an otherwise idle machine. `fanout.json` had a time scale of 0.6, and `catch-up.json` lasted 50 s.
+In the third new run, the virtual CPUs waited 58 s for their host, against 3 to 19 s in the others.
+
+| | Before | After |
+|---|---|---|
+| `catch-up.json`: time to catch up | Never, in 3 runs | 8, 12 and 13 s |
+| Its live p99 | 54, 34 and 32 ms | 25, 56 and 909 ms |
+| `fanout.json`, 30 M deliveries/s on 3 brokers of 4 cores: p99 | 21, 19 and 20 ms | **100, 56 and 119 ms** |
+| Its broker CPU time in 24 s | 156, 151 and 150 s | **193, 190 and 200 s** |
+
+**Tailing at full fan-out has regressed.** The cause is not established. The candidates are the new read path, the clients' changes of replica, and the byte counters.
+
 ## What remains
 
 - All three burst runs, and the run on 4 clients, were 4 to 8 s behind **before** their fault, while the one old burst run was not. The host, or compilation on the
-  single core, may explain it, but a slower start of the tailing path is not ruled out. `fanout.json` has not been run again.
+  single core, may explain it, but a slower start of the tailing path is not ruled out.
 - Delivery gets only 1.4 of the 3 cores. In a profile on a busy machine, 61% of it was in system calls, and only 14% in the kernel's copy.
 - Readers spread far beyond the cache keep pace, but those furthest behind do not gain: turns are equal, and only reads favour them. Try giving them more turns.
 - A redirect makes a second replica read the same bytes. That probably explains the group replay's 2.3.
