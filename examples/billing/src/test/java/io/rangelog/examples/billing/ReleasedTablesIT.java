@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,7 +42,6 @@ class ReleasedTablesIT {
         new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", clusterDirectory.toString())
             .start();
     assertThat(tar.waitFor()).as("exit code of tar").isZero();
-    deleteMachineState(clusterDirectory);
     copyStateFiles(clusterDirectory);
     String jdbcUrl = POSTGRES.createSchema();
     executeStatement(jdbcUrl, Files.readString(clusterDirectory.resolve("tables.sql")));
@@ -62,24 +62,21 @@ class ReleasedTablesIT {
     }
   }
 
-  /** The boot memory of an earlier run would reveal the archive as an old backup. */
-  private static void deleteMachineState(Path clusterDirectory) throws IOException {
+  /** The boot memory of this run would reveal the archive as an old backup in the next one. */
+  @AfterEach
+  void deleteMachineState() throws IOException {
     try (Stream<Path> files = Files.list(getStateDirectory())) {
       for (Path file : files.toList()) {
-        Files.delete(file);
-      }
-    }
-    try (Stream<Path> files = Files.walk(clusterDirectory)) {
-      for (Path file : files.filter(path -> path.toString().contains("-raft-root-")).toList()) {
-        String diskId = file.toString().replaceFirst(".*-raft-root-(\\p{XDigit}+).*", "$1");
+        String diskId = file.getFileName().toString().replace("disk-", "");
         try (DirectoryStream<Path> memories =
-            Files.newDirectoryStream(Path.of("/dev/shm"), "rangelog-*" + diskId + "*")) {
+            Files.newDirectoryStream(Path.of("/dev/shm"), "rangelog-" + diskId + "-*")) {
           for (Path memory : memories) {
             Files.delete(memory);
           }
         } catch (NoSuchFileException e) {
           // Only Linux has boot memory.
         }
+        Files.delete(file);
       }
     }
   }
