@@ -28,6 +28,7 @@
     <module>archive</module>
     <module>s3</module>
     <module>broker</module>
+    <module>server</module>
     <module>simulator</module>
     <module>fuzz</module>
     <module>local-cluster</module>
@@ -114,6 +115,11 @@
       <dependency>
         <groupId>io.rangelog</groupId>
         <artifactId>rangelog-archive</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

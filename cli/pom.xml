@@ -38,28 +38,11 @@
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
-      <artifactId>rangelog-simulated-runtime</artifactId>
-    </dependency>
-    <!-- BoringSSL. Where it does not load, TLS falls back to the JDK's implementation. -->
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <scope>runtime</scope>
+      <artifactId>rangelog-server</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
-    </dependency>
-    <dependency> <groupId>info.picocli</groupId>
+      <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision: the problem, the options with their numbers, what failed, and the
-choice. Current figures are in [docs/performance.md](../docs/performance.md).
+choice. Current figures are in [docs/testing/performance.md](../docs/testing/performance.md).
 
 ## Baseline
 
@@ -37,7 +37,7 @@ At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `su
 
 ## Bugs
 
-Each file `bug-*.md` describes one bug: who found it, how it showed, its cause, its fix and its test. Names such as `reads/01` and `K7`
+Each file in `bugs/` describes one bug: who found it, how it showed, its cause, its fix and its test. Names such as `reads/01` and `K7`
 identify the testers' scripts and findings. Each file `lead-*.md` settles suspicions. Only the scripts of open bugs are kept, in [cases](../cases/README.md).
 [A review](test-reviews-correctness.md) covers the tests that those fixes changed, and [a measurement](correctness-costs.md) what they cost.
 

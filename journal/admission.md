@@ -1,6 +1,6 @@
 # Admission under overload
 
-The current figures are in [docs/overload.md](../docs/overload.md). [overload.md](overload.md) has the earlier work in the client.
+The current figures are in [docs/design/overload.md](../docs/design/overload.md). [overload.md](overload.md) has the earlier work in the client.
 
 ## Problem
 

@@ -21,7 +21,7 @@ producer state, they rebuild a scope after a loss, and they are the evidence fro
 
 - Simulation: 61 seeds with store faults (5,008 uploads, 334 repeated after damage, 3,606 releases) and 243 loss runs were clean. In 69 further seeds with store faults, 20 stopped
   at an unrelated error of the workload's cursor merges, and the rest were clean. Two earlier failures were checkers that did not know the archive.
-  With that error fixed, [2 of 63 seeds failed](bug-two-archive-seeds-fail.md).
+  With that error fixed, [2 of 63 seeds failed](bugs/two-archive-seeds-fail.md).
 - The four `mutations/archive-*` patches, applied together, failed their four tests.
 - Three processes with TLS, tokens and heaps of 256 MiB: a group worker of release 0.2.0 read 400,000 released records after a broker's kill. A truncated object gave
   `ARCHIVE_DAMAGED`, and the printed command turned it into `DATA_LOST`.

@@ -46,7 +46,7 @@ namespaces are forbidden.
 At `702cdaf6`, seed 2 of `DiskSpaceTest#repairAfterRackLossLeavesSpaceForRecords` had one send refused while a lost rack was
 being repaired, on disks of 4 MiB. One case of `OverloadTest` reached 89.3% goodput instead of 90%. Both appeared when `58722e4d` made shards
 check lineages earlier, and vanished when `7434f5ee` reverted that; 30 seeds of the first test then passed. That change has no evident
-connection to either, so it probably only shifted the schedules. The first failure is [fixed](bug-repair-burst-fills-disk.md).
+connection to either, so it probably only shifted the schedules. The first failure is [fixed](bugs/repair-burst-fills-disk.md).
 
 The second one was an error of measurement. With the earlier lineage checks in place, the three cases with saturated cores gave 87.8% to 100.4% on 20 seeds, with a mean of 95%, and
 2 of the 60 runs failed. One of them was the same 89.3%, on seed 2. The values come in steps of 1.6%, because the interval of 73 ms holds only 62 blocks, and each leader's last

@@ -4,7 +4,7 @@ At 1.5 M records/s, 300 clients and 90 brokers had 27,000 produce connections of
 and a p99 of 580 to 631 ms. The broker process used half a core; packets used the rest.
 [overload.md](overload.md) had rejected a second hop by calculation. A model of the packets alone showed
 that this was wrong: direct connections reach a p99 of 123 ms at best, and one hop 50 to 63 ms.
-[docs/forwarding.md](../docs/forwarding.md) describes the result.
+[docs/design/forwarding.md](../docs/design/forwarding.md) describes the result.
 
 ## The two designs
 

@@ -9,7 +9,7 @@ Repair copied 50 MiB/s per broker at any load, five times a broker's replication
 ## Design
 
 Policies propose handoffs with a priority. `HandoffScheduler` starts them within a rate per receiving broker and a count per
-shard, which both follow the [reported headroom](utilization.md). The values are in [docs/placement.md](../docs/placement.md).
+shard, which both follow the [reported headroom](utilization.md). The values are in [docs/design/placement.md](../docs/design/placement.md).
 A waiting handoff names its target's leader, not its stream, because streams are replaced while it waits.
 
 The first version ran 12 or more handoffs at a time at any load. On 90 brokers at 1.5 M records/s, it restored the rack spread at 3,000

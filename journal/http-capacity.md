@@ -42,7 +42,7 @@ With 288 MiB, `ProduceBudgetTest` finds room for 12 MiB after 3 owners, 512 KiB 
 
 In a small heap, other buffers could take the room that stalled owners had left. The limit therefore never falls below 1.5 times the present use, unless it was lower already.
 
-The wait of a large native request behind its own client's slow uploads is [in the network layer](bug-slow-uploads-evict-each-other.md). HTTP callers cannot cause it, because the gateway reads a body whole before it sends any record.
+The wait of a large native request behind its own client's slow uploads is [in the network layer](bugs/slow-uploads-evict-each-other.md). HTTP callers cannot cause it, because the gateway reads a body whole before it sends any record.
 
 ## A graceful stop
 

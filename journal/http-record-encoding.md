@@ -20,7 +20,7 @@ The targets were 1.5 µs and 400,000 records/s. A JSON value also had to be esca
 
 ## What each change gained
 
-`docs/http.md` has all runs and their conditions. These are the last two of three, on a busy machine.
+`docs/develop/http.md` has all runs and their conditions. These are the last two of three, on a busy machine.
 
 | Step | Broker µs per record | Of that, in the handler |
 |---|---|---|

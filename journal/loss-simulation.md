@@ -1,7 +1,7 @@
 # Random runs that lose records
 
 `LossBudget` leaves every record a copy, so no random run checked how a loss is reported (K38). The seeds from 30,000,000 on now
-[lose records and restore whole clusters](../docs/simulation.md#loss-runs).
+[lose records and restore whole clusters](../docs/testing/simulation.md#loss-runs).
 
 ## Design
 
@@ -10,11 +10,11 @@ there would have weakened them for all seeds. The loss runs therefore have their
 
 ## What they found
 
-- [Empty brokers each led a root group](bug-empty-brokers-lead-root-alone.md).
-- Damage to shard logs alone marks all stream copies as damaged. The [rebuild](bug-forgotten-topics.md) then gave up forgotten open streams that two disks held intact. Such copies now read their markers from their blocks.
-- [A rebuild gave up a stream with an unknown end](bug-rebuild-gives-up-undecided-stream.md), and still does if one copy is left.
-- [Health named no broker for a shard that had lost all its members](bug-memberless-shard-names-no-broker.md).
-- [The registry went back to lost disks after an accepted loss](bug-registry-rewinds-after-accepted-loss.md).
+- [Empty brokers each led a root group](bugs/empty-brokers-lead-root-alone.md).
+- Damage to shard logs alone marks all stream copies as damaged. The [rebuild](bugs/forgotten-topics.md) then gave up forgotten open streams that two disks held intact. Such copies now read their markers from their blocks.
+- [A rebuild gave up a stream with an unknown end](bugs/rebuild-gives-up-undecided-stream.md), and still does if one copy is left.
+- [Health named no broker for a shard that had lost all its members](bugs/memberless-shard-names-no-broker.md).
+- [The registry went back to lost disks after an accepted loss](bugs/registry-rewinds-after-accepted-loss.md).
 
 Of 838 seeds from 30,001,000 on, three still fail, apparently by these two open bugs.
 

@@ -29,7 +29,7 @@ skip to the election number times 2^32. The first version used the Raft term, wh
 unanimous ballots raise terms by up to 2^40.
 
 Forgotten streams are deleted, although their copies may be intact. Rebuilding the tiling from their
-markers would save those records, and was built later ([bug-forgotten-topics.md](bug-forgotten-topics.md)).
+markers would save those records, and was built later ([bugs/forgotten-topics.md](bugs/forgotten-topics.md)).
 
 ## Failures on the way
 

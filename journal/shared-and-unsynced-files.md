@@ -9,7 +9,7 @@ original's catalog and state files.
 
 A general copy-on-write in `FileDisk.open` was rejected: two committers hold descriptors of one
 segment, so a replacement could lose a write, and a data file can have 16 GiB. Each kind of file has its
-own rule instead (docs/disk-format.md). The cost is one `stat` per log frame, which was not timed.
+own rule instead (docs/reference/disk-format.md). The cost is one `stat` per log frame, which was not timed.
 
 ## Write-back errors
 

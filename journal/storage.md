@@ -9,7 +9,7 @@ restart in seconds with a week of data.
 ## Choice
 
 One write-ahead log takes every write. Checkpoints move durable groups into stream files, state files
-and a catalog, on other threads. [disk-format.md](../docs/disk-format.md) has the layout.
+and a catalog, on other threads. [disk-format.md](../docs/reference/disk-format.md) has the layout.
 
 All figures are from `StorageBenchmark` (storage test sources): one block and one `sync` every 250 us,
 open loop, 4 streams unless stated, 4 to 6 s measured per run. The 32-core machine and its ext4 disk

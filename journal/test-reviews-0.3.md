@@ -58,12 +58,12 @@ on a correct `DUPLICATE`. The record must still have expired, with no uninformed
 |---|---|
 | [A restore is declared, and is an accepted loss](declared-restore.md) | `AbandonedHistoryTest`, `OldDiskTest`, `RestoreTest`, the broker's `TestCluster`, `RestorableCluster`, `CursorRestoreTest`, `RolledBackReplicasTest`, `FormerMachineTest`, `LineageTest`, `ReleasedFormatsIT`, `ReleasedTablesIT`, `backup_schedules.py`, and the deleted mutation `raft-restore-needs-no-later-commit`, whose code is gone and whose test remains |
 | History IDs and `cluster acknowledge-loss`, in the same entry | `ForgottenForkTest`, `TopicShardTest`, `GroupShardTest`, `RetryAfterStateLossTest`, `GroupApplication`, `GroupWorker` |
-| [A discarded tail may return within a reported span](../docs/fault-model.md) | `DiscardedTailTest`, and that rule of `LossChecker` |
-| [Archived streams need no local copy](../docs/archive.md) | `Convergence`, `DiskChecker`, `SubscriptionChecker`, `Redundancy`, `ScriptedRun`, `ArchitectureTest` |
+| [A discarded tail may return within a reported span](../docs/reference/fault-model.md) | `DiscardedTailTest`, and that rule of `LossChecker` |
+| [Archived streams need no local copy](../docs/operate/archive.md) | `Convergence`, `DiskChecker`, `SubscriptionChecker`, `Redundancy`, `ScriptedRun`, `ArchitectureTest` |
 | A filter selects the records | `AnswerChecker`, `CursorChecker`, `DurabilityChecker`, `GroupChecker` |
-| [A revoked key flows until the next commit](../docs/consumer-groups.md) | `ConsumerGroupTest` |
+| [A revoked key flows until the next commit](../docs/develop/consumer-groups.md) | `ConsumerGroupTest` |
 | A new checkpoint store needs a reset | `CheckpointClaimTest`, and three tests of `GroupRestoreTest` |
-| [`safe-to-stop` needs a drain, readiness waits, and a minority proposes no command](../docs/runbook.md) | `ConcurrentMaintenanceTest`, `OperationsIT`, `RackHealthTest`, the coordinator's `AcceptedLossTest` |
+| [`safe-to-stop` needs a drain, readiness waits, and a minority proposes no command](../docs/operate/runbook.md) | `ConcurrentMaintenanceTest`, `OperationsIT`, `RackHealthTest`, the coordinator's `AcceptedLossTest` |
 | Tokens have groups and namespaces | `SecurityIT`, `SecurityOptionsTest`, and `SecureHttpIT`, which replaces the case `producer-id-and-group-not-bound-to-token` |
 | The gateway's new budgets, and `valueJson` | `ClientPoolTest`, `HttpConsumerPoolTest`, `RunningWorkerMemoryTest`, `EncodingBudgetTest`, `http_client.py` |
 | New format and wire versions, and the minimum of memory | `RandomCommandTest`, `ChannelTest`, `BrokerOptionsTest` |

@@ -121,7 +121,7 @@ An independent model compared the tests at 59b28ffd with those at b338c3d7. It r
 
 | Test | Change | Verdict |
 |---|---|---|
-| `LossChecker`, skips | It excused the skips of [an open bug](bug-discarded-records-return.md). | Weaker: those skips break B3 and C13, so the old rule was right to report them. Corrected: they fail the run, and the message names the bug. The old allowance for a delivered retry now also needs killed brokers and an erased closure. |
+| `LossChecker`, skips | It excused the skips of [an open bug](bugs/discarded-records-return.md). | Weaker: those skips break B3 and C13, so the old rule was right to report them. Corrected: they fail the run, and the message names the bug. The old allowance for a delivered retry now also needs killed brokers and an erased closure. |
 | `LossChecker`, stored twice | It counts distinct positions. | The old rule counted one delivery twice. As strict, because the final read rejects a repeated position. |
 | `ReadLog` | A report may start at the time in its message. | Justified: the application is told that span. Skips are still judged from the cursor. |
 | `LossDemandChecker` | A closed stream whose only complete copy may be silent justifies a demand. | Wider, and justified (P13): open streams and shards already count a silent broker as failed. |
@@ -146,7 +146,7 @@ An independent model compared the tests at 2543bda2 with those at 59b28ffd. Anot
 | Test | Change | Verdict |
 |---|---|---|
 | `DestroyedCopiesTest`, the unlisted copy | The last acceptance must time out. | The old test expected success for an unapplied loss, but the new one ignored the earlier commands. Corrected: they must succeed, and every answer must name the stopped holder. |
-| `SaturatedLinkTest`, producers | The other links are limited too, and there are five brokers. | The old test demanded [a bug](bug-slow-inbound-link-keeps-keys.md), and its set-up must now impair the leader. The new one lost the case of three brokers. Corrected: it runs both sizes. |
+| `SaturatedLinkTest`, producers | The other links are limited too, and there are five brokers. | The old test demanded [a bug](bugs/slow-inbound-link-keeps-keys.md), and its set-up must now impair the leader. The new one lost the case of three brokers. Corrected: it runs both sizes. |
 | `LossDemandChecker` | A closed stream justifies a demand while all of its holders may be silent, even if they are a majority. | Wider, and justified (P13): no broker can tell that from their destruction. Wider than needed, and not corrected: for 15 s after a fault that is not local, every broker counts as possibly silent, as it already did for open streams and shards. |
 | `GroupApplication`, `GroupHistory` | A refused start at `latest` continues from `earliest`. | Weaker, and needed for the documented refusal. It takes an accepted loss, that message and a group that has never joined. Wider than needed, and not corrected: the loss need not have hit the group's shard. A new test in `DestroyedCopiesTest` demands that start after a loss that spared the metadata. |
 | `LossChecker`, `LossCheckerTest`, `OldDiskTest`, `backup_schedules.py`, `disk_schedules.py` | The corrections of the previous section. | Stricter. |

@@ -24,7 +24,7 @@ verdicts come from reading, unless a run is named. The reviewer's own changes ha
 |---|---|
 | `ProducerStateChecker` ends a run without a failure if, after an accepted loss, a record is stored again whose first copy has expired | This is a limit of the product, not an error of the checker: promise 4 has a window of 7 days, and the rebuild sees only retained blocks. The guarantees now state it. Such a run also skips its final checks (1 of 210 seeds). |
 | `FormationTest#crashesDuringFormationLeaveOneCluster` has an operator | A wipe beside a reboot needs one, and nearly every seed has a reboot. The 15 s limit is the same. |
-| `OldDiskTest#witnessMissingFromTheCachedRegistryIsAsked` became `backupsFromBeforeTheClusterGrewDoNotLeadAlone` | It restores within one boot. After a reboot, a backup that is older than the other brokers cannot be detected, as `docs/lost-disks.md` says. |
+| `OldDiskTest#witnessMissingFromTheCachedRegistryIsAsked` became `backupsFromBeforeTheClusterGrewDoNotLeadAlone` | It restores within one boot. After a reboot, a backup that is older than the other brokers cannot be detected, as `docs/operate/lost-disks.md` says. |
 | `regression-seeds.csv` | The generator changed, so these seeds no longer replay the faults for which they were kept. |
 
 ## As strict, or stricter
@@ -63,7 +63,7 @@ Another model that wrote none of the code read 9acc900, f8050c9, 92fe2ba, e2df01
 `RaftElectionTest`, `StalledRecoveryTest` and `AddressReuseTest` pass. The verdicts come from reading, unless a run is named.
 A *fork* is a set of restored brokers that continued as a separate cluster.
 
-| Harness change | Does it hide a product fault? | In the limits of `docs/simulation.md` at f5bb3cf? |
+| Harness change | Does it hide a product fault? | In the limits of `docs/testing/simulation.md` at f5bb3cf? |
 |---|---|---|
 | Further demands for `--accept-data-loss` are allowed | None is known. The exemption lasts for the rest of the run, not only while a shard reconciles, so a needless later demand would pass. | No |
 | A loss is unrepaired while an open stream predates the lineage | No. It matches `RecoveryRule`, and convergence still requires the repair. | No. They name only the audit of the copies. |

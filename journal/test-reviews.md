@@ -62,7 +62,7 @@ Two limits were missing from the guarantees:
 
 ## Schedules that the random campaign excludes
 
-Not all were documented limits. [guarantees.md](../docs/guarantees.md) now also states: a disk loss in a
+Not all were documented limits. [guarantees.md](../docs/reference/guarantees.md) now also states: a disk loss in a
 new cluster or in one of two brokers, streams that list a dead broker, damage as a rollback, and the
 missing deadline for one-way partitions.
 

@@ -35,7 +35,7 @@ fragments scattered among other streams, a short retention beside a long one nee
 writes twice again, and repair, scrub and salvage all rely on one plain file per stream.
 
 **Write-through** keeps that file. Each group decides per stream, so a stream has no mode, and a
-disk with spare bandwidth behaves as before. [disk-format.md](../docs/disk-format.md) has the rules.
+disk with spare bandwidth behaves as before. [disk-format.md](../docs/reference/disk-format.md) has the rules.
 `writeThroughBytes = Integer.MAX_VALUE` gives the earlier design.
 
 | 3 x 360 MB/s; one value per run, from its worst process | Times written | p50, ms |

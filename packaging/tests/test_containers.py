@@ -163,7 +163,7 @@ class ContainerClusterTest(unittest.TestCase):
         return SimpleNamespace(root=root, config=description["OCIv1"]["config"])
 
     def create_secrets(self):
-        """Follows docs/containers.md, and returns a token with all rights."""
+        """Follows docs/operate/containers.md, and returns a token with all rights."""
         tls, tokens = self.directory / "secrets/tls", self.directory / "secrets/tokens"
         tls.mkdir(parents=True)
         tokens.mkdir()

@@ -36,7 +36,7 @@ class DuckDbQueryTest {
     for (String key : fixture.store.listKeys("cluster/")) {
       files.putObject(key, fixture.store.getObject(key));
     }
-    String manual = Files.readString(Path.of("../docs/archive.md"));
+    String manual = Files.readString(Path.of("../docs/operate/archive.md"));
     Matcher query = Pattern.compile("```sql\n(.*?)```", Pattern.DOTALL).matcher(manual);
     assertThat(query.find()).isTrue();
 

@@ -2,7 +2,7 @@ package io.rangelog.broker;
 
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
-import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.storage.StorageConfig;
 
 /** All settings of one broker. */

@@ -1,9 +1,9 @@
 package io.rangelog.broker;
 
 import io.rangelog.broker.archive.ArchiveStore;
-import io.rangelog.broker.cluster.CatchUpCheck;
-import io.rangelog.broker.cluster.ClusterNode;
 import io.rangelog.broker.cluster.MemberStatus;
+import io.rangelog.broker.cluster.node.CatchUpCheck;
+import io.rangelog.broker.cluster.node.ClusterNode;
 import io.rangelog.broker.cluster.routing.HealthCollector;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTraffic;

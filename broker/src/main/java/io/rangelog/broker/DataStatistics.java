@@ -1,7 +1,7 @@
 package io.rangelog.broker;
 
-import io.rangelog.broker.delivery.DeliveryStatistics;
-import io.rangelog.broker.forwarding.ForwardingStatistics;
+import io.rangelog.broker.dataplane.delivery.DeliveryStatistics;
+import io.rangelog.broker.dataplane.forwarding.ForwardingStatistics;
 import io.rangelog.protocol.proto.DiskSpace;
 
 /**

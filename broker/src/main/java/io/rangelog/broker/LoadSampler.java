@@ -3,12 +3,12 @@ package io.rangelog.broker;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
-import io.rangelog.broker.data.DataContext;
-import io.rangelog.broker.data.DataPlaneConfig;
-import io.rangelog.broker.delivery.DeliveryService;
-import io.rangelog.broker.leader.LeaderTotals;
-import io.rangelog.broker.producerstate.ProducerBudget;
-import io.rangelog.broker.replica.ReplicaStore;
+import io.rangelog.broker.dataplane.common.DataContext;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
+import io.rangelog.broker.dataplane.delivery.DeliveryService;
+import io.rangelog.broker.dataplane.leader.LeaderTotals;
+import io.rangelog.broker.dataplane.producerstate.table.ProducerBudget;
+import io.rangelog.broker.dataplane.replica.ReplicaStore;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.runtime.LoopUsage;
 

@@ -2,7 +2,7 @@ package io.rangelog.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.Replica;

@@ -184,10 +184,10 @@ class ProduceRoutingTest extends DataPlaneFixture {
   void loadIsReportedPerRangeAfterASplit() {
     TestStream stream = openStream(ALL, a, b, c);
     Operation.Builder merge = createOperation(ALL);
-    merge.getRepartitionBuilder().addRangeFirsts(ALL.first());
+    merge.getSplitOrMergeBuilder().addRangeFirsts(ALL.first());
     stream.complete(merge.build());
     Operation.Builder split = createOperation(ALL);
-    split.getRepartitionBuilder().addRangeFirsts(LOWER.first()).addRangeFirsts(UPPER.first());
+    split.getSplitOrMergeBuilder().addRangeFirsts(LOWER.first()).addRangeFirsts(UPPER.first());
     stream.complete(split.build());
     producer.send(UPPER_KEY, 0);
     producer.send(UPPER_KEY, 1);

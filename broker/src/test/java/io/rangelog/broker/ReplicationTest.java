@@ -184,7 +184,7 @@ class ReplicationTest extends DataPlaneFixture {
   }
 
   @Test
-  void fenceReplyTellsTheLineage() {
+  void fenceReplyTellsTheDiskGeneration() {
     producer.sendAndWait(LOWER_KEY, 0);
     long killedIncarnation = b.identity.getIncarnation();
     long rebootedIncarnation = c.identity.getIncarnation();
@@ -195,9 +195,9 @@ class ReplicationTest extends DataPlaneFixture {
     stream.fence(b);
     stream.fence(c);
 
-    assertThat(stream.getStatuses(b, State.FENCED).getLast().getLineageId())
+    assertThat(stream.getStatuses(b, State.FENCED).getLast().getDiskGenerationId())
         .isEqualTo(killedIncarnation);
-    assertThat(stream.getStatuses(c, State.FENCED).getLast().getLineageId())
+    assertThat(stream.getStatuses(c, State.FENCED).getLast().getDiskGenerationId())
         .isEqualTo(c.identity.getIncarnation())
         .isNotEqualTo(rebootedIncarnation);
   }
@@ -252,7 +252,9 @@ class ReplicationTest extends DataPlaneFixture {
     checkDeletedStreamStaysFenced(TestDataNode::restart);
   }
 
-  /** A kill keeps the lineage, so only the deletion floor keeps the followers from starting. */
+  /**
+   * A kill keeps the disk generation, so only the deletion floor keeps the followers from starting.
+   */
   @Test
   void deletedStreamStaysFencedAfterKill() {
     checkDeletedStreamStaysFenced(

@@ -51,7 +51,7 @@ class ScopedRowTest extends DataPlaneFixture {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-scoped-rows-forgotten.md",
+      value = "journal/bugs/scoped-rows-forgotten.md",
       withExceptions = AssertionError.class)
   void scopedRowOfAGaplessProducerIsRemembered() {
     openStreams(/* hasOneLeader= */ false);

@@ -4,9 +4,9 @@ import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.link.ClusterClock;
-import io.rangelog.broker.data.DataContext;
-import io.rangelog.broker.data.DataPlaneConfig;
-import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.dataplane.common.DataContext;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
+import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
@@ -26,9 +26,9 @@ import io.rangelog.runtime.Network;
 import io.rangelog.runtime.SharedHeapBudget;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
-import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.Storage;
 import io.rangelog.storage.StorageConfig;
+import io.rangelog.storage.engine.LogStorage;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Assertions;
@@ -75,7 +75,7 @@ final class TestDataNode implements ControlPlane {
         BrokerIdentity.newBuilder()
             .setBrokerId(brokerId)
             .setDiskId(storage.getDiskId())
-            .setIncarnation(storage.getLineage().getIncarnation())
+            .setIncarnation(storage.getDiskGeneration().getIncarnation())
             .build();
     FlushPolicy flushPolicy = new FlushPolicy();
     delivery =

@@ -20,6 +20,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.rangelog.client.Admin;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.assembly.DefaultClient;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,8 @@ class ArchitectureTest {
         .definedBy("io.rangelog.s3..")
         .layer("broker")
         .definedBy("io.rangelog.broker..")
+        .layer("server")
+        .definedBy("io.rangelog.server..")
         .layer("local-cluster")
         .definedBy("io.rangelog.localcluster..")
         .layer("bench")
@@ -124,6 +127,9 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("protocol", "runtime")
         .whereLayer("broker")
         .mayOnlyAccessLayers("archive", "protocol", "runtime", "consensus", "storage")
+        .whereLayer("server")
+        .mayOnlyAccessLayers(
+            "archive", "protocol", "runtime", "storage", "broker", "client", "gateway")
         .whereLayer("local-cluster")
         .mayOnlyAccessLayers("protocol", "runtime", "client")
         .whereLayer("bench")
@@ -146,9 +152,15 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** A parent package holds the interfaces and the assembly of its subpackages, so it is exempt. */
+  /** The static factory methods of RangelogClient have to name its implementation. */
   @Test
-  void siblingPackagesAreFreeOfCycles() {
+  void packagesAreFreeOfCycles() {
+    slices()
+        .matching("io.rangelog.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(RangelogClient.class, DefaultClient.class)
+        .check(CLASSES);
     slices().matching("io.rangelog.(*).(*)..").should().beFreeOfCycles().check(CLASSES);
     slices().matching("io.rangelog.(*).(*).(*)..").should().beFreeOfCycles().check(CLASSES);
   }

@@ -1,6 +1,5 @@
 package io.rangelog.client;
 
-import io.rangelog.client.common.GuardedFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -10,10 +9,15 @@ import java.util.concurrent.TimeUnit;
 public final class Futures {
   private static final ThreadLocal<Boolean> IS_IO_THREAD = ThreadLocal.withInitial(() -> false);
 
+  /** A future that records a refused blocking wait. */
+  public interface WaitListener {
+    void markWaitAbandoned();
+  }
+
   private Futures() {}
 
   /** Makes blocking calls on the current thread fail, because they would wait for that thread. */
-  static void markIoThread() {
+  public static void markIoThread() {
     IS_IO_THREAD.set(true);
   }
 
@@ -51,8 +55,8 @@ public final class Futures {
   /** Throws if a wait for {@code future} would block an I/O thread. */
   public static void checkMayBlock(CompletableFuture<?> future) {
     if (!future.isDone() && IS_IO_THREAD.get()) {
-      if (future instanceof GuardedFuture<?> guarded) {
-        guarded.markWaitAbandoned();
+      if (future instanceof WaitListener listener) {
+        listener.markWaitAbandoned();
       }
       throw new IllegalStateException(
           "a blocking call on a client I/O thread would deadlock; use its non-blocking form");

@@ -2,6 +2,7 @@ package io.rangelog.client;
 
 import static io.rangelog.client.Futures.awaitResult;
 
+import io.rangelog.client.assembly.DefaultClient;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.netty.TlsContext;

@@ -7,7 +7,7 @@ import java.util.zip.CRC32C;
 
 /**
  * Corrects checksums in place, so that mutated data reaches the checks behind them. The layouts are
- * those of docs/disk-format.md, Block and CursorCodec.
+ * those of docs/reference/disk-format.md, Block and CursorCodec.
  */
 final class Checksums {
   private static final int ENTRY_HEADER_BYTES = 9;

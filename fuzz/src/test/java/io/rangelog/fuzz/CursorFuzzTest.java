@@ -58,15 +58,15 @@ class CursorFuzzTest {
   @MethodSource("createTimelineSeeds")
   @FuzzTest
   void parseTimeline(byte[] input) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, 100L);
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, 100L);
     ParserCheck.checkParser(
         input,
         () -> {
           Timeline timeline = Timeline.fromBytes(ByteString.copyFrom(input));
           ParserCheck.checkAccepted(
               () ->
-                  assertThat(timeline.rebaseLine(line, Timeline.INITIAL).getEntries())
+                  assertThat(timeline.rebasePositions(positionMap, Timeline.INITIAL).getEntries())
                       .allMatch(entry -> 0 <= entry.value() && entry.value() <= 100));
         });
   }

@@ -7,7 +7,7 @@ import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
-import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.policy.ScalingConfig;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ConnectionKind;

@@ -2,7 +2,9 @@ package io.rangelog.protocol;
 
 import java.util.function.Supplier;
 
-/** Always-on checks of the invariants in docs/architecture.md. A failed one stops the broker. */
+/**
+ * Always-on checks of the invariants in docs/design/architecture.md. A failed one stops the broker.
+ */
 public final class Invariants {
   private Invariants() {}
 

@@ -5,7 +5,7 @@ import io.rangelog.protocol.Limits;
 import java.util.List;
 
 /**
- * The table from which each part of a broker takes its memory limit (docs/capacity.md).
+ * The table from which each part of a broker takes its memory limit (docs/operate/capacity.md).
  * Thread-safe.
  *
  * <p>Buffers are fractions of the <i>base size</i>, and stored state of {@code storedStateBytes}.

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Derives {@link EventLoop#getTimeoutExtensionNanos} from the delays of one loop's timers. A sample
  * is the longest delay of a period. A pause of any length yields at most two late samples, so only
- * repeated delays extend a timeout. See journal/bug-election-storm.md.
+ * repeated delays extend a timeout. See journal/bugs/election-storm.md.
  */
 public final class StarvationEstimator {
   private static final long SAMPLE_PERIOD_NANOS = 250_000_000;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.ClusterTimeouts;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
-import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.simulated.FrameInterceptor;

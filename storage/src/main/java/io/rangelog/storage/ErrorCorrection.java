@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * against its CRC32C, whose polynomial is independent of this one.
  */
 public final class ErrorCorrection {
-  static final int CHUNK_BYTES = 1024;
+  public static final int CHUNK_BYTES = 1024;
   private static final int REFLECTED_POLYNOMIAL = 0xedb88320;
 
   /** Keeps the chance negligible that the caller's checksum accepts a wrong combination. */
@@ -165,7 +165,7 @@ public final class ErrorCorrection {
   }
 
   /** Returns whether at most one of the four bytes of {@code difference} is not zero. */
-  static boolean isWithinOneByte(int difference) {
+  public static boolean isWithinOneByte(int difference) {
     return isWithinOneByte(Integer.toUnsignedLong(difference));
   }
 

@@ -87,7 +87,7 @@ public final class Sectors {
     return tryRead(file, ByteBuffer.allocate(1), offset);
   }
 
-  static boolean tryRead(DiskFile file, ByteBuffer target, long offset) {
+  public static boolean tryRead(DiskFile file, ByteBuffer target, long offset) {
     try {
       file.read(target, offset);
       return true;

@@ -13,7 +13,7 @@ public interface Storage
   long getDiskId();
 
   /** Returns which earlier processes' durable writes the disk provably holds. */
-  Lineage getLineage();
+  DiskGeneration getDiskGeneration();
 
   /** Returns the values that outlast a reboot and a restore of the disk. One thread uses them. */
   MachineMemory getPersistentMemory();

@@ -26,8 +26,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /**
- * Makes each call with every token that lacks its right, according to docs/security.md, and samples
- * what those calls would change before and after.
+ * Makes each call with every token that lacks its right, according to docs/operate/security.md, and
+ * samples what those calls would change before and after.
  */
 final class AccessWorkload {
   /** A group without workers, so that only a missing right prevents its reset or deletion. */

@@ -240,8 +240,8 @@ final class ProxyStepDetector {
       case PREPARE -> Kind.PREPARE;
       case OPEN -> Kind.OPEN;
       case END -> Kind.END;
-      case REPARTITION ->
-          operation.getRepartition().getRangeFirstsCount() == 1 ? Kind.MERGE : Kind.SPLIT;
+      case SPLIT_OR_MERGE ->
+          operation.getSplitOrMerge().getRangeFirstsCount() == 1 ? Kind.MERGE : Kind.SPLIT;
       case KIND_NOT_SET -> throw new IllegalArgumentException(operation + " has no kind");
     };
   }

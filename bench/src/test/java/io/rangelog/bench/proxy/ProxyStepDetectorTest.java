@@ -24,7 +24,7 @@ class ProxyStepDetectorTest {
   private static final Operation SPLIT =
       Operation.newBuilder()
           .setOperationId(3)
-          .setRepartition(Operation.Repartition.newBuilder().addRangeFirsts(0).addRangeFirsts(8))
+          .setSplitOrMerge(Operation.SplitOrMerge.newBuilder().addRangeFirsts(0).addRangeFirsts(8))
           .build();
 
   private final List<StepOccurrence> occurrences = new ArrayList<>();

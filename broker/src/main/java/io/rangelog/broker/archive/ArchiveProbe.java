@@ -2,7 +2,7 @@ package io.rangelog.broker.archive;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.proto.ArchiveCheck;
-import io.rangelog.broker.data.DataContext;
+import io.rangelog.broker.dataplane.common.DataContext;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

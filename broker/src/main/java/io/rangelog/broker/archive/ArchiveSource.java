@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangelog.archive.ArchiveReader;
 import io.rangelog.archive.PageSelection;
-import io.rangelog.broker.delivery.BlockSource;
+import io.rangelog.broker.dataplane.delivery.BlockSource;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.IntervalSet;

@@ -1,6 +1,6 @@
 package io.rangelog.broker.archive;
 
-import io.rangelog.broker.delivery.BlockSource;
+import io.rangelog.broker.dataplane.delivery.BlockSource;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.runtime.EventLoop;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.rangelog.broker.archive;
 
-import io.rangelog.broker.data.DataContext;
-import io.rangelog.broker.delivery.BlockSource;
-import io.rangelog.broker.delivery.DeliveryService;
-import io.rangelog.broker.delivery.Ownership;
-import io.rangelog.broker.delivery.StreamView;
+import io.rangelog.broker.dataplane.common.DataContext;
+import io.rangelog.broker.dataplane.delivery.BlockSource;
+import io.rangelog.broker.dataplane.delivery.DeliveryService;
+import io.rangelog.broker.dataplane.delivery.Ownership;
+import io.rangelog.broker.dataplane.delivery.StreamView;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StreamClosure;

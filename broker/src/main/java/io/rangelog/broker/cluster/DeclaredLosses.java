@@ -3,7 +3,7 @@ package io.rangelog.broker.cluster;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.WireWriter;
-import io.rangelog.storage.Lineage;
+import io.rangelog.storage.DiskGeneration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -47,18 +47,21 @@ public record DeclaredLosses(LossDeclarations declarations) {
     return declarations.getAcceptedDamageIdsList().contains(damageId);
   }
 
-  /** Returns whether {@code cluster restore} has accepted the rollback that began the lineage. */
-  public boolean isRestoreDeclared(long lineageId) {
-    return isKnownDamage(computeRestoreId(lineageId))
-        || isKnownDamage(computeRestoreId(lineageId + Lineage.MAX_PROCESS_COUNT));
+  /**
+   * Returns whether {@code cluster restore} has accepted the rollback that began the disk
+   * generation.
+   */
+  public boolean isRestoreDeclared(long diskGenerationId) {
+    return isKnownDamage(computeRestoreId(diskGenerationId))
+        || isKnownDamage(computeRestoreId(diskGenerationId + DiskGeneration.MAX_PROCESS_COUNT));
   }
 
   /**
-   * Returns the damage ID of the rollback that began the lineage of {@code incarnation}. Peers know
-   * only the incarnation, so the processes of one lineage have one of two IDs.
+   * Returns the damage ID of the rollback that began the disk generation of {@code incarnation}.
+   * Peers know only the incarnation, so the processes of one disk generation have one of two IDs.
    */
   public static long computeRestoreId(long incarnation) {
-    return computeDamageId(/* streamId= */ 0, incarnation / Lineage.MAX_PROCESS_COUNT);
+    return computeDamageId(/* streamId= */ 0, incarnation / DiskGeneration.MAX_PROCESS_COUNT);
   }
 
   /**

@@ -5,7 +5,7 @@ import io.rangelog.runtime.DiskQueue;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.UnreadableFileException;
-import io.rangelog.storage.UnreadableRange;
+import io.rangelog.storage.engine.UnreadableRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.Filter;
@@ -36,15 +36,15 @@ final class Group {
   private final TreeMap<Long, GroupMember> workers = new TreeMap<>();
 
   /** Covers all keys. */
-  IntervalMap<Long> line;
+  IntervalMap<Long> positionMap;
 
   /**
-   * Where keys start that the checkpoint store does not hold. Null unless {@link #line} has since
-   * become a copy of the store's progress, which a restore of the store may undo.
+   * Where keys start that the checkpoint store does not hold. Null unless {@link #positionMap} has
+   * since become a copy of the store's progress, which a restore of the store may undo.
    */
-  @Nullable IntervalMap<Long> startLine;
+  @Nullable IntervalMap<Long> startPositions;
 
-  /** Of both lines. */
+  /** Of both position maps. */
   Timeline timeline;
 
   boolean usesCheckpointStore;
@@ -70,7 +70,7 @@ final class Group {
 
   Group(GroupKey key, TopicCursor cursor, LongSupplier generations) {
     this.key = key;
-    this.line = cursor.positions();
+    this.positionMap = cursor.positions();
     this.timeline = cursor.timeline();
     this.generations = generations;
   }
@@ -87,7 +87,8 @@ final class Group {
     group.storeId = snapshot.getStoreId();
     group.rewinds.addAll(snapshot.getRewindsList());
     if (!snapshot.getStartCursor().isEmpty()) {
-      group.startLine = CursorCodec.decode(snapshot.getStartCursor().toByteArray()).positions();
+      group.startPositions =
+          CursorCodec.decode(snapshot.getStartCursor().toByteArray()).positions();
     }
     snapshot
         .getWorkersList()
@@ -104,14 +105,14 @@ final class Group {
         .setAwaitsFilter(filter == null)
         .setTopicName(key.topicName())
         .setName(key.name())
-        .setCursor(encodeLine(line))
+        .setCursor(encodePositions(positionMap))
         .setUsesCheckpointStore(usesCheckpointStore)
         .setResetGeneration(resetGeneration)
         .setResetId(resetId)
         .addAllReplacedResetIds(replacedResetIds)
         .setStoreId(storeId)
         .addAllRewinds(rewinds)
-        .setStartCursor(startLine == null ? ByteString.EMPTY : encodeLine(startLine))
+        .setStartCursor(startPositions == null ? ByteString.EMPTY : encodePositions(startPositions))
         .addAllWorkers(workers.values().stream().map(GroupMember::toSnapshot).toList())
         .build();
   }
@@ -136,17 +137,18 @@ final class Group {
     return worker != null && (joinKey == 0 || joinKey == worker.joinKey()) ? worker : null;
   }
 
-  /** Returns the steps that count against the limits, which thus bound both lines. */
+  /** Returns the steps that count against the limits, which thus bound both position maps. */
   int getStepCount() {
-    return countSteps(line, startLine);
+    return countSteps(positionMap, startPositions);
   }
 
-  static int countSteps(IntervalMap<Long> line, @Nullable IntervalMap<Long> startLine) {
-    return Math.max(line.getStepCount(), startLine == null ? 0 : startLine.getStepCount());
+  static int countSteps(IntervalMap<Long> positionMap, @Nullable IntervalMap<Long> startPositions) {
+    return Math.max(
+        positionMap.getStepCount(), startPositions == null ? 0 : startPositions.getStepCount());
   }
 
-  IntervalMap<Long> getStartLine() {
-    return startLine == null ? line : startLine;
+  IntervalMap<Long> getStartPositions() {
+    return startPositions == null ? positionMap : startPositions;
   }
 
   @Nullable GroupMember findJoinedWorker(long joinKey) {
@@ -264,7 +266,8 @@ final class Group {
             .setAwaitsKeys(needsTargets || !worker.ownedKeys().containsAll(worker.targetKeys()));
     if (knownGeneration != worker.generation()) {
       assignment
-          .setCursor(encodeLine(PositionLines.restrictLine(line, worker.ownedKeys())))
+          .setCursor(
+              encodePositions(PositionMaps.restrictPositions(positionMap, worker.ownedKeys())))
           .addAllRevoked(worker.getRevokedKeys().toProto());
       if (usesCheckpointStore) {
         IntervalSet startKeys = resetGeneration != 0 ? IntervalSet.ALL : worker.ownedKeys();
@@ -274,7 +277,8 @@ final class Group {
             .addAllReplacedResetIds(replacedResetIds)
             .setStoreId(storeId)
             .addAllRewinds(rewinds)
-            .setStartCursor(encodeLine(PositionLines.restrictLine(getStartLine(), startKeys)));
+            .setStartCursor(
+                encodePositions(PositionMaps.restrictPositions(getStartPositions(), startKeys)));
       }
     }
     return assignment;
@@ -284,7 +288,7 @@ final class Group {
     GroupSummary.Builder summary =
         GroupSummary.newBuilder()
             .setName(key.name())
-            .setCursor(encodeLine(line))
+            .setCursor(encodePositions(positionMap))
             .setUsesCheckpointStore(usesCheckpointStore)
             .setRebalancing(isRebalancing());
     encodeFilter().ifPresent(summary::setFilter);
@@ -329,7 +333,7 @@ final class Group {
     return filter == null || filter.matchesAll() ? Optional.empty() : Optional.of(filter.toProto());
   }
 
-  private ByteString encodeLine(IntervalMap<Long> positions) {
+  private ByteString encodePositions(IntervalMap<Long> positions) {
     if (positions.isEmpty()) {
       return ByteString.EMPTY;
     }

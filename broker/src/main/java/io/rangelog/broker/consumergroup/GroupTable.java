@@ -11,7 +11,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupRequest;
@@ -113,7 +113,7 @@ final class GroupTable {
           case KIND_NOT_SET -> throw new MalformedDataException("unknown group change: " + change);
         };
     if (outcome.isOk() && group == null && change.hasJoin() && change.getCreatesGroup()) {
-      clearStartLine(Objects.requireNonNull(groups.get(key)));
+      clearStartPositions(Objects.requireNonNull(groups.get(key)));
     }
     if (outcome.isOk() && idempotencyKey != 0) {
       appliedKeys.add(idempotencyKey);
@@ -154,17 +154,17 @@ final class GroupTable {
   /**
    * The group's start then counts as progress, so a claim refuses the keys that its store lacks.
    */
-  private void clearStartLine(Group group) {
+  private void clearStartPositions(Group group) {
     cursorStepCount -= group.getStepCount();
-    group.startLine = new IntervalMap<>();
-    group.startLine.put(HashInterval.ALL, 0L);
+    group.startPositions = new IntervalMap<>();
+    group.startPositions.put(HashInterval.ALL, 0L);
     cursorStepCount += group.getStepCount();
   }
 
   private Outcome checkNewGroup(Group group) {
     return groups.size() >= GroupLimits.MAX_GROUPS_PER_SHARD
         ? Outcome.createLimitExceeded(GroupLimits.MAX_GROUPS_PER_SHARD, "groups per shard")
-        : checkStepCount(0, group.line.getStepCount());
+        : checkStepCount(0, group.positionMap.getStepCount());
   }
 
   private static Outcome checkNewWorker(Group group, GroupRequest.Join join) {
@@ -210,7 +210,7 @@ final class GroupTable {
     if (heartbeat.getStoreId() != 0 && heartbeat.getStoreId() != group.storeId) {
       // The progress so far is that of another store, and thus the start of this one.
       group.storeId = heartbeat.getStoreId();
-      setLines(group, group.timeline, group.line, null);
+      setPositions(group, group.timeline, group.positionMap, null);
     }
     if (!heartbeat.getCursor().isEmpty()) {
       Outcome outcome = commitCursor(group, worker, heartbeat);
@@ -257,11 +257,13 @@ final class GroupTable {
       return Outcome.createRefusal(
           GroupStatus.GROUP_STATUS_HISTORY_MISMATCH, "its cursor has another history ID");
     }
-    return setLines(
+    return setPositions(
         group,
         current.removeCuts(),
-        current.rebaseLine(group.line, group.timeline),
-        group.startLine == null ? null : current.rebaseLine(group.startLine, group.timeline));
+        current.rebasePositions(group.positionMap, group.timeline),
+        group.startPositions == null
+            ? null
+            : current.rebasePositions(group.startPositions, group.timeline));
   }
 
   private Outcome commitCursor(Group group, GroupMember worker, GroupRequest.Heartbeat heartbeat) {
@@ -271,23 +273,25 @@ final class GroupTable {
             ? group.timeline.advanceTo(cursor.timeline())
             : group.timeline;
     Timeline.ForkFallback fallback = Timeline.ForkFallback.LAST_FORK;
-    IntervalMap<Long> line = timeline.rebaseLine(group.line, group.timeline, fallback);
+    IntervalMap<Long> positionMap =
+        timeline.rebasePositions(group.positionMap, group.timeline, fallback);
     IntervalMap<Long> committed =
-        PositionLines.restrictLine(
+        PositionMaps.restrictPositions(
             cursor.rebaseOnto(timeline, fallback).positions(), worker.ownedKeys());
     if (heartbeat.getCursorSequence() == 0) {
-      return setLines(group, timeline, PositionLines.mergeLines(line, committed), null);
+      return setPositions(
+          group, timeline, PositionMaps.mergePositions(positionMap, committed), null);
     }
     if (heartbeat.getCursorSequence() < worker.cursorSequence()) {
       return Outcome.OK;
     }
     // The store decides, and a restore of it moves the cursor back.
     group.setCursorSequence(worker.workerId(), heartbeat.getCursorSequence());
-    return setLines(
+    return setPositions(
         group,
         timeline,
-        PositionLines.overlayLine(line, committed),
-        timeline.rebaseLine(group.getStartLine(), group.timeline, fallback));
+        PositionMaps.overlayPositions(positionMap, committed),
+        timeline.rebasePositions(group.getStartPositions(), group.timeline, fallback));
   }
 
   /**
@@ -308,7 +312,7 @@ final class GroupTable {
       return refuseChange(group);
     }
     TopicCursor cursor = decodeCursor(reset.getCursor());
-    Outcome outcome = setLines(group, cursor.timeline(), cursor.positions(), null);
+    Outcome outcome = setPositions(group, cursor.timeline(), cursor.positions(), null);
     if (outcome.isOk()) {
       group.startReset(resetId);
     }
@@ -366,18 +370,18 @@ final class GroupTable {
     cursorStepCount += group.getStepCount();
   }
 
-  private Outcome setLines(
+  private Outcome setPositions(
       Group group,
       Timeline timeline,
-      IntervalMap<Long> line,
-      @Nullable IntervalMap<Long> startLine) {
-    int stepCount = Group.countSteps(line, startLine);
+      IntervalMap<Long> positionMap,
+      @Nullable IntervalMap<Long> startPositions) {
+    int stepCount = Group.countSteps(positionMap, startPositions);
     Outcome outcome = checkStepCount(group.getStepCount(), stepCount);
     if (outcome.isOk()) {
       cursorStepCount += stepCount - group.getStepCount();
       group.timeline = timeline;
-      group.line = line;
-      group.startLine = startLine;
+      group.positionMap = positionMap;
+      group.startPositions = startPositions;
     }
     return outcome;
   }

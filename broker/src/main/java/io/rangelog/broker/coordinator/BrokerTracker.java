@@ -62,7 +62,7 @@ public final class BrokerTracker {
   }
 
   /** Returns the brokers that are new, or whose liveness or identity changed in the gossip. */
-  List<BrokerInfo> updateGossip(List<BrokerInfo> brokers) {
+  public List<BrokerInfo> updateGossip(List<BrokerInfo> brokers) {
     List<BrokerInfo> changed = new ArrayList<>();
     for (BrokerInfo broker : brokers) {
       boolean isNew = !entries.containsKey(broker.getBrokerId());
@@ -96,7 +96,7 @@ public final class BrokerTracker {
     return changed;
   }
 
-  void onHeard(BrokerIdentity sender) {
+  public void onHeard(BrokerIdentity sender) {
     Entry entry = entries.get(sender.getBrokerId());
     if (entry == null) {
       return;

@@ -101,7 +101,7 @@ public final class CommandSender {
             .setDeletedTopicId(deletedTopicId));
   }
 
-  void sendShardFence(int brokerId) {
+  public void sendShardFence(int brokerId) {
     sendById(
         brokerId,
         metadata.getLossFloorId(),
@@ -356,10 +356,10 @@ public final class CommandSender {
                     ? END_DELAY_NANOS
                     : LEADER_CHANGE_END_DELAY_NANOS);
       }
-      case REPARTITION ->
+      case SPLIT_OR_MERGE ->
           operation
-              .getRepartitionBuilder()
-              .addAllRangeFirsts(pending.getRepartition().getRangeFirstsList());
+              .getSplitOrMergeBuilder()
+              .addAllRangeFirsts(pending.getSplitOrMerge().getRangeFirstsList());
       case KIND_NOT_SET -> throw new IllegalStateException("operation without kind: " + pending);
     }
     return operation.build();

@@ -67,17 +67,17 @@ public final class RangeBudget {
    * @param closedStreamCount at least a week of hourly rolls for each topic
    * @param requestedRangeCount the forced splits that are accepted and not pending yet
    */
-  record Usage(
+  public record Usage(
       long rangeCount,
       long topicCount,
       long openStreamCount,
       long closedStreamCount,
       long requestedRangeCount) {
-    Usage(long rangeCount, long topicCount, long openStreamCount, long closedStreamCount) {
+    public Usage(long rangeCount, long topicCount, long openStreamCount, long closedStreamCount) {
       this(rangeCount, topicCount, openStreamCount, closedStreamCount, 0);
     }
 
-    static Usage countUsage(Collection<Topic> topics) {
+    public static Usage countUsage(Collection<Topic> topics) {
       long rangeCount = 0;
       long openStreamCount = 0;
       long closedStreamCount = 0;
@@ -90,7 +90,7 @@ public final class RangeBudget {
           }
         }
         for (PendingOperation operation : topic.getPendingOperations()) {
-          int addedCount = Math.max(0, operation.getRepartition().getRangeFirstsCount() - 1);
+          int addedCount = Math.max(0, operation.getSplitOrMerge().getRangeFirstsCount() - 1);
           rangeCount += addedCount;
           forcedCount -= operation.getForcedKey() == 0 ? 0 : addedCount;
         }
@@ -124,7 +124,7 @@ public final class RangeBudget {
                   .setClusterStatus(ClusterStatus.getDefaultInstance())
                   .build());
 
-  RangeBudget(long maxRangeCount) {
+  public RangeBudget(long maxRangeCount) {
     this(maxRangeCount, new SharedHeapBudget());
   }
 
@@ -166,17 +166,17 @@ public final class RangeBudget {
   }
 
   /** Replaces an earlier member of the same shard. */
-  void addShard(int shard, Supplier<Usage> usage) {
+  public void addShard(int shard, Supplier<Usage> usage) {
     usagesByShard.put(shard, usage);
   }
 
   /** Subjects the seal logs of a shard to {@link #trimSealLogs}. */
-  void addSealLogs(int shard, Supplier<Collection<Topic>> topics) {
+  public void addSealLogs(int shard, Supplier<Collection<Topic>> topics) {
     topicsByShard.put(shard, topics);
   }
 
   /** Shortens the longest seal logs to one length, at which all of them together fit. */
-  void trimSealLogs() {
+  public void trimSealLogs() {
     List<SealLog> logs =
         topicsByShard.values().stream()
             .flatMap(topics -> topics.get().stream())
@@ -202,7 +202,7 @@ public final class RangeBudget {
   }
 
   /** The proposals of an ended term are never reported as applied. */
-  void clearReservations(int shard) {
+  public void clearReservations(int shard) {
     reservedCountsByShard.remove(shard);
     reservedTopicCountsByShard.remove(shard);
   }

@@ -15,7 +15,7 @@ import io.rangelog.protocol.IntervalMap;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Tells a leader the {@link io.rangelog.broker.metadata.ProducerScopes} of an Open. */
+/** Tells a leader the {@link io.rangelog.broker.metadata.ProducerIdRemapping} of an Open. */
 record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic) {
   List<ProducerScope> describeScopes(HashInterval interval) {
     // A leader compares each scope's expired position with its coverage of the whole scope.

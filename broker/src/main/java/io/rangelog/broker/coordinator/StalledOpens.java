@@ -71,7 +71,8 @@ public final class StalledOpens {
   }
 
   /** Returns the gaps that retention has left in the history before an Open. */
-  static List<SealedRun> listDeletedRuns(List<Run> retainedRuns, PendingOperation operation) {
+  public static List<SealedRun> listDeletedRuns(
+      List<Run> retainedRuns, PendingOperation operation) {
     HashInterval interval = HashInterval.fromProto(operation.getInterval());
     IntervalMap<Long> endPositions = new IntervalMap<>();
     endPositions.put(interval, 0L);

@@ -5,15 +5,15 @@ import io.rangelog.runtime.LoopUsage;
 import java.util.random.RandomGenerator;
 
 /** The control loop for the length of one term: no task runs after {@link #stop}. */
-final class TermLoop implements EventLoop {
+public final class TermLoop implements EventLoop {
   private final EventLoop loop;
   private boolean stopped;
 
-  TermLoop(EventLoop loop) {
+  public TermLoop(EventLoop loop) {
     this.loop = loop;
   }
 
-  void stop() {
+  public void stop() {
     stopped = true;
   }
 

@@ -64,15 +64,15 @@ public record ClosedStream(
     if (lastRecords.isEmpty() || runs.stream().anyMatch(Run::lost)) {
       return runs;
     }
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, Long.MAX_VALUE);
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, Long.MAX_VALUE);
     lastRecords.forEach(
-        last -> line.put(HashInterval.fromProto(last.getInterval()), last.getPosition()));
+        last -> positionMap.put(HashInterval.fromProto(last.getInterval()), last.getPosition()));
     return runs.stream()
         .map(
             run ->
                 run.limitLastRecord(
-                    line.getEntries(run.interval()).stream()
+                    positionMap.getEntries(run.interval()).stream()
                         .mapToLong(IntervalMap.Entry::value)
                         .max()
                         .orElseThrow()))

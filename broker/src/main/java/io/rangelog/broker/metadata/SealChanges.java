@@ -35,7 +35,7 @@ final class SealChanges {
     this.losses = new LossChanges(metadata, editor);
   }
 
-  void startRepartition(Change.StartRepartition change) {
+  void startSplitOrMerge(Change.StartSplitOrMerge change) {
     Topic topic = metadata.findTopic(change.getTopicId());
     HashInterval interval = HashInterval.fromProto(change.getInterval());
     if (topic == null
@@ -50,8 +50,8 @@ final class SealChanges {
           topic.getOwner(interval.first()),
           editor
               .createOperation(interval, change.getForcedKey())
-              .setRepartition(
-                  PendingOperation.Repartition.newBuilder()
+              .setSplitOrMerge(
+                  PendingOperation.SplitOrMerge.newBuilder()
                       .addAllRangeFirsts(change.getRangeFirstsList())));
     }
   }
@@ -117,7 +117,7 @@ final class SealChanges {
             .producerScopes
             .finishRebuilds(HashInterval.fromProto(operation.getInterval()));
       }
-      case REPARTITION -> sealRepartition(stream, operation, change.getPosition());
+      case SPLIT_OR_MERGE -> sealSplitOrMerge(stream, operation, change.getPosition());
       case KIND_NOT_SET -> throw new IllegalStateException("operation without kind: " + operation);
     }
   }
@@ -270,21 +270,24 @@ final class SealChanges {
 
   /** Returns the function from an interval to a position at or above each of its records. */
   private static ToLongFunction<HashInterval> readLastRecords(Change.CompleteOperation change) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, change.getLastRecordPosition());
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, change.getLastRecordPosition());
     for (IntervalPosition last : change.getLastRecordsList()) {
-      line.put(HashInterval.fromProto(last.getInterval()), last.getPosition());
+      positionMap.put(HashInterval.fromProto(last.getInterval()), last.getPosition());
     }
     return interval ->
-        line.getEntries(interval).stream().mapToLong(IntervalMap.Entry::value).max().orElseThrow();
+        positionMap.getEntries(interval).stream()
+            .mapToLong(IntervalMap.Entry::value)
+            .max()
+            .orElseThrow();
   }
 
-  private void sealRepartition(OpenStream stream, PendingOperation operation, long position) {
+  private void sealSplitOrMerge(OpenStream stream, PendingOperation operation, long position) {
     Topic topic = stream.getTopic();
     HashInterval interval = HashInterval.fromProto(operation.getInterval());
     List<HashInterval> parents = topic.getRanges(interval).stream().map(Range::interval).toList();
     parents.forEach(parent -> topic.rangesByFirst.remove(parent.first()));
-    List<Long> firsts = operation.getRepartition().getRangeFirstsList();
+    List<Long> firsts = operation.getSplitOrMerge().getRangeFirstsList();
     for (int i = 0; i < firsts.size(); i++) {
       long last = i + 1 < firsts.size() ? firsts.get(i + 1) - 1 : interval.last();
       topic.putRange(new Range(new HashInterval(firsts.get(i), last), parents, position));

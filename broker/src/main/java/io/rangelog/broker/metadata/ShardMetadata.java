@@ -1,7 +1,7 @@
 package io.rangelog.broker.metadata;
 
 import io.rangelog.broker.metadata.proto.Change;
-import io.rangelog.broker.metadata.proto.CheckedLineage;
+import io.rangelog.broker.metadata.proto.CheckedDiskGeneration;
 import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
@@ -39,7 +39,7 @@ public final class ShardMetadata {
   final Map<Long, Topic> topicsByStreamId = new Long2ObjectHashMap<>();
   final ArrayDeque<DeletedTopic> deletedTopics = new ArrayDeque<>();
   final SequencedSet<Long> appliedCallKeys = new LinkedHashSet<>();
-  final TreeMap<Long, CheckedLineage> checkedLineagesByDiskId = new TreeMap<>();
+  final TreeMap<Long, CheckedDiskGeneration> checkedDiskGenerationsByDiskId = new TreeMap<>();
   final TreeMap<String, PendingDeletion> pendingDeletionsByName = new TreeMap<>();
   final ReplicaLists replicaLists = new ReplicaLists();
   private final ArchiveLedger archiveLedger = new ArchiveLedger();
@@ -106,7 +106,7 @@ public final class ShardMetadata {
         case ADD_FORCED_REQUEST -> topics.addForcedRequest(change.getAddForcedRequest());
         case ABANDON_FORCED_REQUEST ->
             topics.abandonForcedRequest(change.getAbandonForcedRequest());
-        case START_REPARTITION -> seals.startRepartition(change.getStartRepartition());
+        case START_SPLIT_OR_MERGE -> seals.startSplitOrMerge(change.getStartSplitOrMerge());
         case START_HANDOFF -> seals.startHandoff(change.getStartHandoff());
         case DROP_HANDOFF -> seals.dropHandoff(change.getDropHandoff());
         case COMPLETE_OPERATION -> seals.completeOperation(change.getCompleteOperation());
@@ -124,9 +124,9 @@ public final class ShardMetadata {
         case SET_STREAM_SIZE -> history.setStreamSize(change.getSetStreamSize());
         case ARCHIVE -> new ArchiveChanges(this, editor).applyChange(change.getArchive());
         case ADVANCE_CLOCK -> {}
-        case CHECKED_LINEAGE ->
-            checkedLineagesByDiskId.put(
-                change.getCheckedLineage().getDiskId(), change.getCheckedLineage());
+        case CHECKED_DISK_GENERATION ->
+            checkedDiskGenerationsByDiskId.put(
+                change.getCheckedDiskGeneration().getDiskId(), change.getCheckedDiskGeneration());
         // Skipping it would let this member diverge from those that know the change.
         case KIND_NOT_SET -> throw new MalformedDataException("unknown metadata change: " + change);
       }
@@ -245,10 +245,12 @@ public final class ShardMetadata {
     return elapsedNanos;
   }
 
-  /** Returns a process of the lineage for which the marks of the disk's copies hold, or 0. */
+  /**
+   * Returns a process of the disk generation for which the marks of the disk's copies hold, or 0.
+   */
   public long getCheckedIncarnation(long diskId) {
-    return checkedLineagesByDiskId
-        .getOrDefault(diskId, CheckedLineage.getDefaultInstance())
+    return checkedDiskGenerationsByDiskId
+        .getOrDefault(diskId, CheckedDiskGeneration.getDefaultInstance())
         .getIncarnation();
   }
 

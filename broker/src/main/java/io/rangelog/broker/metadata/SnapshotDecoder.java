@@ -45,8 +45,11 @@ public final class SnapshotDecoder {
     metadata = new ShardMetadata(shard);
     metadata.acceptFormatVersion("snapshot", snapshot.getFormatVersion());
     snapshot
-        .getCheckedLineagesList()
-        .forEach(lineage -> metadata.checkedLineagesByDiskId.put(lineage.getDiskId(), lineage));
+        .getCheckedDiskGenerationsList()
+        .forEach(
+            diskGeneration ->
+                metadata.checkedDiskGenerationsByDiskId.put(
+                    diskGeneration.getDiskId(), diskGeneration));
     metadata.elapsedNanos = snapshot.getElapsedNanos();
     metadata.lastStreamNumber = snapshot.getLastStreamNumber();
     metadata.lastOperationId = snapshot.getLastOperationId();

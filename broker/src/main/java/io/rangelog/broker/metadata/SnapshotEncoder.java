@@ -35,7 +35,7 @@ public final class SnapshotEncoder {
     encoder.writer.writeFields(
         Snapshot.newBuilder()
             .setFormatVersion(ShardMetadata.getFormatVersion(metadata.getFeatureVersion()))
-            .addAllCheckedLineages(metadata.checkedLineagesByDiskId.values())
+            .addAllCheckedDiskGenerations(metadata.checkedDiskGenerationsByDiskId.values())
             .setElapsedNanos(metadata.elapsedNanos)
             .setLastStreamNumber(metadata.lastStreamNumber)
             .setLastOperationId(metadata.lastOperationId)

@@ -48,7 +48,7 @@ public final class Topic {
   TopicHistory history = TopicHistory.INITIAL;
   boolean rebuildUnacknowledged;
   long acknowledgedOperationId;
-  final ProducerScopes producerScopes = new ProducerScopes();
+  final ProducerIdRemapping producerScopes = new ProducerIdRemapping();
   final TreeMap<Long, Range> rangesByFirst = new TreeMap<>(Long::compareUnsigned);
   final TreeMap<Long, OpenStream> openStreams = new TreeMap<>();
   final LinkedHashMap<Long, ClosedStream> closedStreams = new LinkedHashMap<>();
@@ -146,7 +146,7 @@ public final class Topic {
     return acknowledgedOperationId;
   }
 
-  public ProducerScopes getProducerScopes() {
+  public ProducerIdRemapping getProducerScopes() {
     return producerScopes;
   }
 

@@ -44,10 +44,10 @@ public final class ForcedPolicy {
         parts.add(new Part(half, part.range));
       }
     }
-    List<Repartition> splits = new ArrayList<>();
+    List<SplitOrMerge> splits = new ArrayList<>();
     firstsByRange.forEach(
-        (range, firsts) -> splits.add(new Repartition(range, List.copyOf(firsts))));
-    return Plan.ofRepartitions(splits);
+        (range, firsts) -> splits.add(new SplitOrMerge(range, List.copyOf(firsts))));
+    return Plan.ofSplitsAndMerges(splits);
   }
 
   /** Merges the narrowest buddies. If no two share a stream, it plans handoffs to that end. */
@@ -63,19 +63,19 @@ public final class ForcedPolicy {
             .thenComparingDouble(
                 pair -> pair.lower.recordsPerSecond() + pair.upper.recordsPerSecond()));
     int limit = Math.min(count, ScalingPolicy.MAX_OPERATION_COUNT);
-    List<Repartition> merges =
+    List<SplitOrMerge> merges =
         pairs.stream()
             .filter(pair -> pair.lower.streamId() == pair.upper.streamId())
             .limit(limit)
-            .map(pair -> Repartition.createMerge(pair.lower.interval().getParent()))
+            .map(pair -> SplitOrMerge.createMerge(pair.lower.interval().getParent()))
             .toList();
     if (!merges.isEmpty()) {
-      return Plan.ofRepartitions(merges);
+      return Plan.ofSplitsAndMerges(merges);
     }
     return Plan.ofMoves(
         pairs.stream()
             .limit(limit)
-            .map(pair -> new Move(pair.upper.interval(), Move.ToStream.fromRange(pair.lower)))
+            .map(pair -> new Handoff(pair.upper.interval(), Handoff.ToStream.fromRange(pair.lower)))
             .toList());
   }
 
@@ -107,18 +107,18 @@ public final class ForcedPolicy {
       List<Integer> leaderIds = runs.stream().map(each -> each.getFirst().leaderId()).toList();
       brokerIds = cluster.selectLeaders(1, leaderIds, random);
     }
-    Move.Target target;
+    Handoff.Target target;
     if (!brokerIds.isEmpty()) {
-      target = new Move.ToBrokers(brokerIds);
+      target = new Handoff.ToBrokers(brokerIds);
     } else if (runs.size() > 1) {
-      target = Move.ToStream.fromRange(runs.get(runIndex + (isLastRun ? -1 : 1)).getFirst());
+      target = Handoff.ToStream.fromRange(runs.get(runIndex + (isLastRun ? -1 : 1)).getFirst());
     } else {
-      target = new Move.ToBrokers(List.of(run.getFirst().leaderId()));
+      target = new Handoff.ToBrokers(List.of(run.getFirst().leaderId()));
     }
-    List<Move> moves = new ArrayList<>();
+    List<Handoff> moves = new ArrayList<>();
     int firstIndex = isLastRun ? 0 : run.size() - movedCount;
     for (RangeLoad range : run.subList(firstIndex, firstIndex + movedCount)) {
-      Move.appendCoalesced(moves, range.interval(), target);
+      Handoff.appendCoalesced(moves, range.interval(), target);
     }
     return Plan.ofMoves(moves);
   }

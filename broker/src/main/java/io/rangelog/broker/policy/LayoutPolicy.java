@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * one run, with a load in proportion to its leader weight, and keeps the present leaders in their
  * hash order. A plan is the difference to that layout, so it mostly shifts the boundaries between
  * runs, and churn cannot accumulate fragments. But one more or one fewer leader shifts every
- * boundary, so a topic with many leaders uses {@link ExcessShedder} until its runs reach a limit.
+ * boundary, so a topic with many leaders uses {@link LeaderBalancer} until its runs reach a limit.
  * Input ranges are in hash order; the layout skips any gaps between them.
  */
 public final class LayoutPolicy {
@@ -32,7 +32,7 @@ public final class LayoutPolicy {
   private static final double MAX_QUIET_RUNS_PER_LEADER = 1.25;
 
   /** One leader's run in the target layout. */
-  private record Slot(Move.Target target, double load) {}
+  private record Slot(Handoff.Target target, double load) {}
 
   private final PlacementConfig config;
   private final PlacementView cluster;
@@ -72,7 +72,7 @@ public final class LayoutPolicy {
     double[] loads = computeLoads(ranges, slotCount);
     int[] runSizes = runs.stream().mapToInt(List::size).toArray();
     double[] runLoads = sumGroups(loads, runSizes);
-    List<Move.Target> targets = orderTargets(runs, runLoads, slotCount, addedIds);
+    List<Handoff.Target> targets = orderTargets(runs, runLoads, slotCount, addedIds);
     double[] leaderWeights =
         targets.stream()
             .mapToDouble(target -> cluster.getLeaderWeight(target.leaderId()))
@@ -87,8 +87,8 @@ public final class LayoutPolicy {
       return Plan.EMPTY;
     }
     if (!isBalanced && slotCount > MAX_COMPACT_LEADER_COUNT && leaderIds.size() <= slotCount) {
-      ExcessShedder shedder =
-          new ExcessShedder(
+      LeaderBalancer shedder =
+          new LeaderBalancer(
               ranges, loads, addedIds, cluster::getLeaderWeight, config.imbalanceTolerance() / 2);
       if (shedder.countRuns() <= getMaxRunCount(ranges, slotCount)
           && !isWorthRebalancing(shedder.getLeaderLoads(), targetLoads)) {
@@ -96,12 +96,12 @@ public final class LayoutPolicy {
       }
     }
 
-    List<Move> moves = new ArrayList<>();
+    List<Handoff> moves = new ArrayList<>();
     int rangeIndex = 0;
     for (int slot = 0; slot < slotCount; slot++) {
       for (RangeLoad range : ranges.subList(rangeIndex, rangeIndex + slotSizes[slot])) {
-        if (!targets.get(slot).equals(Move.ToStream.fromRange(range))) {
-          Move.appendCoalesced(moves, range.interval(), targets.get(slot));
+        if (!targets.get(slot).equals(Handoff.ToStream.fromRange(range))) {
+          Handoff.appendCoalesced(moves, range.interval(), targets.get(slot));
         }
       }
       rangeIndex += slotSizes[slot];
@@ -123,7 +123,7 @@ public final class LayoutPolicy {
             .mapToDouble(this::getNormalizedLedRate)
             .average()
             .orElse(0);
-    List<Move> moves = new ArrayList<>();
+    List<Handoff> moves = new ArrayList<>();
     for (List<RangeLoad> run : runs) {
       double brokerRate = getNormalizedLedRate(run.getFirst().leaderId());
       double runRate = run.stream().mapToDouble(RangeLoad::recordsPerSecond).sum();
@@ -145,8 +145,8 @@ public final class LayoutPolicy {
       List<Integer> destination = cluster.selectLeaders(1, unsuitableIds, random);
       if (!destination.isEmpty()) {
         excludedIds.addAll(destination);
-        Move.Target target = new Move.ToBrokers(destination);
-        run.forEach(range -> Move.appendCoalesced(moves, range.interval(), target));
+        Handoff.Target target = new Handoff.ToBrokers(destination);
+        run.forEach(range -> Handoff.appendCoalesced(moves, range.interval(), target));
       }
     }
     return Plan.ofMoves(moves);
@@ -267,7 +267,7 @@ public final class LayoutPolicy {
   }
 
   /** Returns the stream for each slot, in hash order, so that few ranges change their stream. */
-  private static List<Move.Target> orderTargets(
+  private static List<Handoff.Target> orderTargets(
       List<List<RangeLoad>> runs, double[] runLoads, int slotCount, List<Integer> addedIds) {
     // Each leader stays where its heaviest run is. The lightest leaders are dropped.
     Map<Integer, Integer> runIndexByLeader = new LinkedHashMap<>();
@@ -289,7 +289,7 @@ public final class LayoutPolicy {
       int endIndex = i + 1 < keptIndexes.size() ? keptIndexes.get(i + 1) : runs.size();
       slots.add(
           new Slot(
-              Move.ToStream.fromRange(runs.get(keptIndexes.get(i)).getFirst()),
+              Handoff.ToStream.fromRange(runs.get(keptIndexes.get(i)).getFirst()),
               Arrays.stream(runLoads, i == 0 ? 0 : keptIndexes.get(i), endIndex).sum()));
     }
     for (int leaderId : addedIds) {
@@ -300,7 +300,7 @@ public final class LayoutPolicy {
       slots.set(index, new Slot(heaviest.target, heaviest.load / 2));
       slots.add(
           insertsBefore ? index : index + 1,
-          new Slot(new Move.ToBrokers(List.of(leaderId)), heaviest.load / 2));
+          new Slot(new Handoff.ToBrokers(List.of(leaderId)), heaviest.load / 2));
     }
     return slots.stream().map(Slot::target).toList();
   }

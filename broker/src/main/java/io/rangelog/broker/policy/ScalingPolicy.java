@@ -25,7 +25,7 @@ public final class ScalingPolicy {
 
   /** Adjacent ranges that a merge would turn into {@code interval}. */
   private record Group(
-      HashInterval interval, Move.ToStream stream, double peakRate, int rangeCount) {}
+      HashInterval interval, Handoff.ToStream stream, double peakRate, int rangeCount) {}
 
   private ScalingPolicy() {}
 
@@ -38,7 +38,7 @@ public final class ScalingPolicy {
             .sorted(Comparator.comparingDouble(ScalingPolicy::getDivisibleRate).reversed())
             .limit(MAX_OPERATION_COUNT)
             .toList();
-    List<Repartition> splits = new ArrayList<>();
+    List<SplitOrMerge> splits = new ArrayList<>();
     int remainingCount = maxAddedRangeCount;
     for (RangeLoad range : overloaded) {
       int maxLevels = Math.min(MAX_SPLIT_LEVELS, MAX_DEPTH - range.interval().getDepth());
@@ -53,7 +53,7 @@ public final class ScalingPolicy {
         remainingCount -= (1 << levels) - 1;
       }
     }
-    return Plan.ofRepartitions(splits);
+    return Plan.ofSplitsAndMerges(splits);
   }
 
   /**
@@ -71,12 +71,12 @@ public final class ScalingPolicy {
     // Without this bound, the lowest hashes would use up all of maxRemovedRangeCount.
     int minDepth = 31 - Integer.numberOfLeadingZeros(createdRangeCount);
     int remainingCount = Math.min(maxRemovedRangeCount, MAX_OPERATION_COUNT);
-    List<Move> moves = new ArrayList<>();
+    List<Handoff> moves = new ArrayList<>();
     List<Group> groups = new ArrayList<>();
     for (RangeLoad range : ranges) {
       Group upper =
           new Group(
-              range.interval(), Move.ToStream.fromRange(range), range.peakRecordsPerSecond(), 1);
+              range.interval(), Handoff.ToStream.fromRange(range), range.peakRecordsPerSecond(), 1);
       while (remainingCount > 0 && !groups.isEmpty() && upper.interval.getDepth() > minDepth) {
         Group lower = groups.getLast();
         double peakRate = lower.peakRate + upper.peakRate;
@@ -88,7 +88,7 @@ public final class ScalingPolicy {
         }
         if (!lower.stream.equals(upper.stream)) {
           if (rangeCount == 2 && upper.peakRate <= maxMovedRecordsPerSecond) {
-            moves.add(new Move(upper.interval, lower.stream));
+            moves.add(new Handoff(upper.interval, lower.stream));
             remainingCount--;
           }
           break;
@@ -103,7 +103,7 @@ public final class ScalingPolicy {
         moves,
         groups.stream()
             .filter(group -> group.rangeCount > 1)
-            .map(group -> Repartition.createMerge(group.interval))
+            .map(group -> SplitOrMerge.createMerge(group.interval))
             .toList());
   }
 
@@ -112,9 +112,9 @@ public final class ScalingPolicy {
     return range.recordsPerSecond() - range.hottestKeyRecordsPerSecond();
   }
 
-  private static Repartition createSplit(HashInterval interval, int levels) {
+  private static SplitOrMerge createSplit(HashInterval interval, int levels) {
     long childSize = ((interval.last() - interval.first()) >>> levels) + 1;
-    return new Repartition(
+    return new SplitOrMerge(
         interval,
         LongStream.range(0, 1L << levels).mapToObj(i -> interval.first() + i * childSize).toList());
   }

@@ -23,7 +23,7 @@ public final class SlowStart {
   /** A cold leader takes this fraction of the load per leader without a stall. */
   private static final double SAFE_LOAD_FRACTION = 0.5;
 
-  private final List<Move> moves;
+  private final List<Handoff> moves;
   private final List<Integer> leaderCandidateIds;
   private final List<Integer> coldLeaderIds;
   private int remainingStepCount;
@@ -47,15 +47,15 @@ public final class SlowStart {
   }
 
   /** Returns the next moves, given the present {@code ranges} in hash order. */
-  public List<Move> takeStep(List<RangeLoad> ranges) {
+  public List<Handoff> takeStep(List<RangeLoad> ranges) {
     NavigableMap<Long, RangeLoad> rangesByFirst = indexRanges(ranges);
-    List<Move> stepMoves = new ArrayList<>();
-    for (Move move : moves) {
+    List<Handoff> stepMoves = new ArrayList<>();
+    for (Handoff move : moves) {
       List<RangeLoad> moveRanges = findRanges(rangesByFirst, move.interval());
       double remainingRate = Math.scalb(sumRates(moveRanges), 1 - remainingStepCount);
       for (RangeLoad range : moveRanges) {
         if (!isAtTarget(range, move.target())) {
-          Move.appendCoalesced(stepMoves, range.interval(), move.target());
+          Handoff.appendCoalesced(stepMoves, range.interval(), move.target());
         }
         remainingRate -= range.recordsPerSecond();
         if (remainingRate <= 0 && remainingStepCount > 1 && !isWarmNewLeader(move.target())) {
@@ -67,22 +67,22 @@ public final class SlowStart {
     return stepMoves;
   }
 
-  private static boolean isAtTarget(RangeLoad range, Move.Target target) {
-    return target instanceof Move.ToStream stream
+  private static boolean isAtTarget(RangeLoad range, Handoff.Target target) {
+    return target instanceof Handoff.ToStream stream
         ? range.streamId() == stream.streamId()
         : range.leaderId() == target.leaderId();
   }
 
   /** Such a leader gives up no ranges in later steps, so its whole share does not overload it. */
-  private boolean isWarmNewLeader(Move.Target target) {
-    return target instanceof Move.ToBrokers && !coldLeaderIds.contains(target.leaderId());
+  private boolean isWarmNewLeader(Handoff.Target target) {
+    return target instanceof Handoff.ToBrokers && !coldLeaderIds.contains(target.leaderId());
   }
 
   private List<Integer> findColdLeaderIds(
       NavigableMap<Long, RangeLoad> rangesByFirst, PlacementConfig config, PlacementView cluster) {
     Map<Integer, Double> addedRatesByLeader = new HashMap<>();
-    for (Move move : moves) {
-      if (move.target() instanceof Move.ToBrokers(List<Integer> brokerIds)) {
+    for (Handoff move : moves) {
+      if (move.target() instanceof Handoff.ToBrokers(List<Integer> brokerIds)) {
         addedRatesByLeader.merge(
             brokerIds.getFirst(),
             sumRates(findRanges(rangesByFirst, move.interval())),

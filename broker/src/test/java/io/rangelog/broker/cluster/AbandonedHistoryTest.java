@@ -147,7 +147,7 @@ class AbandonedHistoryTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-abandoned-backup-halts-healthy-brokers.md",
+      value = "journal/bugs/abandoned-backup-halts-healthy-brokers.md",
       withExceptions = AssertionError.class)
   void laterSnapshotOfTheSameRootTermAndRegistryStops() {
     cluster = new TestCluster(1, 12, 1, ClusterTimeouts.createDefault()).startAll();
@@ -202,7 +202,8 @@ class AbandonedHistoryTest {
 
   private void assertStartStopsOnlySubject(TestBroker subject) {
     int brokerId = subject.getBrokerId();
-    // The others replace it in each group, and then restart, so that they forget its lineage.
+    // The others replace it in each group, and then restart, so that they forget its disk
+    // generation.
     cluster.runFor(70_000);
     List<TestBroker> healthy = cluster.brokers.stream().filter(TestBroker::isRunning).toList();
     healthy.forEach(TestBroker::restartProcess);

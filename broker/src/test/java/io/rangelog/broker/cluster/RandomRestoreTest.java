@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.simulated.SimulatedDisk;
-import io.rangelog.storage.LogStorage;
+import io.rangelog.storage.engine.LogStorage;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;

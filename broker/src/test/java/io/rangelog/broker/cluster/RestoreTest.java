@@ -11,9 +11,9 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
-import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.StateLog;
 import io.rangelog.storage.StorageConfig;
+import io.rangelog.storage.engine.LogStorage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +70,7 @@ class RestoreTest {
       restoreBackups(cluster.brokers);
     } else {
       cluster.brokers.forEach(TestBroker::crash);
-      cluster.brokers.forEach(this::removeAnnouncedLineages);
+      cluster.brokers.forEach(this::removeAnnouncedDiskGenerations);
     }
     cluster.brokers.forEach(broker -> broker.disk.losePower());
 
@@ -99,7 +99,7 @@ class RestoreTest {
   }
 
   /** Leaves only the terms in the log of {@code AnnouncedTerms}, as commit ab1abc30 wrote it. */
-  private void removeAnnouncedLineages(TestBroker broker) {
+  private void removeAnnouncedDiskGenerations(TestBroker broker) {
     SimulatedProcess process = cluster.scheduler.createProcess("editor");
     EventLoop loop = process.createLoop("storage");
     StateLog log =

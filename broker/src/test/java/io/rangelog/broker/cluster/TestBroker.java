@@ -3,6 +3,7 @@ package io.rangelog.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
+import io.rangelog.broker.cluster.node.ClusterNode;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.WireVersion;
@@ -16,8 +17,8 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
-import io.rangelog.storage.LogStorage;
 import io.rangelog.storage.StorageConfig;
+import io.rangelog.storage.engine.LogStorage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -76,12 +76,12 @@ class GroupBalancerTest {
   }
 
   private static Group createGroup() {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, 1L);
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, 1L);
     Group group =
         new Group(
             new GroupKey("topic", 1, "group"),
-            new TopicCursor(1, 1, line, Timeline.INITIAL),
+            new TopicCursor(1, 1, positionMap, Timeline.INITIAL),
             new AtomicLong()::incrementAndGet);
     group.addWorker(0, "worker", 3000);
     group.addWorker(0, "worker", 3000);

@@ -10,7 +10,7 @@ import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
 import io.rangelog.broker.coordinator.RangeBudget;
-import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.proto.Command;
@@ -130,10 +130,10 @@ class GroupShardTest {
     sendHeartbeat(createHeartbeat(second).setCursor(createCursor(9)));
     sendHeartbeat(createHeartbeat(first).setCursor(createCursor(3)));
 
-    IntervalMap<Long> line =
+    IntervalMap<Long> positionMap =
         CursorCodec.decode(describeGroup("group").getGroups(0).getCursor().toByteArray())
             .positions();
-    assertThat(line.getEntries())
+    assertThat(positionMap.getEntries())
         .containsExactly(
             new IntervalMap.Entry<>(UPPER_HALF.getBuddy(), 5L),
             new IntervalMap.Entry<>(UPPER_HALF, 9L));
@@ -268,11 +268,13 @@ class GroupShardTest {
   @Test
   void groupCountAndCursorSizeAreBounded() {
     WorkerAssignment worker = joinGroup("group").getAssignment();
-    IntervalMap<Long> line = new IntervalMap<>();
+    IntervalMap<Long> positionMap = new IntervalMap<>();
     for (long hash = 0; hash <= GroupLimits.MAX_CURSOR_STEPS_PER_GROUP; hash++) {
-      line.put(new HashInterval(hash, hash), 2 + hash % 2);
+      positionMap.put(new HashInterval(hash, hash), 2 + hash % 2);
     }
-    assertThat(sendHeartbeat(createHeartbeat(worker).setCursor(encodeLine(line))).getMessage())
+    assertThat(
+            sendHeartbeat(createHeartbeat(worker).setCursor(encodePositions(positionMap)))
+                .getMessage())
         .isEqualTo("the limit is 16384 cursor steps per group");
 
     for (int i = 1; i < GroupLimits.MAX_GROUPS_PER_SHARD; i++) {
@@ -295,7 +297,7 @@ class GroupShardTest {
                 .setFilter(
                     Filter.newBuilder().addConditions(Filter.Condition.getDefaultInstance())),
             valid.toBuilder().setWorkerName("line\nbreak"),
-            valid.toBuilder().setStartCursor(encodeLine(slice)),
+            valid.toBuilder().setStartCursor(encodePositions(slice)),
             valid.toBuilder().setStartCursor(ByteString.copyFromUtf8("damaged")))) {
       requests.add(createRequest("group", GroupRequest.newBuilder().setJoin(join)));
     }
@@ -388,15 +390,16 @@ class GroupShardTest {
   }
 
   private static ByteString createCursor(long position) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, position);
-    return encodeLine(line);
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, position);
+    return encodePositions(positionMap);
   }
 
-  private static ByteString encodeLine(IntervalMap<Long> line) {
+  private static ByteString encodePositions(IntervalMap<Long> positionMap) {
     return ByteString.copyFrom(
         CursorCodec.encode(
-            new TopicCursor(TOPIC_ID, TopicCursor.hashTopicName(TOPIC), line, Timeline.INITIAL)));
+            new TopicCursor(
+                TOPIC_ID, TopicCursor.hashTopicName(TOPIC), positionMap, Timeline.INITIAL)));
   }
 
   private final class Context implements ShardContext<GroupShard.Result<Effects>> {

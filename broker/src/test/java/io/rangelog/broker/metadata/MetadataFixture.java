@@ -65,14 +65,14 @@ final class MetadataFixture {
   }
 
   void startSplit(HashInterval range) {
-    startRepartition(range, List.of(range.first(), range.getUpperHalf().first()));
+    startSplitOrMerge(range, List.of(range.first(), range.getUpperHalf().first()));
   }
 
-  void startRepartition(HashInterval interval, List<Long> rangeFirsts) {
+  void startSplitOrMerge(HashInterval interval, List<Long> rangeFirsts) {
     apply(
         Change.newBuilder()
-            .setStartRepartition(
-                Change.StartRepartition.newBuilder()
+            .setStartSplitOrMerge(
+                Change.StartSplitOrMerge.newBuilder()
                     .setTopicId(TOPIC_ID)
                     .setInterval(interval.toProto())
                     .addAllRangeFirsts(rangeFirsts)));

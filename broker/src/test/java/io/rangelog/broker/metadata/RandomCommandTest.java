@@ -93,7 +93,7 @@ class RandomCommandTest {
       case 0, 1 -> fixture.startSplit(range);
       case 2 -> {
         HashInterval parent = range.getDepth() == 0 ? range : range.getParent();
-        fixture.startRepartition(parent, List.of(parent.first()));
+        fixture.startSplitOrMerge(parent, List.of(parent.first()));
       }
       case 3 -> fixture.startHandoff(pickInterval(), 3, 4, 5);
       case 4 ->

@@ -24,7 +24,7 @@ class SealChangesTest {
 
   @Test
   void splitOfSeveralLevelsCountsBinarySplitsAndLeavesNoHistory() {
-    fixture.startRepartition(LOWER, List.of(0L, 1L << 61, 2L << 61, 3L << 61));
+    fixture.startSplitOrMerge(LOWER, List.of(0L, 1L << 61, 2L << 61, 3L << 61));
     fixture.completeAll(source, 50, 40);
 
     assertThat(topic.getRanges(LOWER))
@@ -45,14 +45,14 @@ class SealChangesTest {
 
     fixture.completeAll(target, 51, 0);
     fixture.startSplit(UPPER);
-    assertThat(target.getOperations()).singleElement().matches(PendingOperation::hasRepartition);
+    assertThat(target.getOperations()).singleElement().matches(PendingOperation::hasSplitOrMerge);
   }
 
   @Test
   void buddiesOnDifferentStreamsDoNotMerge() {
     fixture.completeAll(fixture.sealHandoff(UPPER, 50, 40, 3, 4, 5), 51, 0);
 
-    fixture.startRepartition(HashInterval.ALL, List.of(0L));
+    fixture.startSplitOrMerge(HashInterval.ALL, List.of(0L));
 
     assertThat(topic.getPendingOperations()).isEmpty();
   }

@@ -22,13 +22,15 @@ class SlowStartTest {
             .mapToObj(index -> new HashInterval(index << 59, ((index + 1) << 59) - 1))
             .map(interval -> new RangeLoad(interval, 1, 0, 1_000, 0, 1_000))
             .toList();
-    Move toWarm = new Move(HashInterval.ALL.getLowerHalf(), new Move.ToBrokers(List.of(1)));
-    Move toCold = new Move(HashInterval.ALL.getUpperHalf(), new Move.ToBrokers(List.of(2)));
+    Handoff toWarm =
+        new Handoff(HashInterval.ALL.getLowerHalf(), new Handoff.ToBrokers(List.of(1)));
+    Handoff toCold =
+        new Handoff(HashInterval.ALL.getUpperHalf(), new Handoff.ToBrokers(List.of(2)));
 
     SlowStart steps = new SlowStart(Plan.ofMoves(List.of(toWarm, toCold)), ranges, config, cluster);
 
     assertThat(steps.takeStep(ranges))
-        .containsExactly(toWarm, new Move(ranges.get(16).interval(), toCold.target()));
+        .containsExactly(toWarm, new Handoff(ranges.get(16).interval(), toCold.target()));
   }
 
   private static BrokerState createBroker(int brokerId, long replicatedBytesPerSecond) {

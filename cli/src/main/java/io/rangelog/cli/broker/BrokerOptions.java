@@ -7,6 +7,7 @@ import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.file.TextFiles;
+import io.rangelog.server.process.ProcessLimits;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;

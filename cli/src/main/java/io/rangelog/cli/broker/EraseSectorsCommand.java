@@ -2,7 +2,7 @@ package io.rangelog.cli.broker;
 
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.file.FileDisk;
-import io.rangelog.storage.UnreadableRange;
+import io.rangelog.storage.engine.UnreadableRange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -7,6 +7,8 @@ import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.TlsContext;
+import io.rangelog.server.FileWatcher;
+import io.rangelog.server.TokensFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

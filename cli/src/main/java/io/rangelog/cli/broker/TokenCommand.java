@@ -5,6 +5,7 @@ import io.rangelog.broker.security.GrantFormat;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.protocol.Tokens;
+import io.rangelog.server.TokensFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

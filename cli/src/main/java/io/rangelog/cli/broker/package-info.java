@@ -1,2 +1,2 @@
-/** Assembles one broker process from the production network, disk and threads. */
+/** The commands that run and administer a broker, and their options. */
 package io.rangelog.cli.broker;

@@ -1,7 +1,6 @@
 package io.rangelog.cli.records;
 
 import io.rangelog.cli.common.ClientOptions;
-import io.rangelog.cli.common.SignalHook;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
@@ -9,6 +8,7 @@ import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.json.StartPositions;
+import io.rangelog.server.process.SignalHook;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,6 @@
 package io.rangelog.cli.records;
 
 import io.rangelog.cli.common.ClientOptions;
-import io.rangelog.cli.common.SignalHook;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ErrorCode;
@@ -14,6 +13,7 @@ import io.rangelog.client.produce.SendTimeoutControl;
 import io.rangelog.gateway.json.LineReader;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.server.process.SignalHook;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

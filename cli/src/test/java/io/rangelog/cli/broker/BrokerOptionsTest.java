@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.runtime.Durations;
 import io.rangelog.runtime.MemoryBudgets;
+import io.rangelog.server.process.ProcessLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,6 +10,7 @@ import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.MemoryBudgets.Row;
+import io.rangelog.server.process.ProcessLimits;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -140,7 +140,9 @@ class GroupIT {
     }
   }
 
-  /** The loop of docs/consumer-groups.md, on a backlog that would take 3 hours in one batch. */
+  /**
+   * The loop of docs/develop/consumer-groups.md, on a backlog that would take 3 hours in one batch.
+   */
   @Test
   void defaultPollsFitASlowWorkerAndDoNotLimitAFastOne() throws Exception {
     int backlogCount = 100_000;
@@ -171,7 +173,7 @@ class GroupIT {
     assertThat(batchSizes).anyMatch(size -> size > 10_000);
   }
 
-  /** The recipe of docs/consumer-groups.md. */
+  /** The recipe of docs/develop/consumer-groups.md. */
   @Test
   void malformedRecordGoesToADeadLetterTopicAndItsKeyContinues() throws IOException {
     CLUSTER.runCommand("topic create weights --ranges 1");

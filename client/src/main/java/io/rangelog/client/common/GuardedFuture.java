@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * A future that an I/O thread completes. Waiting on an I/O thread for it, or for a stage derived
  * from it, throws {@link IllegalStateException} instead of deadlocking.
  */
-public final class GuardedFuture<T> extends CompletableFuture<T> {
+public final class GuardedFuture<T> extends CompletableFuture<T> implements Futures.WaitListener {
   /** Shared with all derived stages, since a caller may wait for any of them. */
   private final AtomicBoolean waitAbandoned;
 
@@ -28,6 +28,7 @@ public final class GuardedFuture<T> extends CompletableFuture<T> {
     return waitAbandoned.get();
   }
 
+  @Override
   public void markWaitAbandoned() {
     waitAbandoned.set(true);
   }

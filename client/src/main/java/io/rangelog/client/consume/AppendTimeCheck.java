@@ -42,10 +42,10 @@ final class AppendTimeCheck {
     this.onFailure = onFailure;
   }
 
-  /** {@code nowNanos} is at or after the brokers' time when {@code endLine} was determined. */
-  void checkPosition(long position, IntervalMap<Long> endLine, long nowNanos) {
+  /** {@code nowNanos} is at or after the brokers' time when {@code endPositions} was determined. */
+  void checkPosition(long position, IntervalMap<Long> endPositions, long nowNanos) {
     IntervalSet intervals =
-        endLine.findIntervals(end -> end > position && end - nowNanos > MAX_LEAD_NANOS);
+        endPositions.findIntervals(end -> end > position && end - nowNanos > MAX_LEAD_NANOS);
     if (intervals.isEmpty()) {
       onPassed.run();
       return;
@@ -59,7 +59,7 @@ final class AppendTimeCheck {
                 Math.max(position, nowNanos),
                 presentIds -> {
                   if (hasCommonStream(earlierIds, presentIds)) {
-                    onFailure.accept(createError(position, endLine));
+                    onFailure.accept(createError(position, endPositions));
                   } else {
                     onPassed.run();
                   }
@@ -68,10 +68,10 @@ final class AppendTimeCheck {
 
   private void locateStreams(
       IntervalSet intervals, long position, Consumer<IntervalMap<Long>> onLocated) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(intervals, position);
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(intervals, position);
     control.sendRequest(
-        Locator.createRequest(topicId, line),
+        Locator.createRequest(topicId, positionMap),
         response -> onLocated.accept(toStreamIds(response.getLocations())),
         onFailure);
   }
@@ -97,7 +97,7 @@ final class AppendTimeCheck {
                     .anyMatch(second -> second.value().equals(first.value())));
   }
 
-  private RangelogException createError(long position, IntervalMap<Long> endLine) {
+  private RangelogException createError(long position, IntervalMap<Long> endPositions) {
     return new RangelogException(
         ErrorCode.INVALID_ARGUMENT,
         String.format(
@@ -105,6 +105,6 @@ final class AppendTimeCheck {
                 + " been ahead, and its append times have reached %s. Read from a cursor instead",
             topicName,
             Instant.ofEpochSecond(0, position).plusNanos(1),
-            Instant.ofEpochSecond(0, StartResolver.findMaxPosition(endLine))));
+            Instant.ofEpochSecond(0, StartResolver.findMaxPosition(endPositions))));
   }
 }

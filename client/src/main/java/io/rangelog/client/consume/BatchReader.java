@@ -18,7 +18,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.RecordView;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchReader {
   private final PrefetchQueue queue;
-  private @Nullable IntervalMap<Long> endLine;
+  private @Nullable IntervalMap<Long> endPositions;
 
   /** Null to return all keys. The cursor selects a hash, which other keys may share. */
   private final byte @Nullable [] key;
@@ -56,8 +56,8 @@ final class BatchReader {
     this.filter = HeaderFilter.parseConditions(options.filter().formatConditions());
     this.key = key == null ? null : key.toByteArray();
     this.queue = queue;
-    this.endLine = findComparableEndLine(start);
-    this.cursor = new CursorHistory(start.cursor(), start.endLine());
+    this.endPositions = findComparableEndPositions(start);
+    this.cursor = new CursorHistory(start.cursor(), start.endPositions());
   }
 
   synchronized RecordBatch readBatch(int maxRecordCount) {
@@ -80,12 +80,12 @@ final class BatchReader {
   }
 
   /** Sets the cursor of a consumer without an end, and returns the keys that were there already. */
-  synchronized IntervalSet moveTo(IntervalMap<Long> line) {
+  synchronized IntervalSet moveTo(IntervalMap<Long> positionMap) {
     TopicCursor current = cursor.computeTopicCursor();
-    IntervalSet keptKeys = PositionLines.findEqualKeys(current.positions(), line);
+    IntervalSet keptKeys = PositionMaps.findEqualKeys(current.positions(), positionMap);
     keptKeysByMove.replaceAll(keptKeys::intersect);
     keptKeysByMove.add(keptKeys);
-    cursor = new CursorHistory(current.withPositions(line), null);
+    cursor = new CursorHistory(current.withPositions(positionMap), null);
     return keptKeys;
   }
 
@@ -122,7 +122,7 @@ final class BatchReader {
         keptKeysByMove.remove(0);
       } else if (item instanceof Rebase rebase) {
         cursor = cursor.rebaseOnto(rebase.start());
-        endLine = findComparableEndLine(rebase.start());
+        endPositions = findComparableEndPositions(rebase.start());
       } else if (item instanceof Records next
           && decodeRecords(next, batchToken, records, maxRecordCount)) {
         releasedBytes += next.sizeBytes();
@@ -180,9 +180,9 @@ final class BatchReader {
     return keptKeysByMove.isEmpty() ? intervals : intervals.intersect(keptKeysByMove.get(0));
   }
 
-  /** Without its key, a record cannot be compared with the end line. */
-  private static @Nullable IntervalMap<Long> findComparableEndLine(ResolvedStart start) {
-    return start.positionsOnly() ? null : start.endLine();
+  /** Without its key, a record cannot be compared with the end position map. */
+  private static @Nullable IntervalMap<Long> findComparableEndPositions(ResolvedStart start) {
+    return start.positionsOnly() ? null : start.endPositions();
   }
 
   private boolean matchesKey(RecordView record) {
@@ -193,7 +193,8 @@ final class BatchReader {
   }
 
   private boolean isAboveEnd(Delivery delivery) {
-    Long end = endLine == null ? null : endLine.get(delivery.getRecord().computeKeyHash());
+    Long end =
+        endPositions == null ? null : endPositions.get(delivery.getRecord().computeKeyHash());
     return end != null && delivery.getPosition() > end;
   }
 }

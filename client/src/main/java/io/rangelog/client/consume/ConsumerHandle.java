@@ -80,12 +80,12 @@ public final class ConsumerHandle implements MovableConsumer {
   }
 
   @Override
-  public boolean tryMoveTo(IntervalMap<Long> line) {
-    if (start.endLine() != null || queue.hasEnded()) {
+  public boolean tryMoveTo(IntervalMap<Long> positionMap) {
+    if (start.endPositions() != null || queue.hasEnded()) {
       return false;
     }
-    IntervalSet keptKeys = reader.moveTo(line);
-    loop.execute(() -> fetcher.moveTo(line, keptKeys));
+    IntervalSet keptKeys = reader.moveTo(positionMap);
+    loop.execute(() -> fetcher.moveTo(positionMap, keptKeys));
     return true;
   }
 

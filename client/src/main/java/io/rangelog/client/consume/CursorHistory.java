@@ -22,16 +22,16 @@ final class CursorHistory {
   private static final int MAX_CHAIN_LIMIT = 256;
 
   private final TopicCursor base;
-  private final @Nullable IntervalMap<Long> endLine;
+  private final @Nullable IntervalMap<Long> endPositions;
   private final @Nullable CursorHistory previous;
   private final IntervalSet intervals;
   private final long position;
   private final int chainLength;
 
-  /** {@code endLine}, if present, is at or above {@code base} and caps every advance. */
-  CursorHistory(TopicCursor base, @Nullable IntervalMap<Long> endLine) {
+  /** {@code endPositions}, if present, is at or above {@code base} and caps every advance. */
+  CursorHistory(TopicCursor base, @Nullable IntervalMap<Long> endPositions) {
     this.base = base;
-    this.endLine = endLine;
+    this.endPositions = endPositions;
     this.previous = null;
     this.intervals = IntervalSet.EMPTY;
     this.position = 0;
@@ -40,7 +40,7 @@ final class CursorHistory {
 
   private CursorHistory(CursorHistory previous, IntervalSet intervals, long position) {
     this.base = previous.base;
-    this.endLine = previous.endLine;
+    this.endPositions = previous.endPositions;
     this.previous = previous;
     this.intervals = intervals;
     this.position = position;
@@ -59,9 +59,9 @@ final class CursorHistory {
   }
 
   /** Records above the end were dropped, so a cursor must not cover them. */
-  static void capPositions(IntervalMap<Long> positions, @Nullable IntervalMap<Long> endLine) {
-    if (endLine != null) {
-      for (IntervalMap.Entry<Long> end : endLine.getEntries()) {
+  static void capPositions(IntervalMap<Long> positions, @Nullable IntervalMap<Long> endPositions) {
+    if (endPositions != null) {
+      for (IntervalMap.Entry<Long> end : endPositions.getEntries()) {
         positions.update(end.interval(), 0L, current -> Math.min(current, end.value()));
       }
     }
@@ -71,14 +71,14 @@ final class CursorHistory {
     int chainLimit =
         Math.max(MIN_CHAIN_LIMIT, Math.min(MAX_CHAIN_LIMIT, base.positions().getStepCount()));
     CursorHistory start =
-        chainLength < chainLimit ? this : new CursorHistory(computeTopicCursor(), endLine);
+        chainLength < chainLimit ? this : new CursorHistory(computeTopicCursor(), endPositions);
     return new CursorHistory(start, advancedIntervals, newPosition);
   }
 
-  /** Returns this cursor in the timeline of {@code start}, and with its end line. */
+  /** Returns this cursor in the timeline of {@code start}, and with its end position map. */
   CursorHistory rebaseOnto(ResolvedStart start) {
     return new CursorHistory(
-        computeTopicCursor().rebaseOnto(start.cursor().timeline()), start.endLine());
+        computeTopicCursor().rebaseOnto(start.cursor().timeline()), start.endPositions());
   }
 
   Cursor computeCursor() {
@@ -90,7 +90,7 @@ final class CursorHistory {
     for (CursorHistory step = this; step != null; step = step.previous) {
       raisePositions(positions, step.intervals, step.position);
     }
-    capPositions(positions, endLine);
+    capPositions(positions, endPositions);
     return base.withPositions(positions);
   }
 }

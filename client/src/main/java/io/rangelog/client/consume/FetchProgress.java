@@ -4,7 +4,7 @@ import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.util.List;
@@ -26,8 +26,8 @@ final class FetchProgress {
     removeAllFinishedIntervals();
   }
 
-  static List<IntervalPosition> toProto(IntervalMap<Long> line) {
-    return line.getEntries().stream()
+  static List<IntervalPosition> toProto(IntervalMap<Long> positionMap) {
+    return positionMap.getEntries().stream()
         .map(
             entry ->
                 IntervalPosition.newBuilder()
@@ -42,7 +42,7 @@ final class FetchProgress {
     return start;
   }
 
-  /** Lowers the positions and the end line that {@code timeline} has abandoned. */
+  /** Lowers the positions and the end position map that {@code timeline} has abandoned. */
   void rebaseOnto(Timeline timeline) {
     positions =
         new IntervalMap<>(start.cursor().withPositions(positions).rebaseOnto(timeline).positions());
@@ -51,11 +51,13 @@ final class FetchProgress {
     queue.addRebase(start);
   }
 
-  /** Fetches the keys of {@code line} from there, except that {@code keptKeys} just continue. */
-  void moveTo(IntervalMap<Long> line, IntervalSet keptKeys) {
-    positions = PositionLines.overlayLine(line, getPositions(keptKeys));
-    start = start.withPositions(line);
-    unfinishedIntervals = PositionLines.getKeys(line);
+  /**
+   * Fetches the keys of {@code positionMap} from there, except that {@code keptKeys} just continue.
+   */
+  void moveTo(IntervalMap<Long> positionMap, IntervalSet keptKeys) {
+    positions = PositionMaps.overlayPositions(positionMap, getPositions(keptKeys));
+    start = start.withPositions(positionMap);
+    unfinishedIntervals = PositionMaps.getKeys(positionMap);
     queue.addMove();
   }
 
@@ -64,14 +66,15 @@ final class FetchProgress {
   }
 
   IntervalMap<Long> getPositions(IntervalSet intervals) {
-    return PositionLines.restrictLine(positions, intervals);
+    return PositionMaps.restrictPositions(positions, intervals);
   }
 
   void addDelivery(Delivery delivery, int payloadBytes) {
     IntervalSet intervals = delivery.getIntervals();
     if (delivery.getRecordCount() == 0) {
       advanceIntervals(intervals, delivery.getThroughPosition());
-    } else if (start.endLine() == null || !unfinishedIntervals.intersect(intervals).isEmpty()) {
+    } else if (start.endPositions() == null
+        || !unfinishedIntervals.intersect(intervals).isEmpty()) {
       CursorHistory.raisePositions(positions, intervals, delivery.getThroughPosition());
       boolean reachesEnd = removeFinishedIntervals(intervals, delivery.getThroughPosition());
       queue.addRecords(delivery, payloadBytes, reachesEnd);
@@ -93,13 +96,13 @@ final class FetchProgress {
 
   /** Returns whether the end of any of {@code intervals} is at or below {@code position}. */
   private boolean removeFinishedIntervals(IntervalSet intervals, long position) {
-    IntervalMap<Long> endLine = start.endLine();
-    if (endLine == null) {
+    IntervalMap<Long> endPositions = start.endPositions();
+    if (endPositions == null) {
       return false;
     }
     boolean reachesEnd = false;
     for (HashInterval interval : intervals) {
-      for (IntervalMap.Entry<Long> end : endLine.getEntries(interval)) {
+      for (IntervalMap.Entry<Long> end : endPositions.getEntries(interval)) {
         if (end.value() <= position) {
           reachesEnd = true;
           unfinishedIntervals = unfinishedIntervals.subtract(IntervalSet.of(end.interval()));

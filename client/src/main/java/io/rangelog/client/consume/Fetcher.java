@@ -101,13 +101,15 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     closeConnections();
   }
 
-  /** Continues {@code keptKeys}, starts the other keys of {@code line}, and drops the rest. */
-  void moveTo(IntervalMap<Long> line, IntervalSet keptKeys) {
+  /**
+   * Continues {@code keptKeys}, starts the other keys of {@code positionMap}, and drops the rest.
+   */
+  void moveTo(IntervalMap<Long> positionMap, IntervalSet keptKeys) {
     if (stopped) {
       return;
     }
     IntervalSet droppedKeys = keptKeys.getComplement();
-    progress.moveTo(line, keptKeys);
+    progress.moveTo(positionMap, keptKeys);
     losses = new LossTracker(progress.getStart(), progress);
     selector.setSlice(progress.getUnfinishedIntervals());
     sources.unsubscribeIntervals(droppedKeys);
@@ -287,13 +289,13 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   private void onEndResolved(
-      LossTracker requester, @Nullable IntervalMap<Long> endLine, @Nullable Throwable error) {
+      LossTracker requester, @Nullable IntervalMap<Long> endPositions, @Nullable Throwable error) {
     resolvingEnd = false;
     if (stopped) {
       return;
     }
-    if (endLine != null) {
-      requester.setTopicEndLine(endLine);
+    if (endPositions != null) {
+      requester.setTopicEndPositions(endPositions);
     } else if (error instanceof RangelogException failure
         && failure.getCode() != ErrorCode.TIMEOUT) {
       onFailure(failure);
@@ -303,15 +305,15 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   private void stopIfFinished() {
-    if (!resolvingEnd && losses.needsTopicEndLine()) {
+    if (!resolvingEnd && losses.needsTopicEndPositions()) {
       resolvingEnd = true;
       LossTracker requester = losses;
       var unused =
           endResolver
               .apply(progress.getStart())
               .whenComplete(
-                  (endLine, error) ->
-                      context.loop().execute(() -> onEndResolved(requester, endLine, error)));
+                  (endPositions, error) ->
+                      context.loop().execute(() -> onEndResolved(requester, endPositions, error)));
     }
     losses.findError().ifPresent(this::onFailure);
     if (progress.getUnfinishedIntervals().isEmpty()) {

@@ -4,7 +4,7 @@ import io.rangelog.client.DataLostException;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.proto.TopicState;
 import java.time.Instant;
 import java.util.List;
@@ -26,7 +26,7 @@ final class LossTracker {
   private IntervalSet stoppedIntervals = IntervalSet.EMPTY;
 
   /** The topic's end after the first loss was reached. A quiet key advances no further. */
-  private @Nullable IntervalMap<Long> topicEndLine;
+  private @Nullable IntervalMap<Long> topicEndPositions;
 
   LossTracker(ResolvedStart start, FetchProgress progress) {
     this.start = start;
@@ -43,16 +43,16 @@ final class LossTracker {
     lostRuns = topicLostRuns;
   }
 
-  /** Returns whether the error waits for {@link #setTopicEndLine}. */
-  boolean needsTopicEndLine() {
-    return topicEndLine == null
-        && start.endLine() == null
+  /** Returns whether the error waits for {@link #setTopicEndPositions}. */
+  boolean needsTopicEndPositions() {
+    return topicEndPositions == null
+        && start.endPositions() == null
         && !stoppedIntervals.isEmpty()
         && hasEarlierRecords();
   }
 
-  void setTopicEndLine(IntervalMap<Long> line) {
-    topicEndLine = line;
+  void setTopicEndPositions(IntervalMap<Long> positionMap) {
+    topicEndPositions = positionMap;
   }
 
   /**
@@ -74,10 +74,11 @@ final class LossTracker {
                 start.topicName(),
                 Instant.ofEpochSecond(0, computeLossStart()),
                 Instant.ofEpochSecond(0, endPosition));
-    IntervalMap<Long> resumeLine = PositionLines.mergeLines(computeConsumedLine(), lossEnds);
+    IntervalMap<Long> resumePositions =
+        PositionMaps.mergePositions(computeConsumedPositions(), lossEnds);
     return Optional.of(
         new DataLostException(
-            detail, CursorHistory.toCursor(start.cursor().withPositions(resumeLine))));
+            detail, CursorHistory.toCursor(start.cursor().withPositions(resumePositions))));
   }
 
   /** Returns the position above which the stopped keys may lack records. */
@@ -90,7 +91,7 @@ final class LossTracker {
                 positions.getEntries(getInterval(run)).stream()
                     .anyMatch(entry -> containsNextPosition(run, entry.value())))
         .mapToLong(TopicState.Run::getLossStartPosition)
-        .reduce(PositionLines.findMinPosition(positions), Math::min);
+        .reduce(PositionMaps.findMinPosition(positions), Math::min);
   }
 
   private static boolean containsNextPosition(TopicState.Run run, long position) {
@@ -119,8 +120,8 @@ final class LossTracker {
     IntervalSet intervals = progress.getUnfinishedIntervals().subtract(stoppedIntervals);
     for (IntervalMap.Entry<Long> entry : progress.getPositions(intervals).getEntries()) {
       if (entry.value() < lossPosition
-          && (topicEndLine == null
-              || topicEndLine.getEntries(entry.interval()).stream()
+          && (topicEndPositions == null
+              || topicEndPositions.getEntries(entry.interval()).stream()
                   .anyMatch(end -> entry.value() < end.value()))) {
         return true;
       }
@@ -136,13 +137,13 @@ final class LossTracker {
             .subtract(stoppedIntervals)
             .intersect(IntervalSet.of(getInterval(run)));
     return !intervals.isEmpty()
-        && PositionLines.findMinPosition(progress.getPositions(intervals)) < run.getEndPosition();
+        && PositionMaps.findMinPosition(progress.getPositions(intervals)) < run.getEndPosition();
   }
 
-  private IntervalMap<Long> computeConsumedLine() {
-    IntervalMap<Long> line = progress.getPositions(IntervalSet.ALL);
-    CursorHistory.capPositions(line, start.endLine());
-    return line;
+  private IntervalMap<Long> computeConsumedPositions() {
+    IntervalMap<Long> positionMap = progress.getPositions(IntervalSet.ALL);
+    CursorHistory.capPositions(positionMap, start.endPositions());
+    return positionMap;
   }
 
   private static HashInterval getInterval(TopicState.Run run) {

@@ -6,11 +6,11 @@ import io.rangelog.protocol.IntervalMap;
 /** A consumer whose keys can change while it runs. */
 public interface MovableConsumer extends Consumer {
   /**
-   * Makes the non-empty {@code line} the cursor. Keys that are at their position already keep their
-   * prefetched records. Returns false, and changes nothing, if the consumer has an end or has
-   * failed.
+   * Makes the non-empty {@code positionMap} the cursor. Keys that are at their position already
+   * keep their prefetched records. Returns false, and changes nothing, if the consumer has an end
+   * or has failed.
    */
-  boolean tryMoveTo(IntervalMap<Long> line);
+  boolean tryMoveTo(IntervalMap<Long> positionMap);
 
   /** Returns whether an error of the latest poll is from before a move, and so for other keys. */
   boolean hasUnappliedMove();

@@ -9,38 +9,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * The fixed bounds of a consumer.
  *
- * @param endLine null to read forever; otherwise at or above the cursor, over the same keys
+ * @param endPositions null to read forever; otherwise at or above the cursor, over the same keys
  * @param positionsOnly whether each delivery has only its first record, without key and value. That
- *     record may lie above the end line.
+ *     record may lie above the end position map.
  * @param stopsAtFork whether another timeline ends the consumer with {@link
  *     TimelineForkedException}, instead of rebasing it
  */
 public record ResolvedStart(
     String topicName,
     TopicCursor cursor,
-    @Nullable IntervalMap<Long> endLine,
+    @Nullable IntervalMap<Long> endPositions,
     boolean positionsOnly,
     boolean stopsAtFork) {
-  public ResolvedStart(String topicName, TopicCursor cursor, @Nullable IntervalMap<Long> endLine) {
-    this(topicName, cursor, endLine, /* positionsOnly= */ false, /* stopsAtFork= */ false);
+  public ResolvedStart(
+      String topicName, TopicCursor cursor, @Nullable IntervalMap<Long> endPositions) {
+    this(topicName, cursor, endPositions, /* positionsOnly= */ false, /* stopsAtFork= */ false);
   }
 
-  ResolvedStart withPositions(IntervalMap<Long> line) {
+  ResolvedStart withPositions(IntervalMap<Long> positionMap) {
     return new ResolvedStart(
-        topicName, cursor.withPositions(line), endLine, positionsOnly, stopsAtFork);
+        topicName, cursor.withPositions(positionMap), endPositions, positionsOnly, stopsAtFork);
   }
 
   ResolvedStart rebaseOnto(Timeline timeline) {
     return new ResolvedStart(
         topicName,
         cursor.rebaseOnto(timeline),
-        endLine == null ? null : cursor.withPositions(endLine).rebaseOnto(timeline).positions(),
+        endPositions == null
+            ? null
+            : cursor.withPositions(endPositions).rebaseOnto(timeline).positions(),
         positionsOnly,
         stopsAtFork);
   }
 
   public @Nullable Cursor getEndCursor() {
-    return endLine == null ? null : CursorHistory.toCursor(cursor.withPositions(endLine));
+    return endPositions == null ? null : CursorHistory.toCursor(cursor.withPositions(endPositions));
   }
 
   public Cursor toCursor() {

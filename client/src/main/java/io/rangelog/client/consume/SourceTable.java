@@ -6,7 +6,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.proto.StreamRoute;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -164,7 +164,7 @@ final class SourceTable {
     return connections.computeIfAbsent(
         address,
         unused -> {
-          long position = PositionLines.findMinPosition(progress.getPositions(intervals));
+          long position = PositionMaps.findMinPosition(progress.getPositions(intervals));
           return openSession(address, new LagMeter(context.loop(), position));
         });
   }

@@ -14,7 +14,7 @@ import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.Locations;
@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves one {@link StartPosition} to a cursor and, if requested, an end line. */
+/** Resolves one {@link StartPosition} to a cursor and, if requested, an end position map. */
 public final class StartResolver {
   /** A time that is at most this far ahead of the brokers' clocks is simply waited for. */
   private static final long MAX_SKEW_NANOS = 500_000_000;
@@ -127,21 +127,25 @@ public final class StartResolver {
       }
     } else if (start instanceof StartPosition.AtTime at) {
       long position = getPositionBefore(at.time());
-      TopicCursor cursor = createCursor(routes, createFlatLine(position));
+      TopicCursor cursor = createCursor(routes, createFlatPositions(position));
       resolveEnd(routes, position > routes.getClockNanos() ? cursor.markAsTime() : cursor);
     } else if (start instanceof StartPosition.Latest) {
-      barriers.resolveEndLine(
+      barriers.resolveEndPositions(
           routes,
           IntervalSet.of(keyInterval),
-          line ->
+          positionMap ->
               onResolved.accept(
                   new ResolvedStart(
-                      topicName, createCursor(routes, line), options.hasEnd() ? line : null)),
+                      topicName,
+                      createCursor(routes, positionMap),
+                      options.hasEnd() ? positionMap : null)),
           onFailure);
     } else {
       control.sendRequest(
-          Locator.createRequest(routes.getTopicId(), createFlatLine(Locator.EARLIEST_POSITION)),
-          response -> resolveEnd(routes, createCursor(routes, toLine(response.getLocations()))),
+          Locator.createRequest(
+              routes.getTopicId(), createFlatPositions(Locator.EARLIEST_POSITION)),
+          response ->
+              resolveEnd(routes, createCursor(routes, toPositions(response.getLocations()))),
           onFailure);
     }
   }
@@ -166,30 +170,30 @@ public final class StartResolver {
   }
 
   private void restrictCursor(Routes routes, TopicCursor cursor) {
-    IntervalMap<Long> line = new IntervalMap<>();
+    IntervalMap<Long> positionMap = new IntervalMap<>();
     cursor
         .positions()
         .getEntries(keyInterval)
-        .forEach(entry -> line.put(entry.interval(), entry.value()));
-    if (line.isEmpty() && options.key() != null) {
+        .forEach(entry -> positionMap.put(entry.interval(), entry.value()));
+    if (positionMap.isEmpty() && options.key() != null) {
       onFailure.accept(
           new RangelogException(
               ErrorCode.INVALID_ARGUMENT, "the key is outside the cursor's key slice"));
     } else {
-      resolveEnd(routes, cursor.withPositions(line));
+      resolveEnd(routes, cursor.withPositions(positionMap));
     }
   }
 
   private void resolveEnd(Routes routes, TopicCursor cursor) {
-    IntervalMap<Long> pastLine = computePastLine(routes, cursor);
+    IntervalMap<Long> pastPositions = computePastPositions(routes, cursor);
     boolean startsAtTime = start instanceof StartPosition.AtTime;
     // A group's cursor cannot mark keys as unchecked.
     if (!options.hasEnd() && startsAtTime && !isFutureStartRefused) {
-      resolveAvailableKeys(routes, cursor, pastLine);
+      resolveAvailableKeys(routes, cursor, pastPositions);
       return;
     }
     if (!options.hasEnd() && !startsAtTime) {
-      long maxPosition = findMaxPosition(pastLine);
+      long maxPosition = findMaxPosition(pastPositions);
       long gapNanos = maxPosition - routes.getClockNanos();
       if (gapNanos <= 0) {
         onResolved.accept(new ResolvedStart(topicName, cursor, null));
@@ -200,10 +204,10 @@ public final class StartResolver {
         return;
       }
     }
-    barriers.resolveEndLine(
+    barriers.resolveEndPositions(
         routes,
         cursor.getIntervals(),
-        line -> checkEndLine(routes, cursor, pastLine, line),
+        positionMap -> checkEndPositions(routes, cursor, pastPositions, positionMap),
         onFailure);
   }
 
@@ -211,20 +215,21 @@ public final class StartResolver {
    * Only a leader knows its positions. Keys without a quorum must not stop the other keys, so the
    * coordinator's clock stands in for theirs until {@link StartTimeCheck} gets their answer.
    */
-  private void resolveAvailableKeys(Routes routes, TopicCursor cursor, IntervalMap<Long> pastLine) {
-    IntervalMap<Long> clockLine = createFlatLine(routes.getClockNanos());
-    barriers.resolvePartialLine(
+  private void resolveAvailableKeys(
+      Routes routes, TopicCursor cursor, IntervalMap<Long> pastPositions) {
+    IntervalMap<Long> clockPositions = createFlatPositions(routes.getClockNanos());
+    barriers.resolvePartialPositions(
         routes,
         cursor.getIntervals(),
         Math.min(START_BARRIER_TIMEOUT_NANOS, context.config().requestTimeout().toNanos()),
-        line ->
-            checkEndLine(
+        positionMap ->
+            checkEndPositions(
                 routes,
-                PositionLines.getKeys(line).equals(cursor.getIntervals())
+                PositionMaps.getKeys(positionMap).equals(cursor.getIntervals())
                     ? cursor
                     : cursor.markAsTime(),
-                pastLine,
-                PositionLines.overlayLine(clockLine, line)),
+                pastPositions,
+                PositionMaps.overlayPositions(clockPositions, positionMap)),
         onFailure);
   }
 
@@ -232,7 +237,7 @@ public final class StartResolver {
    * Returns the positions that the caller takes for past. A record that a leader appends at or
    * below them after this resolution would be skipped, by this consumer or between two windows.
    */
-  private IntervalMap<Long> computePastLine(Routes routes, TopicCursor cursor) {
+  private IntervalMap<Long> computePastPositions(Routes routes, TopicCursor cursor) {
     boolean isChosenByCaller =
         start instanceof StartPosition.AtTime || start instanceof StartPosition.AfterCursor;
     if (isFutureStartRefused && isChosenByCaller) {
@@ -241,7 +246,7 @@ public final class StartResolver {
     long localNanos =
         Math.min(context.loop().getWallClockNanos(), context.config().maxTimeNanos().getAsLong());
     long nowNanos = Math.max(localNanos, routes.getClockNanos());
-    return createFlatLine(findLatestTimePosition(nowNanos).orElse(0));
+    return createFlatPositions(findLatestTimePosition(nowNanos).orElse(0));
   }
 
   /** Returns the latest position of the start time and {@code until} that is at most the given. */
@@ -253,27 +258,32 @@ public final class StartResolver {
         .max();
   }
 
-  /** Each later record lies above {@code line}, so that has to reach {@code pastLine}. */
-  private void checkEndLine(
-      Routes routes, TopicCursor cursor, IntervalMap<Long> pastLine, IntervalMap<Long> line) {
+  /**
+   * Each later record lies above {@code positionMap}, so that has to reach {@code pastPositions}.
+   */
+  private void checkEndPositions(
+      Routes routes,
+      TopicCursor cursor,
+      IntervalMap<Long> pastPositions,
+      IntervalMap<Long> positionMap) {
     long gapNanos = 0;
-    for (IntervalMap.Entry<Long> past : pastLine.getEntries()) {
-      for (IntervalMap.Entry<Long> end : line.getEntries(past.interval())) {
+    for (IntervalMap.Entry<Long> past : pastPositions.getEntries()) {
+      for (IntervalMap.Entry<Long> end : positionMap.getEntries(past.interval())) {
         gapNanos = Math.max(gapNanos, past.value() - end.value());
       }
     }
     if (gapNanos == 0) {
-      checkAppendTimes(routes, cursor, line);
+      checkAppendTimes(routes, cursor, positionMap);
     } else if ((isFutureStartRefused && gapNanos > MAX_SKEW_NANOS) || !retryResolution(gapNanos)) {
-      onFailure.accept(createFutureError(findMaxPosition(pastLine), gapNanos));
+      onFailure.accept(createFutureError(findMaxPosition(pastPositions), gapNanos));
     }
   }
 
-  private void checkAppendTimes(Routes routes, TopicCursor cursor, IntervalMap<Long> line) {
+  private void checkAppendTimes(Routes routes, TopicCursor cursor, IntervalMap<Long> positionMap) {
     ResolvedStart resolved =
         new ResolvedStart(
-            topicName, cursor, options.hasEnd() ? computeEndLine(cursor, line) : null);
-    OptionalLong position = findLatestTimePosition(findMaxPosition(line) - 1);
+            topicName, cursor, options.hasEnd() ? computeEndPositions(cursor, positionMap) : null);
+    OptionalLong position = findLatestTimePosition(findMaxPosition(positionMap) - 1);
     if (position.isEmpty()) {
       onResolved.accept(resolved);
       return;
@@ -281,7 +291,7 @@ public final class StartResolver {
     long nowNanos = routes.getClockNanos() + context.loop().getMonotonicNanos() - startNanos;
     new AppendTimeCheck(
             control, routes.getTopicId(), topicName, () -> onResolved.accept(resolved), onFailure)
-        .checkPosition(position.getAsLong(), line, nowNanos);
+        .checkPosition(position.getAsLong(), positionMap, nowNanos);
   }
 
   /** Returns false if the request timeout has passed. A wrong clock may be corrected any time. */
@@ -315,37 +325,40 @@ public final class StartResolver {
                 time, topicName, TimeUnit.NANOSECONDS.toMillis(gapNanos)));
   }
 
-  private IntervalMap<Long> computeEndLine(TopicCursor cursor, IntervalMap<Long> barrierLine) {
-    IntervalMap<Long> line = new IntervalMap<>(barrierLine);
+  private IntervalMap<Long> computeEndPositions(
+      TopicCursor cursor, IntervalMap<Long> barrierPositions) {
+    IntervalMap<Long> positionMap = new IntervalMap<>(barrierPositions);
     if (options.until() != null) {
-      capLine(line, createFlatLine(getPositionBefore(options.until())));
+      capPositions(positionMap, createFlatPositions(getPositionBefore(options.until())));
     }
     if (options.end() != null) {
-      capLine(line, decodeCursor(options.end()).rebaseOnto(cursor.timeline()).positions());
+      capPositions(
+          positionMap, decodeCursor(options.end()).rebaseOnto(cursor.timeline()).positions());
     }
-    return cursor.merge(cursor.withPositions(line)).positions();
+    return cursor.merge(cursor.withPositions(positionMap)).positions();
   }
 
-  static long findMaxPosition(IntervalMap<Long> line) {
-    return line.getEntries().stream().mapToLong(IntervalMap.Entry::value).max().orElse(0);
+  static long findMaxPosition(IntervalMap<Long> positionMap) {
+    return positionMap.getEntries().stream().mapToLong(IntervalMap.Entry::value).max().orElse(0);
   }
 
   private static TopicCursor decodeCursor(Cursor cursor) {
     return CursorCodec.decode(cursor.toBytes());
   }
 
-  private static void capLine(IntervalMap<Long> line, IntervalMap<Long> maxLine) {
-    for (IntervalMap.Entry<Long> max : maxLine.getEntries()) {
-      List.copyOf(line.getEntries(max.interval()))
-          .forEach(entry -> line.put(entry.interval(), Math.min(entry.value(), max.value())));
+  private static void capPositions(IntervalMap<Long> positionMap, IntervalMap<Long> maxPositions) {
+    for (IntervalMap.Entry<Long> max : maxPositions.getEntries()) {
+      List.copyOf(positionMap.getEntries(max.interval()))
+          .forEach(
+              entry -> positionMap.put(entry.interval(), Math.min(entry.value(), max.value())));
     }
   }
 
-  private TopicCursor createCursor(Routes routes, IntervalMap<Long> line) {
+  private TopicCursor createCursor(Routes routes, IntervalMap<Long> positionMap) {
     return new TopicCursor(
         routes.getTopicId(),
         TopicCursor.hashTopicName(topicName),
-        line,
+        positionMap,
         Timeline.fromBytes(routes.getTimeline()));
   }
 
@@ -361,17 +374,18 @@ public final class StartResolver {
     return Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))) - 1;
   }
 
-  private IntervalMap<Long> createFlatLine(long position) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(keyInterval, position);
-    return line;
+  private IntervalMap<Long> createFlatPositions(long position) {
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(keyInterval, position);
+    return positionMap;
   }
 
-  private static IntervalMap<Long> toLine(Locations locations) {
-    IntervalMap<Long> line = new IntervalMap<>();
+  private static IntervalMap<Long> toPositions(Locations locations) {
+    IntervalMap<Long> positionMap = new IntervalMap<>();
     for (Locations.Location location : locations.getLocationsList()) {
-      line.put(HashInterval.fromProto(location.getInterval()), Math.max(0, location.getPosition()));
+      positionMap.put(
+          HashInterval.fromProto(location.getInterval()), Math.max(0, location.getPosition()));
     }
-    return line;
+    return positionMap;
   }
 }

@@ -6,7 +6,7 @@ import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.BarrierRequester;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
@@ -66,14 +66,14 @@ public final class StartTimeCheck {
             .findIntervals(position -> maxClockNanos - position >= MIN_AGE_NANOS)
             .intersect(uncheckedKeys);
     if (!keys.isEmpty()) {
-      barriers.resolvePartialLine(
-          routes, keys, BARRIER_TIMEOUT_NANOS, this::checkLine, this::retryAfterTimeout);
+      barriers.resolvePartialPositions(
+          routes, keys, BARRIER_TIMEOUT_NANOS, this::checkPositions, this::retryAfterTimeout);
     }
   }
 
   /** A merged cursor has several start times, so each key is compared with its own. */
-  private void checkLine(IntervalMap<Long> line) {
-    for (IntervalMap.Entry<Long> reached : line.getEntries()) {
+  private void checkPositions(IntervalMap<Long> positionMap) {
+    for (IntervalMap.Entry<Long> reached : positionMap.getEntries()) {
       for (IntervalMap.Entry<Long> time :
           start.cursor().positions().getEntries(reached.interval())) {
         if (reached.value() < time.value()) {
@@ -82,7 +82,7 @@ public final class StartTimeCheck {
         }
       }
     }
-    uncheckedKeys = uncheckedKeys.subtract(PositionLines.getKeys(line));
+    uncheckedKeys = uncheckedKeys.subtract(PositionMaps.getKeys(positionMap));
     checkKeys();
   }
 

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderPaths {
   private final LoopContext context;
   private final ForwarderLinks links;
-  private final IngressGroups groups;
+  private final ForwarderSets groups;
   private final Map<String, LeaderPath> pathsByAddress = new LinkedHashMap<>();
 
   /** {@code dispatchTask} runs before each paced flush, so that it includes the newest records. */
   public LeaderPaths(LoopContext context, ControlClient control, Runnable dispatchTask) {
     this.context = context;
     this.links = new ForwarderLinks(context, dispatchTask);
-    this.groups = new IngressGroups(context, control, links);
+    this.groups = new ForwarderSets(context, control, links);
   }
 
   public LeaderPath getOrCreatePath(String leaderAddress) {
@@ -52,7 +52,7 @@ public final class LeaderPaths {
 
   /** Returns null if the client should reach the leader directly. */
   @Nullable ForwarderLink findIngressLink(String leaderAddress) {
-    IngressGroup group = groups.findGroup(leaderAddress, pathsByAddress.size());
+    ForwarderSet group = groups.findGroup(leaderAddress, pathsByAddress.size());
     return group == null ? null : group.getOrConnectForwarder();
   }
 
@@ -61,7 +61,7 @@ public final class LeaderPaths {
    * adds the forwarder to {@code triedAddresses}, and repeats none until it has tried them all.
    */
   @Nullable ForwarderLink selectFallbackLink(String leaderAddress, Set<String> triedAddresses) {
-    IngressGroup group = groups.selectGroupInOtherRack(leaderAddress);
+    ForwarderSet group = groups.selectGroupInOtherRack(leaderAddress);
     ForwarderLink link = group == null ? null : group.getOrConnectForwarder();
     if (link != null && triedAddresses.add(link.getAddress())) {
       return link;

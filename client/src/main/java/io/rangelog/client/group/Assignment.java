@@ -13,22 +13,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one generation gives to a worker.
  *
- * @param line the owned keys, at the positions that the cluster had stored. Without a reset, keys
- *     that the checkpoint store does not hold start here.
+ * @param positionMap the owned keys, at the positions that the cluster had stored. Without a reset,
+ *     keys that the checkpoint store does not hold start here.
  * @param revokedKeys the owned keys that must be released
- * @param startLine the group's cursor before the store's progress. It has the owned keys, and with
- *     a reset all keys.
- * @param reset moves the store to {@code startLine}, unless the store has applied it before
+ * @param startPositions the group's cursor before the store's progress. It has the owned keys, and
+ *     with a reset all keys.
+ * @param reset moves the store to {@code startPositions}, unless the store has applied it before
  * @param storeId of the last store in which a worker has claimed keys, or 0
  * @param rewinds the latest resets that have moved the store back
- * @param timeline of both lines
+ * @param timeline of both position maps
  */
 record Assignment(
     long workerId,
     long generation,
-    IntervalMap<Long> line,
+    IntervalMap<Long> positionMap,
     IntervalSet revokedKeys,
-    IntervalMap<Long> startLine,
+    IntervalMap<Long> startPositions,
     @Nullable Reset reset,
     long storeId,
     List<StoreRewind> rewinds,
@@ -59,9 +59,9 @@ record Assignment(
     return new Assignment(
         assignment.getWorkerId(),
         assignment.getGeneration(),
-        GroupId.decodeLine(assignment.getCursor()),
+        GroupId.decodePositions(assignment.getCursor()),
         IntervalSet.fromProto(assignment.getRevokedList()),
-        GroupId.decodeLine(assignment.getStartCursor()),
+        GroupId.decodePositions(assignment.getStartCursor()),
         assignment.getResetGeneration() == 0
             ? null
             : new Reset(
@@ -77,9 +77,9 @@ record Assignment(
     return new Assignment(
         workerId,
         generation,
-        target.rebaseLine(line, timeline),
+        target.rebasePositions(positionMap, timeline),
         revokedKeys,
-        target.rebaseLine(startLine, timeline),
+        target.rebasePositions(startPositions, timeline),
         reset,
         storeId,
         rewinds,

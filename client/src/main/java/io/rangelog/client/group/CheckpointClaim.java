@@ -9,7 +9,7 @@ import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.StoreRewind;
@@ -105,7 +105,8 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     }
     for (Checkpoint row : checkpoints) {
       if (row.generation() == -reset.id()) {
-        replacedCursorHash = hashRewoundLine(rebaseLine(GroupId.decodeCursor(row.cursor())));
+        replacedCursorHash =
+            hashRewoundPositions(rebasePositions(GroupId.decodeCursor(row.cursor())));
         return claimKeys(checkpoints);
       }
     }
@@ -116,13 +117,14 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     if (maxStoredGeneration > assignment.generation()) {
       return checkpoints;
     }
-    Cursor cursor = toCursor(assignment.startLine());
+    Cursor cursor = toCursor(assignment.startPositions());
     List<Checkpoint> updated =
         new ArrayList<>(checkpoints.stream().filter(CheckpointClaim::isResetMarker).toList());
-    IntervalMap<Long> replacedLine = mergeStoredLines(checkpoints);
-    replacedCursorHash = hashRewoundLine(replacedLine);
+    IntervalMap<Long> replacedPositions = mergeStoredPositions(checkpoints);
+    replacedCursorHash = hashRewoundPositions(replacedPositions);
     updated.add(
-        new Checkpoint(-reset.id(), replacedCursorHash == 0 ? cursor : toCursor(replacedLine)));
+        new Checkpoint(
+            -reset.id(), replacedCursorHash == 0 ? cursor : toCursor(replacedPositions)));
     for (long replacedId : reset.replacedIds()) {
       if (updated.stream().noneMatch(row -> row.generation() == -replacedId)) {
         updated.add(new Checkpoint(-replacedId, cursor));
@@ -149,15 +151,15 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   private void checkRewinds(List<Checkpoint> checkpoints) {
     for (StoreRewind rewind : assignment.rewinds()) {
       if (maxStoredGeneration < rewind.getResetGeneration()) {
-        IntervalMap<Long> line = mergeStoredLines(checkpoints);
-        if (hashLine(line) == rewind.getReplacedCursorHash()) {
+        IntervalMap<Long> positionMap = mergeStoredPositions(checkpoints);
+        if (hashPositions(positionMap) == rewind.getReplacedCursorHash()) {
           throw new RangelogException(
               ErrorCode.INVALID_ARGUMENT,
               String.format(
                   "the checkpoint store of %s was restored to the cursor that a reset has since"
                       + " moved back. If the backup was taken after that reset, repeat the reset."
                       + " Otherwise reset the group to the restored cursor, %s",
-                  group, toCursor(line).encode()));
+                  group, toCursor(positionMap).encode()));
         }
       }
     }
@@ -169,8 +171,8 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
    */
   private void checkMissingKeys(List<Checkpoint> checkpoints, IntervalSet missingKeys) {
     boolean lacksProgress =
-        !PositionLines.restrictLine(assignment.line(), missingKeys)
-            .equals(PositionLines.restrictLine(assignment.startLine(), missingKeys));
+        !PositionMaps.restrictPositions(assignment.positionMap(), missingKeys)
+            .equals(PositionMaps.restrictPositions(assignment.startPositions(), missingKeys));
     boolean lacksEarlierClaim = assignment.storeId() != 0 && checkpoints.isEmpty();
     if (lacksProgress || lacksEarlierClaim) {
       throw new RangelogException(
@@ -184,25 +186,29 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   }
 
   /** Returns the stored positions, without those of other topics. */
-  private IntervalMap<Long> mergeStoredLines(List<Checkpoint> checkpoints) {
-    IntervalMap<Long> line = new IntervalMap<>();
+  private IntervalMap<Long> mergeStoredPositions(List<Checkpoint> checkpoints) {
+    IntervalMap<Long> positionMap = new IntervalMap<>();
     for (Checkpoint row : checkpoints) {
       TopicCursor cursor = CursorCodec.decode(row.cursor().toBytes());
       if (!isResetMarker(row) && cursor.topicId() == group.topicId()) {
-        rebaseLine(cursor).getEntries().forEach(entry -> line.put(entry.interval(), entry.value()));
+        rebasePositions(cursor)
+            .getEntries()
+            .forEach(entry -> positionMap.put(entry.interval(), entry.value()));
       }
     }
-    return line;
+    return positionMap;
   }
 
-  /** Returns 0 unless the assignment's reset moves a key of {@code line} back. */
-  private long hashRewoundLine(IntervalMap<Long> line) {
-    IntervalMap<Long> resetLine = assignment.startLine();
-    return PositionLines.mergeLines(resetLine, line).equals(resetLine) ? 0 : hashLine(line);
+  /** Returns 0 unless the assignment's reset moves a key of {@code positionMap} back. */
+  private long hashRewoundPositions(IntervalMap<Long> positionMap) {
+    IntervalMap<Long> resetPositions = assignment.startPositions();
+    return PositionMaps.mergePositions(resetPositions, positionMap).equals(resetPositions)
+        ? 0
+        : hashPositions(positionMap);
   }
 
-  private long hashLine(IntervalMap<Long> line) {
-    return Hashes.hashKey(group.encodeLine(line, Timeline.INITIAL).toByteArray());
+  private long hashPositions(IntervalMap<Long> positionMap) {
+    return Hashes.hashKey(group.encodePositions(positionMap, Timeline.INITIAL).toByteArray());
   }
 
   /** Earlier releases applied a reset key by key, so only the generations tell what is left. */
@@ -214,10 +220,11 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
   }
 
   private List<Checkpoint> claimKeys(List<Checkpoint> checkpoints) {
-    IntervalSet keys = PositionLines.getKeys(assignment.line());
-    IntervalMap<Long> line =
-        PositionLines.restrictLine(
-            assignment.reset() == null ? assignment.line() : assignment.startLine(), keys);
+    IntervalSet keys = PositionMaps.getKeys(assignment.positionMap());
+    IntervalMap<Long> positionMap =
+        PositionMaps.restrictPositions(
+            assignment.reset() == null ? assignment.positionMap() : assignment.startPositions(),
+            keys);
     IntervalSet missingKeys = keys;
     List<Checkpoint> updated = new ArrayList<>();
     for (Checkpoint checkpoint : checkpoints) {
@@ -225,29 +232,32 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
         updated.add(checkpoint);
         continue;
       }
-      IntervalMap<Long> storedLine = decodeLine(checkpoint);
-      IntervalMap<Long> claimedLine = PositionLines.restrictLine(storedLine, keys);
-      IntervalMap<Long> remainingLine =
-          PositionLines.restrictLine(storedLine, keys.getComplement());
+      IntervalMap<Long> storedPositions = decodePositions(checkpoint);
+      IntervalMap<Long> claimedPositions = PositionMaps.restrictPositions(storedPositions, keys);
+      IntervalMap<Long> remainingPositions =
+          PositionMaps.restrictPositions(storedPositions, keys.getComplement());
       // After a restore of the cluster, this generation may already be that of other keys.
-      if ((checkpoint.generation() > assignment.generation() && !claimedLine.isEmpty())
-          || (checkpoint.generation() == assignment.generation() && !remainingLine.isEmpty())) {
+      if ((checkpoint.generation() > assignment.generation() && !claimedPositions.isEmpty())
+          || (checkpoint.generation() == assignment.generation()
+              && !remainingPositions.isEmpty())) {
         return checkpoints;
       }
-      claimedLine.getEntries().forEach(entry -> line.put(entry.interval(), entry.value()));
-      missingKeys = missingKeys.subtract(PositionLines.getKeys(claimedLine));
-      if (claimedLine.isEmpty()) {
+      claimedPositions
+          .getEntries()
+          .forEach(entry -> positionMap.put(entry.interval(), entry.value()));
+      missingKeys = missingKeys.subtract(PositionMaps.getKeys(claimedPositions));
+      if (claimedPositions.isEmpty()) {
         updated.add(checkpoint);
-      } else if (!remainingLine.isEmpty()) {
-        updated.add(new Checkpoint(checkpoint.generation(), toCursor(remainingLine)));
+      } else if (!remainingPositions.isEmpty()) {
+        updated.add(new Checkpoint(checkpoint.generation(), toCursor(remainingPositions)));
       }
     }
     if (assignment.reset() == null) {
       checkMissingKeys(checkpoints, missingKeys);
     }
-    result = new Checkpoint(assignment.generation(), toCursor(line));
+    result = new Checkpoint(assignment.generation(), toCursor(positionMap));
     updated.add(result);
-    holdsAllKeys = PositionLines.getKeys(mergeStoredLines(updated)).containsAll(IntervalSet.ALL);
+    holdsAllKeys = PositionMaps.getKeys(mergeStoredPositions(updated)).containsAll(IntervalSet.ALL);
     return updated;
   }
 
@@ -255,7 +265,7 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     return checkpoint.generation() < 0;
   }
 
-  private IntervalMap<Long> decodeLine(Checkpoint checkpoint) {
+  private IntervalMap<Long> decodePositions(Checkpoint checkpoint) {
     TopicCursor cursor = CursorCodec.decode(checkpoint.cursor().toBytes());
     if (cursor.topicId() != group.topicId()) {
       throw new RangelogException(
@@ -266,14 +276,14 @@ final class CheckpointClaim implements UnaryOperator<List<Checkpoint>> {
     if (cursor.timeline().divergesFrom(assignment.timeline())) {
       throw StartResolver.createDivergedError(group.topic());
     }
-    return rebaseLine(cursor);
+    return rebasePositions(cursor);
   }
 
-  private IntervalMap<Long> rebaseLine(TopicCursor cursor) {
+  private IntervalMap<Long> rebasePositions(TopicCursor cursor) {
     return cursor.rebaseOnto(assignment.timeline()).positions();
   }
 
-  private Cursor toCursor(IntervalMap<Long> line) {
-    return group.toCursor(line, assignment.timeline());
+  private Cursor toCursor(IntervalMap<Long> positionMap) {
+    return group.toCursor(positionMap, assignment.timeline());
   }
 }

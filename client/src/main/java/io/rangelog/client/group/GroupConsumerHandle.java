@@ -135,7 +135,7 @@ final class GroupConsumerHandle implements GroupConsumer {
       Checkpoint next =
           new Checkpoint(
               expected.generation(),
-              group.toCursor(workerBatch.computeLine(), workerBatch.getOrigin().timeline()));
+              group.toCursor(workerBatch.computePositions(), workerBatch.getOrigin().timeline()));
       if (next.equals(expected)) {
         return true;
       }

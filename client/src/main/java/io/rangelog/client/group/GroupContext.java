@@ -44,7 +44,8 @@ public record GroupContext(
             resolved -> {
               if (resolved.cursor().topicId() == group.topicId()) {
                 onResolved.accept(
-                    group.encodeLine(resolved.cursor().positions(), resolved.cursor().timeline()));
+                    group.encodePositions(
+                        resolved.cursor().positions(), resolved.cursor().timeline()));
               } else {
                 onFailure.accept(
                     new RangelogException(

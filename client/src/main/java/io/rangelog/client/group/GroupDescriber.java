@@ -11,7 +11,7 @@ import io.rangelog.client.group.LagProbe.TopicEnd;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupResponse;
@@ -40,7 +40,7 @@ final class GroupDescriber {
           Collections.nCopies(MAX_CONCURRENT_PROBES, CompletableFuture.completedFuture(null)));
 
   private int probeCount;
-  private @Nullable CompletableFuture<Optional<TopicEnd>> endLine;
+  private @Nullable CompletableFuture<Optional<TopicEnd>> endPositions;
 
   /** A group with workers whose cursor is younger than {@code minProbedAgeNanos} is not probed. */
   GroupDescriber(GroupContext context, TopicState topic, long minProbedAgeNanos) {
@@ -64,13 +64,13 @@ final class GroupDescriber {
     TopicCursor cursor =
         CursorCodec.decode(summary.getCursor().toByteArray())
             .rebaseOnto(Timeline.fromBytes(topic.getTimeline()));
-    IntervalMap<Long> line = cursor.positions();
-    long minPosition = PositionLines.findMinPosition(line);
+    IntervalMap<Long> positionMap = cursor.positions();
+    long minPosition = PositionMaps.findMinPosition(positionMap);
     CompletableFuture<Measurement> upperBound =
         CompletableFuture.completedFuture(
             new Measurement(
                 LagProbe.createLag(minPosition, nowNanos, topic.getSettings(), /* exact= */ false),
-                line));
+                positionMap));
     Duration cursorAge = LagProbe.computeAge(minPosition, nowNanos, topic.getSettings());
     if (summary.getWorkersCount() > 0
         && cursorAge.compareTo(Duration.ofNanos(minProbedAgeNanos)) < 0) {
@@ -83,7 +83,7 @@ final class GroupDescriber {
     CompletableFuture<Measurement> lag =
         lanes
             .get(lane)
-            .thenCombine(resolveEndLine(), (previous, end) -> end)
+            .thenCombine(resolveEndPositions(), (previous, end) -> end)
             .thenCompose(
                 end ->
                     end.isEmpty()
@@ -132,14 +132,14 @@ final class GroupDescriber {
     Lag lag = measured.lag();
     return new Measurement(
         new Lag(lag.duration(), exact, unfiltered.timeUntilExpiry(), lag.expired()),
-        measured.unreadLine());
+        measured.unreadPositions());
   }
 
-  /** The line is empty if some keys are unavailable, which must not hide the groups. */
-  private CompletableFuture<Optional<TopicEnd>> resolveEndLine() {
-    if (endLine == null) {
+  /** The position map is empty if some keys are unavailable, which must not hide the groups. */
+  private CompletableFuture<Optional<TopicEnd>> resolveEndPositions() {
+    if (endPositions == null) {
       CompletableFuture<Optional<TopicEnd>> future = new CompletableFuture<>();
-      endLine = future;
+      endPositions = future;
       context.getLoop().schedule(LagProbe.TIMEOUT_NANOS, () -> future.complete(Optional.empty()));
       context.resolveStart(
           topic.getName(),
@@ -149,25 +149,25 @@ final class GroupDescriber {
                   Optional.of(new TopicEnd(end.cursor().positions(), /* positionsOnly= */ false))),
           error -> {
             if (error.getCode() == ErrorCode.PERMISSION_DENIED) {
-              resolveEndLineAsAdmin(future);
+              resolveEndPositionsAsAdmin(future);
             } else {
               future.complete(Optional.empty());
             }
           });
     }
-    return endLine;
+    return endPositions;
   }
 
-  private void resolveEndLineAsAdmin(CompletableFuture<Optional<TopicEnd>> future) {
+  private void resolveEndPositionsAsAdmin(CompletableFuture<Optional<TopicEnd>> future) {
     context
         .barriers()
-        .resolvePartialLineForLag(
+        .resolvePartialPositionsForLag(
             topic.getTopicId(),
             LagProbe.TIMEOUT_NANOS,
-            line ->
+            positionMap ->
                 future.complete(
-                    PositionLines.getKeys(line).equals(IntervalSet.ALL)
-                        ? Optional.of(new TopicEnd(line, /* positionsOnly= */ true))
+                    PositionMaps.getKeys(positionMap).equals(IntervalSet.ALL)
+                        ? Optional.of(new TopicEnd(positionMap, /* positionsOnly= */ true))
                         : Optional.empty()),
             error -> future.complete(Optional.empty()));
   }
@@ -187,18 +187,20 @@ final class GroupDescriber {
                         worker.getName(),
                         worker.getGeneration(),
                         worker.getKeyShare(),
-                        computeCursorAge(worker, measurement.unreadLine(), nowNanos)))
+                        computeCursorAge(worker, measurement.unreadPositions(), nowNanos)))
             .toList(),
         measurement.lag(),
         toFilter(summary));
   }
 
   private Duration computeCursorAge(
-      GroupSummary.Worker worker, IntervalMap<Long> unreadLine, long nowNanos) {
-    IntervalMap<Long> line = PositionLines.restrictLine(unreadLine, toSlice(worker));
-    return line.isEmpty()
+      GroupSummary.Worker worker, IntervalMap<Long> unreadPositions, long nowNanos) {
+    IntervalMap<Long> positionMap =
+        PositionMaps.restrictPositions(unreadPositions, toSlice(worker));
+    return positionMap.isEmpty()
         ? Duration.ZERO
-        : LagProbe.computeAge(PositionLines.findMinPosition(line), nowNanos, topic.getSettings());
+        : LagProbe.computeAge(
+            PositionMaps.findMinPosition(positionMap), nowNanos, topic.getSettings());
   }
 
   private static HeaderFilter toFilter(GroupSummary summary) {

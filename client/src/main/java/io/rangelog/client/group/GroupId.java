@@ -13,19 +13,19 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 
-/** Identifies a group, and converts between its lines, cursors and messages. */
+/** Identifies a group, and converts between its position maps, cursors and messages. */
 record GroupId(String topic, long topicId, String name, TopicOrigins origins) {
   GroupId(String topic, long topicId, String name) {
     this(topic, topicId, name, TopicOrigins.UNKNOWN);
   }
 
-  static IntervalMap<Long> decodeLine(ByteString cursor) {
+  static IntervalMap<Long> decodePositions(ByteString cursor) {
     return cursor.isEmpty()
         ? new IntervalMap<>()
         : CursorCodec.decode(cursor.toByteArray()).positions();
   }
 
-  static IntervalMap<Long> toLine(Cursor cursor) {
+  static IntervalMap<Long> toPositions(Cursor cursor) {
     return decodeCursor(cursor).positions();
   }
 
@@ -33,18 +33,18 @@ record GroupId(String topic, long topicId, String name, TopicOrigins origins) {
     return CursorCodec.decode(cursor.toBytes());
   }
 
-  ByteString encodeLine(IntervalMap<Long> line, Timeline timeline) {
-    return line.isEmpty()
+  ByteString encodePositions(IntervalMap<Long> positionMap, Timeline timeline) {
+    return positionMap.isEmpty()
         ? ByteString.EMPTY
-        : ByteString.copyFrom(CursorCodec.encode(toTopicCursor(line, timeline)));
+        : ByteString.copyFrom(CursorCodec.encode(toTopicCursor(positionMap, timeline)));
   }
 
-  TopicCursor toTopicCursor(IntervalMap<Long> line, Timeline timeline) {
-    return new TopicCursor(topicId, TopicCursor.hashTopicName(topic), line, timeline);
+  TopicCursor toTopicCursor(IntervalMap<Long> positionMap, Timeline timeline) {
+    return new TopicCursor(topicId, TopicCursor.hashTopicName(topic), positionMap, timeline);
   }
 
-  Cursor toCursor(IntervalMap<Long> line, Timeline timeline) {
-    return Cursor.parse(CursorCodec.encode(toTopicCursor(line, timeline)));
+  Cursor toCursor(IntervalMap<Long> positionMap, Timeline timeline) {
+    return Cursor.parse(CursorCodec.encode(toTopicCursor(positionMap, timeline)));
   }
 
   ControlRequest.Builder createRequest(GroupRequest.Builder body) {

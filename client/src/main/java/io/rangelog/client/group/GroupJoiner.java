@@ -11,7 +11,7 @@ import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.TopicOrigins;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
@@ -87,8 +87,8 @@ public final class GroupJoiner {
       CompletableFuture<GroupConsumer> future) {
     SliceReader reader =
         new SliceReader(
-            (line, timeline) ->
-                startConsumer(group, options, group.toTopicCursor(line, timeline), end),
+            (positionMap, timeline) ->
+                startConsumer(group, options, group.toTopicCursor(positionMap, timeline), end),
             options.checkpointStore() != null);
     Worker worker = new Worker(context.getLoop(), reader, options);
     ControlClient control = controlClients.acquireClient();
@@ -129,14 +129,18 @@ public final class GroupJoiner {
 
   private MovableConsumer startConsumer(
       GroupId group, GroupOptions options, TopicCursor cursor, @Nullable TopicCursor end) {
-    IntervalMap<Long> endLine =
+    IntervalMap<Long> endPositions =
         end == null
             ? null
-            : PositionLines.raiseLine(
+            : PositionMaps.raisePositions(
                 cursor.positions(), end.rebaseOnto(cursor.timeline()).positions());
     ResolvedStart start =
         new ResolvedStart(
-            group.topic(), cursor, endLine, /* positionsOnly= */ false, /* stopsAtFork= */ true);
+            group.topic(),
+            cursor,
+            endPositions,
+            /* positionsOnly= */ false,
+            /* stopsAtFork= */ true);
     return context.consumerFactory().apply(start, options.consumerOptions());
   }
 }

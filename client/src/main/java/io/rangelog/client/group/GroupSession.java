@@ -53,7 +53,7 @@ final class GroupSession implements Ticker.Listener {
   private final List<Commit> sentCommits = new ArrayList<>();
 
   /** What the cluster is known to have stored for the owned keys. */
-  private IntervalMap<Long> storedLine = new IntervalMap<>();
+  private IntervalMap<Long> storedPositions = new IntervalMap<>();
 
   /** The latest answer that had an assignment. */
   private WorkerAssignment membership = WorkerAssignment.getDefaultInstance();
@@ -195,7 +195,8 @@ final class GroupSession implements Ticker.Listener {
     queuedCommits.removeIf(
         commit -> {
           boolean isSameSession = commit.workerId() == progress.assignment().workerId();
-          boolean isSettled = !isSameSession || progress.committedLine().equals(storedLine);
+          boolean isSettled =
+              !isSameSession || progress.committedPositions().equals(storedPositions);
           if (isSettled) {
             loop.execute(() -> commit.future().complete(isSameSession));
           }
@@ -217,8 +218,9 @@ final class GroupSession implements Ticker.Listener {
             .setStoreId(progress.storeId())
             .setRelease(progress.canRelease())
             .setLeave(leave);
-    if (!progress.committedLine().equals(storedLine)) {
-      heartbeat.setCursor(group.encodeLine(progress.committedLine(), progress.timeline()));
+    if (!progress.committedPositions().equals(storedPositions)) {
+      heartbeat.setCursor(
+          group.encodePositions(progress.committedPositions(), progress.timeline()));
       if (!membership.getTimeline().equals(progress.timeline().toBytes())) {
         heartbeat.setSupersededTimeline(membership.getTimeline());
       }
@@ -244,14 +246,14 @@ final class GroupSession implements Ticker.Listener {
             stop(group.toException(response));
             return;
           }
-          storedLine = progress.committedLine();
+          storedPositions = progress.committedPositions();
           if (isAccepted && !leave) {
             renewSession(response, sendTime, progress);
           } else {
             if (!leave) {
               LOG.warn("A worker of {} was replaced after its session timeout", group);
             }
-            storedLine = new IntervalMap<>();
+            storedPositions = new IntervalMap<>();
             worker.endSession();
           }
           takeCommits(sentCommits).forEach(commit -> commit.future().complete(isAccepted));
@@ -264,7 +266,7 @@ final class GroupSession implements Ticker.Listener {
     membership = response.getAssignment();
     if (membership.getGeneration() != sent.assignment().generation()) {
       // A reset or a restore may have lowered what an earlier heartbeat has stored.
-      storedLine = GroupId.decodeLine(membership.getCursor());
+      storedPositions = GroupId.decodePositions(membership.getCursor());
     }
     worker.renewSession(membership, sendTime, sent);
     nextRequestNanos =

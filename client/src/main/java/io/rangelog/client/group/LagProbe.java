@@ -14,7 +14,7 @@ import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.runtime.EventLoop;
@@ -34,7 +34,10 @@ import java.util.stream.Stream;
 final class LagProbe {
   static final long TIMEOUT_NANOS = 2_000_000_000;
 
-  /** Exceeds the time from reading the clock to the end line, plus the lead that a seal leaves. */
+  /**
+   * Exceeds the time from reading the clock to the end position map, plus the lead that a seal
+   * leaves.
+   */
   private static final long MAX_LEAD_NANOS = TIMEOUT_NANOS + 2_000_000_000L;
 
   private static final ConsumerOptions OPTIONS =
@@ -43,16 +46,17 @@ final class LagProbe {
   /**
    * A group's lag.
    *
-   * @param unreadLine no worker's keys have an uncommitted record below their lowest position in it
+   * @param unreadPositions no worker's keys have an uncommitted record below their lowest position
+   *     in it
    */
-  record Measurement(Lag lag, IntervalMap<Long> unreadLine) {}
+  record Measurement(Lag lag, IntervalMap<Long> unreadPositions) {}
 
   /**
    * Where a probe ends.
    *
    * @param positionsOnly whether the token lacks the consume right, and so gets no record's key
    */
-  record TopicEnd(IntervalMap<Long> line, boolean positionsOnly) {}
+  record TopicEnd(IntervalMap<Long> positionMap, boolean positionsOnly) {}
 
   private final EventLoop loop;
   private final boolean positionsOnly;
@@ -64,7 +68,7 @@ final class LagProbe {
 
   private final Function<IntervalMap<Long>, Consumer> consumerFactory;
   private final CompletableFuture<Lag> result = new CompletableFuture<>();
-  private final IntervalMap<Long> line;
+  private final IntervalMap<Long> positionMap;
 
   /** The slice of each worker, and the oldest record that was found in it. */
   private final IntervalMap<IntervalSet> slices = new IntervalMap<>();
@@ -83,28 +87,28 @@ final class LagProbe {
       List<IntervalSet> workerSlices,
       long nowNanos,
       TopicSettings settings) {
-    IntervalMap<Long> endLine = topicEnd.line();
+    IntervalMap<Long> endPositions = topicEnd.positionMap();
     this.loop = context.getLoop();
     this.positionsOnly = topicEnd.positionsOnly();
-    this.line = cursor.positions();
+    this.positionMap = cursor.positions();
     workerSlices.forEach(slice -> slices.put(slice, slice));
     this.nowNanos = nowNanos;
     this.settings = settings;
     this.hasFuturePositions =
-        endLine.getEntries().stream().anyMatch(end -> isFuture(end.value(), nowNanos));
+        endPositions.getEntries().stream().anyMatch(end -> isFuture(end.value(), nowNanos));
     this.consumerFactory =
-        startLine ->
+        startPositions ->
             context
                 .consumerFactory()
                 .apply(
                     new ResolvedStart(
                         group.topic(),
-                        cursor.withPositions(startLine),
-                        PositionLines.raiseLine(startLine, endLine),
+                        cursor.withPositions(startPositions),
+                        PositionMaps.raisePositions(startPositions, endPositions),
                         positionsOnly,
                         /* stopsAtFork= */ false),
                     OPTIONS.withFilter(filter));
-    this.consumer = consumerFactory.apply(line);
+    this.consumer = consumerFactory.apply(positionMap);
   }
 
   /** Returns the retention for a position that is no time: the topic's start, or a future one. */
@@ -134,7 +138,7 @@ final class LagProbe {
     EventLoop.Timer timer = loop.schedule(TIMEOUT_NANOS, () -> result.complete(createUpperBound()));
     readRecords();
     return result
-        .thenApply(lag -> new Measurement(lag, createUnreadLine()))
+        .thenApply(lag -> new Measurement(lag, createUnreadPositions()))
         .whenComplete(
             (measurement, error) -> {
               timer.cancel();
@@ -151,7 +155,7 @@ final class LagProbe {
       batch = consumer.pollNow();
     } catch (DataLostException e) {
       consumer.close();
-      consumer = consumerFactory.apply(GroupId.toLine(e.getResumeCursor()));
+      consumer = consumerFactory.apply(GroupId.toPositions(e.getResumeCursor()));
       loop.execute(this::readRecords);
       return;
     } catch (RangelogException e) {
@@ -187,7 +191,7 @@ final class LagProbe {
     if (!positionsOnly) {
       return Stream.ofNullable(slices.get(Hashes.hashKey(record.getKey()))).toList();
     }
-    return GroupId.toLine(batch.getCursorAfter(record)).getEntries().stream()
+    return GroupId.toPositions(batch.getCursorAfter(record)).getEntries().stream()
         .filter(entry -> entry.value() == record.getAppendTimeNanos())
         .flatMap(entry -> slices.getEntries(entry.interval()).stream())
         .map(IntervalMap.Entry::value)
@@ -197,16 +201,17 @@ final class LagProbe {
   /** Returns false if a position may be that of a committed record with the same hash prefix. */
   private boolean matchesKeysExactly() {
     return !positionsOnly
-        || line.getEntries().stream()
+        || positionMap.getEntries().stream()
             .allMatch(entry -> Delivery.widenToPrefix(entry.interval()).equals(entry.interval()));
   }
 
   /** A cursor does not advance on an idle stream, so its age alone would blame an idle worker. */
-  private IntervalMap<Long> createUnreadLine() {
+  private IntervalMap<Long> createUnreadPositions() {
     if (hasFuturePositions) {
-      return line;
+      return positionMap;
     }
-    IntervalMap<Long> unread = PositionLines.raiseLine(line, GroupId.toLine(consumer.getCursor()));
+    IntervalMap<Long> unread =
+        PositionMaps.raisePositions(positionMap, GroupId.toPositions(consumer.getCursor()));
     oldestNanosBySlice.forEach(
         (slice, nanos) ->
             slice.forEach(
@@ -220,6 +225,6 @@ final class LagProbe {
   }
 
   private long findReadPosition() {
-    return PositionLines.findMinPosition(GroupId.toLine(consumer.getCursor()));
+    return PositionMaps.findMinPosition(GroupId.toPositions(consumer.getCursor()));
   }
 }

@@ -9,7 +9,7 @@ import io.rangelog.client.consume.MovableConsumer;
 import io.rangelog.client.consume.TimelineForkedException;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.util.function.BiFunction;
@@ -37,12 +37,12 @@ final class SliceReader {
    */
   private IntervalSet stoppedKeys = IntervalSet.EMPTY;
 
-  /** Of the assignment, the consumer and both lines. */
+  /** Of the assignment, the consumer and both position maps. */
   private Timeline timeline = Timeline.INITIAL;
 
-  // Both lines cover exactly the owned keys.
-  private IntervalMap<Long> startLine = new IntervalMap<>();
-  private IntervalMap<Long> committedLine = new IntervalMap<>();
+  // Both position maps cover exactly the owned keys.
+  private IntervalMap<Long> startPositions = new IntervalMap<>();
+  private IntervalMap<Long> committedPositions = new IntervalMap<>();
 
   /** The last batch with records. With a store, null once that batch is committed in full. */
   private @Nullable WorkerBatch lastBatch;
@@ -51,7 +51,7 @@ final class SliceReader {
   private @Nullable Checkpoint checkpoint;
 
   /** What the store had after this worker's last claim or commit. */
-  private IntervalMap<Long> storedLine = new IntervalMap<>();
+  private IntervalMap<Long> storedPositions = new IntervalMap<>();
 
   /** The batch after a loss is empty, so that its commit passes the loss and no record. */
   private boolean passedLoss;
@@ -66,8 +66,8 @@ final class SliceReader {
     return assignment;
   }
 
-  IntervalMap<Long> getCommittedLine() {
-    return committedLine;
+  IntervalMap<Long> getCommittedPositions() {
+    return committedPositions;
   }
 
   /** Returns null if no consumer runs, or if it must not be polled before a claim. */
@@ -86,32 +86,33 @@ final class SliceReader {
   /** Lowers all positions that the topic's timeline, {@code reported}, has abandoned. */
   void rebaseOnto(Timeline reported) {
     if (!reported.isPrefixOf(timeline) && !timeline.divergesFrom(reported)) {
-      IntervalMap<Long> polledLine = reported.rebaseLine(computePolledLine(), timeline);
-      committedLine = reported.rebaseLine(committedLine, timeline);
+      IntervalMap<Long> polledPositions =
+          reported.rebasePositions(computePolledPositions(), timeline);
+      committedPositions = reported.rebasePositions(committedPositions, timeline);
       assignment = assignment.rebaseOnto(reported);
       timeline = reported;
-      restartAt(polledLine);
+      restartAt(polledPositions);
     }
   }
 
   void setAssignment(Assignment newAssignment) {
     adoptLaterTimeline(newAssignment.timeline());
-    IntervalMap<Long> polledLine = computePolledLine();
+    IntervalMap<Long> polledPositions = computePolledPositions();
     if (newAssignment.workerId() != assignment.workerId()) {
       epoch = new Object();
       lastBatch = null;
     }
     assignment = newAssignment.rebaseOnto(timeline);
-    committedLine = PositionLines.raiseLine(assignment.line(), committedLine);
+    committedPositions = PositionMaps.raisePositions(assignment.positionMap(), committedPositions);
     checkpoint = null;
     stoppedKeys = stoppedKeys.intersect(assignment.revokedKeys());
-    continueAt(PositionLines.raiseLine(assignment.line(), polledLine));
+    continueAt(PositionMaps.raisePositions(assignment.positionMap(), polledPositions));
   }
 
   /** Closes the consumer until the next read. */
   void suspendConsumer() {
     if (consumer != null) {
-      startLine = computePolledLine();
+      startPositions = computePolledPositions();
       closeConsumer();
       suspended = true;
     }
@@ -120,14 +121,14 @@ final class SliceReader {
   void resumeConsumer() {
     if (suspended) {
       suspended = false;
-      continueAt(startLine);
+      continueAt(startPositions);
     }
   }
 
   void rewind() {
     epoch = new Object();
     lastBatch = null;
-    restartAt(committedLine);
+    restartAt(committedPositions);
   }
 
   /** With a store, a record may be polled only if all earlier ones are committed. */
@@ -139,7 +140,7 @@ final class SliceReader {
   boolean needsClaim() {
     return usesStore
         && checkpoint == null
-        && !assignment.line().isEmpty()
+        && !assignment.positionMap().isEmpty()
         && assignment.revokedKeys().isEmpty();
   }
 
@@ -147,16 +148,19 @@ final class SliceReader {
     TopicCursor cursor = GroupId.decodeCursor(claimed.cursor());
     adoptLaterTimeline(cursor.timeline());
     checkpoint = claimed;
-    IntervalMap<Long> claimedLine = cursor.rebaseOnto(timeline).positions();
+    IntervalMap<Long> claimedPositions = cursor.rebaseOnto(timeline).positions();
     // A store that was restored is behind the cluster's copy.
-    committedLine = claimedLine;
+    committedPositions = claimedPositions;
     // Where the store is unchanged, the consumer has passed no record since.
     IntervalSet unchangedKeys =
-        needsRewind() ? IntervalSet.EMPTY : PositionLines.findEqualKeys(claimedLine, storedLine);
-    storedLine = claimedLine;
+        needsRewind()
+            ? IntervalSet.EMPTY
+            : PositionMaps.findEqualKeys(claimedPositions, storedPositions);
+    storedPositions = claimedPositions;
     continueAt(
-        PositionLines.raiseLine(
-            claimedLine, PositionLines.restrictLine(getConsumerLine(), unchangedKeys)));
+        PositionMaps.raisePositions(
+            claimedPositions,
+            PositionMaps.restrictPositions(getConsumerPositions(), unchangedKeys)));
   }
 
   WorkerBatch readBatch(int maxRecordCount) {
@@ -168,7 +172,8 @@ final class SliceReader {
     WorkerBatch batch;
     try {
       batch =
-          new WorkerBatch(createOrigin(startLine, checkpoint), consumer.pollNow(maxRecordCount));
+          new WorkerBatch(
+              createOrigin(startPositions, checkpoint), consumer.pollNow(maxRecordCount));
     } catch (RangelogException e) {
       recoverOrThrow(e, consumer.hasUnappliedMove());
       return createEmptyBatch();
@@ -182,9 +187,11 @@ final class SliceReader {
   /** Returns a batch that has no records and says nothing about the consumer's progress. */
   WorkerBatch createEmptyBatch() {
     // Its commit must still cover all earlier batches.
-    IntervalMap<Long> line =
-        lastBatch == null ? startLine : PositionLines.raiseLine(startLine, computeLine(lastBatch));
-    return new WorkerBatch(createOrigin(line, null), null);
+    IntervalMap<Long> positionMap =
+        lastBatch == null
+            ? startPositions
+            : PositionMaps.raisePositions(startPositions, computePositions(lastBatch));
+    return new WorkerBatch(createOrigin(positionMap, null), null);
   }
 
   boolean isCurrent(WorkerBatch batch) {
@@ -192,15 +199,15 @@ final class SliceReader {
   }
 
   /** Returns the positions after {@code batch}, which may have been polled before a fork. */
-  IntervalMap<Long> computeLine(WorkerBatch batch) {
-    return timeline.rebaseLine(batch.computeLine(), batch.getOrigin().timeline());
+  IntervalMap<Long> computePositions(WorkerBatch batch) {
+    return timeline.rebasePositions(batch.computePositions(), batch.getOrigin().timeline());
   }
 
-  void markCommitted(IntervalMap<Long> line) {
-    committedLine = PositionLines.raiseLine(committedLine, line);
+  void markCommitted(IntervalMap<Long> positionMap) {
+    committedPositions = PositionMaps.raisePositions(committedPositions, positionMap);
     if (!stoppedKeys.equals(assignment.revokedKeys())) {
       stoppedKeys = assignment.revokedKeys();
-      continueAt(computePolledLine());
+      continueAt(computePolledPositions());
     }
   }
 
@@ -213,13 +220,14 @@ final class SliceReader {
 
   /** Records that the store has replaced {@code expected} with {@code next}. */
   void markStored(Checkpoint expected, Checkpoint next) {
-    IntervalMap<Long> line = GroupId.decodeCursor(next.cursor()).rebaseOnto(timeline).positions();
-    markCommitted(line);
-    storedLine = line;
+    IntervalMap<Long> positionMap =
+        GroupId.decodeCursor(next.cursor()).rebaseOnto(timeline).positions();
+    markCommitted(positionMap);
+    storedPositions = positionMap;
     if (expected.equals(checkpoint)) {
       checkpoint = next;
     }
-    if (lastBatch != null && coversLine(line, computeLine(lastBatch))) {
+    if (lastBatch != null && coversPositions(positionMap, computePositions(lastBatch))) {
       lastBatch = null;
     }
   }
@@ -237,7 +245,8 @@ final class SliceReader {
     }
     // With a store, the next owner's claim would make the open batch fail for all its keys.
     return !usesStore
-        && coversLine(committedLine, PositionLines.restrictLine(computeLine(lastBatch), keys));
+        && coversPositions(
+            committedPositions, PositionMaps.restrictPositions(computePositions(lastBatch), keys));
   }
 
   boolean isAtEnd() {
@@ -266,16 +275,16 @@ final class SliceReader {
     if (error instanceof TimelineForkedException fork) {
       rebaseOnto(fork.getTimeline());
     } else if (isForOtherKeys) {
-      replaceConsumer(getConsumerLine());
+      replaceConsumer(getConsumerPositions());
     } else if (error instanceof DataLostException loss) {
       // Until a later batch is committed, a rewind or another worker reports the loss again.
-      replaceConsumer(GroupId.toLine(loss.getResumeCursor()));
+      replaceConsumer(GroupId.toPositions(loss.getResumeCursor()));
       passedLoss = !usesStore;
       throw error;
     } else if (error.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
       // Only this consumer is new. The worker is running, so it waits for a free connection.
       LOG.warn("A worker retries its reads after a refusal: {}", error.getMessage());
-      replaceConsumer(getConsumerLine());
+      replaceConsumer(getConsumerPositions());
     } else {
       throw error;
     }
@@ -285,50 +294,51 @@ final class SliceReader {
     return usesStore && checkpoint == null;
   }
 
-  private IntervalMap<Long> getConsumerLine() {
-    return consumer == null ? new IntervalMap<>() : GroupId.toLine(consumer.getCursor());
+  private IntervalMap<Long> getConsumerPositions() {
+    return consumer == null ? new IntervalMap<>() : GroupId.toPositions(consumer.getCursor());
   }
 
-  private IntervalMap<Long> computePolledLine() {
-    return PositionLines.mergeLines(startLine, getConsumerLine());
+  private IntervalMap<Long> computePolledPositions() {
+    return PositionMaps.mergePositions(startPositions, getConsumerPositions());
   }
 
-  private void replaceConsumer(IntervalMap<Long> line) {
+  private void replaceConsumer(IntervalMap<Long> positionMap) {
     closeConsumer();
-    continueAt(PositionLines.raiseLine(startLine, line));
+    continueAt(PositionMaps.raisePositions(startPositions, positionMap));
   }
 
-  private void restartAt(IntervalMap<Long> line) {
+  private void restartAt(IntervalMap<Long> positionMap) {
     closeConsumer();
     checkpoint = null;
-    continueAt(line);
+    continueAt(positionMap);
   }
 
-  /** Reads the keys of {@code line} that are not stopped, from its positions. */
-  private void continueAt(IntervalMap<Long> line) {
-    startLine = line;
+  /** Reads the keys of {@code positionMap} that are not stopped, from its positions. */
+  private void continueAt(IntervalMap<Long> positionMap) {
+    startPositions = positionMap;
     if (usesStore || isCommitted(assignment.revokedKeys())) {
       stoppedKeys = assignment.revokedKeys();
     }
     // Only a claim tells where new keys start. Until then, the present ones keep prefetching.
-    IntervalMap<Long> activeLine =
-        PositionLines.restrictLine(
-            awaitsCheckpoint() ? getConsumerLine() : line,
-            PositionLines.getKeys(line).subtract(stoppedKeys));
-    if (suspended || activeLine.isEmpty()) {
+    IntervalMap<Long> activePositions =
+        PositionMaps.restrictPositions(
+            awaitsCheckpoint() ? getConsumerPositions() : positionMap,
+            PositionMaps.getKeys(positionMap).subtract(stoppedKeys));
+    if (suspended || activePositions.isEmpty()) {
       closeConsumer();
-    } else if (consumer == null || !consumer.tryMoveTo(activeLine)) {
+    } else if (consumer == null || !consumer.tryMoveTo(activePositions)) {
       closeConsumer();
-      consumer = consumerFactory.apply(activeLine, timeline);
+      consumer = consumerFactory.apply(activePositions, timeline);
     }
   }
 
-  private WorkerBatch.Origin createOrigin(IntervalMap<Long> line, @Nullable Checkpoint expected) {
+  private WorkerBatch.Origin createOrigin(
+      IntervalMap<Long> positionMap, @Nullable Checkpoint expected) {
     return new WorkerBatch.Origin(
-        epoch, assignment.workerId(), assignment.generation(), line, timeline, expected);
+        epoch, assignment.workerId(), assignment.generation(), positionMap, timeline, expected);
   }
 
-  private static boolean coversLine(IntervalMap<Long> line, IntervalMap<Long> other) {
-    return PositionLines.mergeLines(line, other).equals(line);
+  private static boolean coversPositions(IntervalMap<Long> positionMap, IntervalMap<Long> other) {
+    return PositionMaps.mergePositions(positionMap, other).equals(positionMap);
   }
 }

@@ -33,7 +33,7 @@ final class Worker {
    */
   record Progress(
       Assignment assignment,
-      IntervalMap<Long> committedLine,
+      IntervalMap<Long> committedPositions,
       Timeline timeline,
       boolean canRelease,
       long maxSeenGeneration,
@@ -170,7 +170,7 @@ final class Worker {
   synchronized boolean markCommitted(WorkerBatch batch) {
     boolean isCurrent = isCurrent(batch);
     if (isCurrent) {
-      reader.markCommitted(reader.computeLine(batch));
+      reader.markCommitted(reader.computePositions(batch));
       batchSizeLimit.markCommitted();
       watchReadiness();
     }
@@ -238,7 +238,7 @@ final class Worker {
   synchronized Progress getProgress() {
     return new Progress(
         reader.getAssignment(),
-        reader.getCommittedLine(),
+        reader.getCommittedPositions(),
         reader.getTimeline(),
         reader.canRelease(),
         maxSeenGeneration,

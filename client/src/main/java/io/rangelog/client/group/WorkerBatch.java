@@ -5,7 +5,7 @@ import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import java.util.Collections;
 import java.util.Iterator;
@@ -18,16 +18,16 @@ final class WorkerBatch implements GroupBatch {
    * The state of the worker at a poll.
    *
    * @param epoch identifies the reads between two rewinds of one worker
-   * @param startLine all owned keys, at the positions where the consumer started. It keeps revoked
-   *     keys in the commit of a batch that was polled after their revocation.
-   * @param timeline of {@code startLine} and of the batch's cursors
+   * @param startPositions all owned keys, at the positions where the consumer started. It keeps
+   *     revoked keys in the commit of a batch that was polled after their revocation.
+   * @param timeline of {@code startPositions} and of the batch's cursors
    * @param checkpoint what the checkpoint store is expected to hold
    */
   record Origin(
       Object epoch,
       long workerId,
       long generation,
-      IntervalMap<Long> startLine,
+      IntervalMap<Long> startPositions,
       Timeline timeline,
       @Nullable Checkpoint checkpoint) {}
 
@@ -58,13 +58,13 @@ final class WorkerBatch implements GroupBatch {
   }
 
   /** Returns the positions after this batch and all earlier ones. */
-  IntervalMap<Long> computeLine() {
+  IntervalMap<Long> computePositions() {
     if (records == null) {
-      return origin.startLine();
+      return origin.startPositions();
     }
-    return PositionLines.mergeLines(
-        origin.startLine(),
-        GroupId.toLine(
+    return PositionMaps.mergePositions(
+        origin.startPositions(),
+        GroupId.toPositions(
             lastRecord == null ? records.getCursor() : records.getCursorAfter(lastRecord)));
   }
 
@@ -95,7 +95,7 @@ final class WorkerBatch implements GroupBatch {
             origin.epoch(),
             origin.workerId(),
             origin.generation(),
-            computeLine(),
+            computePositions(),
             origin.timeline(),
             origin.checkpoint()),
         null);

@@ -8,7 +8,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -26,7 +26,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds a line at or above every acknowledged record, by committing barriers through the leaders.
+ * Finds a position map at or above every acknowledged record, by committing barriers through the
+ * leaders.
  */
 public final class BarrierRequester {
   private static final long MIN_RETRY_DELAY_NANOS = 50_000_000;
@@ -50,20 +51,22 @@ public final class BarrierRequester {
     return context;
   }
 
-  /** Resolves the line for {@code intervals}, starting with the leaders of {@code routes}. */
-  public void resolveEndLine(
+  /**
+   * Resolves the position map for {@code intervals}, starting with the leaders of {@code routes}.
+   */
+  public void resolveEndPositions(
       Routes routes,
       IntervalSet intervals,
       Consumer<IntervalMap<Long>> onResolved,
       Consumer<RangelogException> onFailure) {
     long timeoutNanos = context.config().requestTimeout().toNanos();
-    resolvePartialLine(
+    resolvePartialPositions(
         routes,
         intervals,
         timeoutNanos,
-        line -> {
-          if (PositionLines.getKeys(line).equals(intervals)) {
-            onResolved.accept(line);
+        positionMap -> {
+          if (PositionMaps.getKeys(positionMap).equals(intervals)) {
+            onResolved.accept(positionMap);
           } else {
             onFailure.accept(createTimeoutError());
           }
@@ -72,9 +75,10 @@ public final class BarrierRequester {
   }
 
   /**
-   * As {@link #resolveEndLine}, but omits the keys that do not answer within {@code timeoutNanos}.
+   * As {@link #resolveEndPositions}, but omits the keys that do not answer within {@code
+   * timeoutNanos}.
    */
-  public void resolvePartialLine(
+  public void resolvePartialPositions(
       Routes routes,
       IntervalSet intervals,
       long timeoutNanos,
@@ -90,8 +94,8 @@ public final class BarrierRequester {
         .sendRequests(routes);
   }
 
-  /** As {@link #resolvePartialLine} for all keys, but the admin right also allows it. */
-  public void resolvePartialLineForLag(
+  /** As {@link #resolvePartialPositions} for all keys, but the admin right also allows it. */
+  public void resolvePartialPositionsForLag(
       long topicId,
       long timeoutNanos,
       Consumer<IntervalMap<Long>> onResolved,
@@ -168,7 +172,7 @@ public final class BarrierRequester {
     private final GetRoutes.Purpose purpose;
     private final Consumer<IntervalMap<Long>> onResolved;
     private final Consumer<RangelogException> onFailure;
-    private final IntervalMap<Long> line = new IntervalMap<>();
+    private final IntervalMap<Long> positionMap = new IntervalMap<>();
     private final EventLoop.Timer deadlineTimer;
     private EventLoop.Timer retryTimer = () -> {};
     private IntervalSet unanswered;
@@ -188,7 +192,7 @@ public final class BarrierRequester {
       this.unanswered = intervals;
       this.onResolved = onResolved;
       this.onFailure = onFailure;
-      this.deadlineTimer = context.loop().schedule(timeoutNanos, this::returnLine);
+      this.deadlineTimer = context.loop().schedule(timeoutNanos, this::returnPositions);
     }
 
     void sendRequests(Routes routes) {
@@ -207,10 +211,10 @@ public final class BarrierRequester {
     }
 
     void addAnswer(IntervalSet intervals, long position) {
-      line.put(unanswered.intersect(intervals), position);
+      positionMap.put(unanswered.intersect(intervals), position);
       unanswered = unanswered.subtract(intervals);
       if (unanswered.isEmpty()) {
-        returnLine();
+        returnPositions();
       }
     }
 
@@ -230,9 +234,9 @@ public final class BarrierRequester {
           this::failBarrier);
     }
 
-    private void returnLine() {
+    private void returnPositions() {
       finish();
-      onResolved.accept(line);
+      onResolved.accept(positionMap);
     }
 
     private void failBarrier(RangelogException error) {

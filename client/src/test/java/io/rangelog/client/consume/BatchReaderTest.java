@@ -71,8 +71,8 @@ class BatchReaderTest {
   }
 
   private static TopicCursor createCursor(long position) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, position);
-    return new TopicCursor(1, 1, line, Timeline.INITIAL);
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, position);
+    return new TopicCursor(1, 1, positionMap, Timeline.INITIAL);
   }
 }

@@ -39,7 +39,7 @@ class LossTrackerTest {
 
   @Test
   void resumeCursorDoesNotCoverRecordsAboveTheEnd() {
-    startTracker(createLine(15));
+    startTracker(createPositions(15));
     progress.advanceIntervals(IntervalSet.of(UPPER), 25);
     reachLoss(LOWER, 10);
     assertThat(getResumePositions()).containsExactly(50L, 15L);
@@ -47,7 +47,7 @@ class LossTrackerTest {
 
   @Test
   void errorWaitsUntilOtherKeysHavePassedTheEndOfTheLoss() {
-    startTracker(createLine(100));
+    startTracker(createPositions(100));
     progress.advanceIntervals(IntervalSet.of(LOWER), 10);
     tracker.stopIntervals(IntervalSet.of(LOWER), List.of(createRun(LOWER, 10, 20)));
 
@@ -57,10 +57,10 @@ class LossTrackerTest {
     assertThat(getResumePositions()).containsExactly(20L);
   }
 
-  private void startTracker(IntervalMap<Long> endLine) {
+  private void startTracker(IntervalMap<Long> endPositions) {
     ResolvedStart start =
         new ResolvedStart(
-            "parcels", new TopicCursor(1, 1, createLine(0), Timeline.INITIAL), endLine);
+            "parcels", new TopicCursor(1, 1, createPositions(0), Timeline.INITIAL), endPositions);
     EventLoop loop = new Scheduler(1).createProcess("client").createLoop("io");
     progress = new FetchProgress(start, new PrefetchQueue(loop, 1));
     tracker = new LossTracker(start, progress);
@@ -77,10 +77,10 @@ class LossTrackerTest {
     return cursor.positions().getEntries().stream().map(IntervalMap.Entry::value).toList();
   }
 
-  private static IntervalMap<Long> createLine(long position) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, position);
-    return line;
+  private static IntervalMap<Long> createPositions(long position) {
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, position);
+    return positionMap;
   }
 
   private static TopicState.Run createRun(

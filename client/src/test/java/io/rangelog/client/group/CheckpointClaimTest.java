@@ -8,7 +8,7 @@ import io.rangelog.client.consume.TopicOrigins;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import java.util.List;
 import java.util.Set;
@@ -78,7 +78,9 @@ class CheckpointClaimTest {
   void checkpointOfADeletedTopicIsAnError() {
     Checkpoint stale =
         new Checkpoint(
-            1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10), Timeline.INITIAL));
+            1,
+            new GroupId("topic", 2, "group")
+                .toCursor(createPositions(LOWER, 10), Timeline.INITIAL));
 
     assertThatThrownBy(() -> createClaim(2, UPPER).apply(List.of(stale)))
         .hasMessageStartingWith("CURSOR_TOPIC_DELETED");
@@ -88,7 +90,9 @@ class CheckpointClaimTest {
   void checkpointOfAnotherClusterIsAnotherError() {
     Checkpoint foreign =
         new Checkpoint(
-            1, new GroupId("topic", 3, "group").toCursor(createLine(LOWER, 10), Timeline.INITIAL));
+            1,
+            new GroupId("topic", 3, "group")
+                .toCursor(createPositions(LOWER, 10), Timeline.INITIAL));
 
     assertThatThrownBy(() -> createClaim(2, UPPER).apply(List.of(foreign)))
         .hasMessageStartingWith("CURSOR_WRONG_TOPIC")
@@ -99,7 +103,9 @@ class CheckpointClaimTest {
   void resetReplacesAllCheckpointsEvenOfADeletedTopicAndIsAppliedOnce() {
     Checkpoint stale =
         new Checkpoint(
-            1, new GroupId("topic", 2, "group").toCursor(createLine(LOWER, 10), Timeline.INITIAL));
+            1,
+            new GroupId("topic", 2, "group")
+                .toCursor(createPositions(LOWER, 10), Timeline.INITIAL));
     Assignment.Reset reset = new Assignment.Reset(/* id= */ 77, /* generation= */ 2, List.of());
     Checkpoint marker = createCheckpoint(-77, HashInterval.ALL, CLUSTER_POSITION);
     Checkpoint unclaimed = createCheckpoint(2, LOWER, CLUSTER_POSITION);
@@ -131,7 +137,8 @@ class CheckpointClaimTest {
         createClaim(4, HashInterval.ALL, new Assignment.Reset(0, 2, List.of())).apply(stored);
 
     IntervalMap<Long> expected =
-        PositionLines.mergeLines(createLine(LOWER, CLUSTER_POSITION), createLine(UPPER, 20));
+        PositionMaps.mergePositions(
+            createPositions(LOWER, CLUSTER_POSITION), createPositions(UPPER, 20));
     assertThat(updated)
         .containsExactly(new Checkpoint(4, GROUP.toCursor(expected, Timeline.INITIAL)));
   }
@@ -151,16 +158,16 @@ class CheckpointClaimTest {
 
   private static CheckpointClaim createClaim(
       long generation, HashInterval keys, Assignment.@Nullable Reset reset) {
-    IntervalMap<Long> startLine =
-        createLine(reset == null ? keys : HashInterval.ALL, CLUSTER_POSITION);
+    IntervalMap<Long> startPositions =
+        createPositions(reset == null ? keys : HashInterval.ALL, CLUSTER_POSITION);
     return new CheckpointClaim(
         GROUP,
         new Assignment(
             1,
             generation,
-            createLine(keys, COPIED_POSITION),
+            createPositions(keys, COPIED_POSITION),
             IntervalSet.EMPTY,
-            startLine,
+            startPositions,
             reset,
             /* storeId= */ 0,
             List.of(),
@@ -171,15 +178,15 @@ class CheckpointClaimTest {
 
   /** Returns a claim of {@code keys} that have no progress, in the store {@link #STORE_ID}. */
   private static CheckpointClaim createClaimAtStart(HashInterval keys, long previousStoreId) {
-    IntervalMap<Long> line = createLine(keys, CLUSTER_POSITION);
+    IntervalMap<Long> positionMap = createPositions(keys, CLUSTER_POSITION);
     return new CheckpointClaim(
         GROUP,
         new Assignment(
             1,
             2,
-            line,
+            positionMap,
             IntervalSet.EMPTY,
-            line,
+            positionMap,
             null,
             previousStoreId,
             List.of(),
@@ -189,12 +196,13 @@ class CheckpointClaimTest {
   }
 
   private static Checkpoint createCheckpoint(long generation, HashInterval keys, long position) {
-    return new Checkpoint(generation, GROUP.toCursor(createLine(keys, position), Timeline.INITIAL));
+    return new Checkpoint(
+        generation, GROUP.toCursor(createPositions(keys, position), Timeline.INITIAL));
   }
 
-  private static IntervalMap<Long> createLine(HashInterval keys, long position) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(keys, position);
-    return line;
+  private static IntervalMap<Long> createPositions(HashInterval keys, long position) {
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(keys, position);
+    return positionMap;
   }
 }

@@ -21,14 +21,14 @@ class SliceReaderTest {
 
   @Test
   void consumerThatTheBrokersRefuseIsReplacedAtItsCursor() {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(HashInterval.ALL, 10L);
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, 10L);
     SliceReader reader = new SliceReader(this::createRefusedConsumer, /* usesStore= */ false);
     reader.setAssignment(
         new Assignment(
             1,
             1,
-            line,
+            positionMap,
             IntervalSet.EMPTY,
             new IntervalMap<>(),
             null,
@@ -38,18 +38,18 @@ class SliceReaderTest {
 
     assertThat(reader.readBatch(1).isEmpty()).isTrue();
 
-    assertThat(startLines).containsExactly(line, line);
+    assertThat(startLines).containsExactly(positionMap, positionMap);
   }
 
-  private MovableConsumer createRefusedConsumer(IntervalMap<Long> line, Timeline timeline) {
-    startLines.add(line);
+  private MovableConsumer createRefusedConsumer(IntervalMap<Long> positionMap, Timeline timeline) {
+    startLines.add(positionMap);
     return (MovableConsumer)
         Proxy.newProxyInstance(
             MovableConsumer.class.getClassLoader(),
             new Class<?>[] {MovableConsumer.class},
             (proxy, method, arguments) ->
                 switch (method.getName()) {
-                  case "getCursor" -> GROUP.toCursor(line, Timeline.INITIAL);
+                  case "getCursor" -> GROUP.toCursor(positionMap, Timeline.INITIAL);
                   case "close" -> null;
                   case "hasUnappliedMove" -> false;
                   default -> throw new RangelogException(ErrorCode.RESOURCE_EXHAUSTED, "no socket");

@@ -8,7 +8,7 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RecordBatch;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,7 +181,7 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
     }
     nextWatermarkNanos = System.nanoTime() + WATERMARK_INTERVAL_NANOS;
     long completeNanos =
-        PositionLines.findMinPosition(CursorCodec.decode(getCursor().toBytes()).positions());
+        PositionMaps.findMinPosition(CursorCodec.decode(getCursor().toBytes()).positions());
     // Later records may fall into the same millisecond.
     output.emitWatermark(
         new Watermark(TimeUnit.NANOSECONDS.toMillis(completeNanos) - 1 - delay.toMillis()));

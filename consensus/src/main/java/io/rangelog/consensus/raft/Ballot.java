@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A <i>majority</i> counts only the voters themselves, which provably remember everything that
  * they acknowledged.
  *
- * <p>A <i>unanimous</i> ballot also counts a voter's successor: the member of a later lineage on
- * the same disk, whose log is only a lower bound. It needs every disk that is not declared lost, so
- * the winner's log includes each committed entry that survives on any of them. Besides the voters,
- * these are the learners and the responders' witnesses, since a restored log can hide their
- * promotion. The winner's first entry makes the responders the voters.
+ * <p>A <i>unanimous</i> ballot also counts a voter's successor: the member of a later disk
+ * generation on the same disk, whose log is only a lower bound. It needs every disk that is not
+ * declared lost, so the winner's log includes each committed entry that survives on any of them.
+ * Besides the voters, these are the learners and the responders' witnesses, since a restored log
+ * can hide their promotion. The winner's first entry makes the responders the voters.
  */
 final class Ballot {
   private final VoteRequest request;
@@ -40,7 +40,7 @@ final class Ballot {
 
   private final DiskRegistry disks;
 
-  // These are keyed by MemberId.withoutLineage().
+  // These are keyed by MemberId.withoutDiskGeneration().
   private final Map<MemberId, MemberId> recipientsByDisk = new TreeMap<>();
   private final Map<MemberId, MemberId> grantorsByDisk = new TreeMap<>();
   private final Set<MemberId> respondingDisks = new TreeSet<>();
@@ -76,10 +76,10 @@ final class Ballot {
 
   /** The candidate's own response must be the first. */
   void onResponse(MemberId responder, VoteResponse response) {
-    respondingDisks.add(responder.withoutLineage());
+    respondingDisks.add(responder.withoutDiskGeneration());
     evidence.addResponse(responder, response);
     if (response.getGranted()) {
-      grantorsByDisk.put(responder.withoutLineage(), responder);
+      grantorsByDisk.put(responder.withoutDiskGeneration(), responder);
       salvagedRecordsByGrantor.put(responder, response.getSalvagedRecordsList());
     }
     response.getWitnessesList().forEach(witness -> addRecipient(MemberId.fromProto(witness)));
@@ -109,7 +109,7 @@ final class Ballot {
     List<MemberId> voters =
         membership.voters().stream()
             .filter(voter -> !disks.isDeclaredLost(voter))
-            .map(voter -> Objects.requireNonNull(grantorsByDisk.get(voter.withoutLineage())))
+            .map(voter -> Objects.requireNonNull(grantorsByDisk.get(voter.withoutDiskGeneration())))
             .toList();
     LogEntry.Builder entry =
         LogEntry.newBuilder().setEntriesLost(mayLackEntries(disks::isDeclaredLost));
@@ -158,7 +158,7 @@ final class Ballot {
   @Nullable ElectionWait findWait() {
     List<MemberId> silent =
         listAskedMembers()
-            .filter(member -> !respondingDisks.contains(member.withoutLineage()))
+            .filter(member -> !respondingDisks.contains(member.withoutDiskGeneration()))
             .toList();
     // A response that is only late is no evidence against its disk.
     List<MemberId> absent = silent.stream().filter(member -> !disks.isRunning(member)).toList();
@@ -167,7 +167,7 @@ final class Ballot {
         (silent.isEmpty() || !listFailedQuorums(disks::isDeclaredLost).isEmpty()
                 ? Stream.concat(absent.stream(), listUnacceptedLosses().stream())
                 : absent.stream())
-            .map(MemberId::withoutLineage)
+            .map(MemberId::withoutDiskGeneration)
             .distinct()
             .sorted()
             .toList();
@@ -212,7 +212,7 @@ final class Ballot {
                 voter ->
                     disks.isDeclaredLost(voter)
                         || !voter.equals(
-                            grantorsByDisk.getOrDefault(voter.withoutLineage(), voter)));
+                            grantorsByDisk.getOrDefault(voter.withoutDiskGeneration(), voter)));
   }
 
   private Stream<MemberId> listAskedMembers() {
@@ -254,7 +254,7 @@ final class Ballot {
         voters.stream()
             .filter(voter -> failedQuorums.isEmpty() || evidence.isRolledBack(voter))
             .toList();
-    // The acceptance for a lineage that is a voter already was given for an earlier loss.
+    // The acceptance for a disk generation that is a voter already was given for an earlier loss.
     boolean isAccepted =
         evidence.getResponders().stream()
             .filter(
@@ -272,10 +272,10 @@ final class Ballot {
   }
 
   private boolean hasGranted(MemberId member) {
-    return grantorsByDisk.containsKey(member.withoutLineage());
+    return grantorsByDisk.containsKey(member.withoutDiskGeneration());
   }
 
   private void addRecipient(MemberId member) {
-    recipientsByDisk.putIfAbsent(member.withoutLineage(), member);
+    recipientsByDisk.putIfAbsent(member.withoutDiskGeneration(), member);
   }
 }

@@ -18,10 +18,10 @@ public interface DiskRegistry {
   boolean isLossAccepted(MemberId member);
 
   /**
-   * Returns whether the local disk is known to have lost writes since the lineage {@code lineageId}
-   * began, or ever if that is 0.
+   * Returns whether the local disk is known to have lost writes since the disk generation {@code
+   * diskGenerationId} began, or ever if that is 0.
    */
-  boolean isRolledBackSince(long lineageId);
+  boolean isRolledBackSince(long diskGenerationId);
 
   /**
    * Returns whether the local broker has known a leader of the group, and its disk has since been
@@ -30,7 +30,7 @@ public interface DiskRegistry {
   boolean isExcludedFromRestore();
 
   /** Like {@link #isRolledBackSince}, and also true after a move to a machine that cannot tell. */
-  boolean mayHaveBeenRestoredSince(long lineageId);
+  boolean mayHaveBeenRestoredSince(long diskGenerationId);
 
   /** Returns false while the local disk may belong to an abandoned history. */
   boolean isHistoryConfirmed();

@@ -293,15 +293,17 @@ final class Election {
     context.send(candidate, RaftMessage.newBuilder().setVoteResponse(describeDisk(response)));
   }
 
-  /** A loss counts until a committed membership names a later lineage, which has caught up. */
+  /**
+   * A loss counts until a committed membership names a later disk generation, which has caught up.
+   */
   private VoteResponse describeDisk(VoteResponse.Builder response) {
-    long lineageId = context.getCommittedLineageId();
+    long diskGenerationId = context.getCommittedDiskGenerationId();
     DiskRegistry disks = context.host();
     disks.listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
     return response
-        .setRolledBack(disks.isRolledBackSince(lineageId))
-        .setPossiblyRestored(disks.mayHaveBeenRestoredSince(lineageId))
-        .setDamaged(disks.isRolledBackSince(lineageId))
+        .setRolledBack(disks.isRolledBackSince(diskGenerationId))
+        .setPossiblyRestored(disks.mayHaveBeenRestoredSince(diskGenerationId))
+        .setDamaged(disks.isRolledBackSince(diskGenerationId))
         .setExcludedFromRestore(disks.isExcludedFromRestore())
         .setWatermarks(disks.getWatermarks())
         .setAnnouncedTerm(disks.getAnnouncedTerm())

@@ -22,11 +22,14 @@ record MemberContext(
     return durableState.getTerm();
   }
 
-  /** Returns this disk's lineage in the last committed membership, which has caught up, or 0. */
-  long getCommittedLineageId() {
+  /**
+   * Returns this disk's disk generation in the last committed membership, which has caught up, or
+   * 0.
+   */
+  long getCommittedDiskGenerationId() {
     return log.getMembershipAt(log.getCommitIndex())
         .findMemberOnDisk(self)
-        .map(MemberId::lineageId)
+        .map(MemberId::diskGenerationId)
         .orElse(0L);
   }
 
@@ -34,7 +37,8 @@ record MemberContext(
     if (!host.mayHaveBeenRestoredSince(0)) {
       return RestoreEvidence.NEVER_RESTORED;
     }
-    return getCommittedLineageId() != 0 && host.mayHaveBeenRestoredSince(getCommittedLineageId())
+    return getCommittedDiskGenerationId() != 0
+            && host.mayHaveBeenRestoredSince(getCommittedDiskGenerationId())
         ? RestoreEvidence.JUST_RESTORED
         : RestoreEvidence.POSSIBLY_RESTORED;
   }

@@ -4,34 +4,37 @@ import io.rangelog.consensus.proto.RaftMember;
 import java.util.Comparator;
 
 /**
- * One lineage of processes of a broker on one disk, which provably remembers all its votes and
- * acknowledgements. After a reboot, a restore or a wipe, the broker is another member, which has
- * never voted.
+ * One disk generation of processes of a broker on one disk, which provably remembers all its votes
+ * and acknowledgements. After a reboot, a restore or a wipe, the broker is another member, which
+ * has never voted.
  */
-public record MemberId(int brokerId, long diskId, long lineageId) implements Comparable<MemberId> {
+public record MemberId(int brokerId, long diskId, long diskGenerationId)
+    implements Comparable<MemberId> {
   private static final Comparator<MemberId> ORDER =
       Comparator.comparingInt(MemberId::brokerId)
           .thenComparingLong(MemberId::diskId)
-          .thenComparingLong(MemberId::lineageId);
+          .thenComparingLong(MemberId::diskGenerationId);
 
-  /** Names a disk whose lineage is unknown. A leader replaces such a member once it answers. */
+  /**
+   * Names a disk whose disk generation is unknown. A leader replaces such a member once it answers.
+   */
   public MemberId(int brokerId, long diskId) {
     this(brokerId, diskId, 0);
   }
 
   public static MemberId fromProto(RaftMember member) {
-    return new MemberId(member.getBrokerId(), member.getDiskId(), member.getLineageId());
+    return new MemberId(member.getBrokerId(), member.getDiskId(), member.getDiskGenerationId());
   }
 
   public RaftMember toProto() {
     return RaftMember.newBuilder()
         .setBrokerId(brokerId)
         .setDiskId(diskId)
-        .setLineageId(lineageId)
+        .setDiskGenerationId(diskGenerationId)
         .build();
   }
 
-  public MemberId withoutLineage() {
+  public MemberId withoutDiskGeneration() {
     return new MemberId(brokerId, diskId);
   }
 

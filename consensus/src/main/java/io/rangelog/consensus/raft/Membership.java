@@ -25,7 +25,7 @@ public record Membership(List<MemberId> voters, List<MemberId> learners) {
     return voters.contains(member) || learners.contains(member);
   }
 
-  /** Returns the member of any lineage on the disk of {@code member}. */
+  /** Returns the member of any disk generation on the disk of {@code member}. */
   public Optional<MemberId> findMemberOnDisk(MemberId member) {
     return getMembers().stream().filter(member::hasSameDisk).findFirst();
   }

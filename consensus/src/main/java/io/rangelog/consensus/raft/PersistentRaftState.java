@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * at a time, and carries everything that has changed since the previous one.
  */
 final class PersistentRaftState {
-  /** Entries of format 2 have no epoch ID, and members of format 1 also have no lineage. */
+  /** Entries of format 2 have no epoch ID, and members of format 1 also have no disk generation. */
   private static final int FORMAT_VERSION = 3;
 
   private final RaftConfig config;

@@ -9,7 +9,7 @@ import java.util.List;
  * <p>The store of a member must never be deleted or reset, even after its removal from the group: a
  * member that has forgotten its log could help a candidate with an old membership win an election.
  * If the store is lost or damaged, the broker must take a new disk ID. If it may have returned to
- * an earlier state, the broker must take a new lineage ID.
+ * an earlier state, the broker must take a new disk generation ID.
  */
 public interface RaftStore {
   /** Returns the entries that were durable at start-up. Called once. */

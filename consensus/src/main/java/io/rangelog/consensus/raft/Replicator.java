@@ -151,7 +151,7 @@ final class Replicator {
    * Of two diverged members, the one with the stronger evidence of a restore has forked. If that is
    * equal, it is the one whose log has the later restore of the whole cluster. Restored brokers
    * continue alone only if they know none of the others, so a leader that knew the follower's
-   * earlier lineage is not one of them either.
+   * earlier disk generation is not one of them either.
    */
   private void onDivergence(AppendResponse response) {
     int evidenceOrder = response.getRestoreEvidence().compareTo(context.getRestoreEvidence());

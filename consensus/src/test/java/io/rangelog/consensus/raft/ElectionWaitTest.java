@@ -25,6 +25,6 @@ class ElectionWaitTest {
   }
 
   private MemberId getDisk(int brokerId) {
-    return cluster.getMember(brokerId).id.withoutLineage();
+    return cluster.getMember(brokerId).id.withoutDiskGeneration();
   }
 }

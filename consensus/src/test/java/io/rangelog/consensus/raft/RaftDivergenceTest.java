@@ -25,12 +25,12 @@ class RaftDivergenceTest {
   }
 
   @Test
-  void leaderStopsIfTheFollowerKeptItsLineage() {
+  void leaderStopsIfTheFollowerKeptItsDiskGeneration() {
     assertThatThrownBy(this::reportDivergence).hasMessageContaining("restored from backups");
   }
 
   @Test
-  void leaderContinuesWithoutAFollowerThatChangedItsLineage() {
+  void leaderContinuesWithoutAFollowerThatChangedItsDiskGeneration() {
     follower.crash(false);
     follower.id = new MemberId(3, 1, 2);
     follower.start();

@@ -33,7 +33,7 @@ final class RaftSimulation {
   private final int faultIntervalMillis;
   private boolean faultsEnabled = true;
 
-  /** How often a crash starts a new lineage, half of the time with a restored store. */
+  /** How often a crash starts a new disk generation, half of the time with a restored store. */
   private double rebootProbability;
 
   RaftSimulation(long seed) {
@@ -266,7 +266,7 @@ final class RaftSimulation {
    */
   private void waitForBacklog() {
     long term = getMaxTerm();
-    // A member with a new lineage is first replaced, and then promoted.
+    // A member with a new disk generation is first replaced, and then promoted.
     int entriesPerMember = rebootProbability > 0 ? 2 : 1;
     long maxIndex = getLastIndexes().getMax() + (long) entriesPerMember * cluster.members.size();
     MemberId leaderId = leadersByTerm.lastEntry().getValue();

@@ -148,7 +148,7 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
-  public boolean isRolledBackSince(long lineageId) {
+  public boolean isRolledBackSince(long diskGenerationId) {
     return false;
   }
 
@@ -158,8 +158,8 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
-  public boolean mayHaveBeenRestoredSince(long lineageId) {
-    return restored && lineageId == 0;
+  public boolean mayHaveBeenRestoredSince(long diskGenerationId) {
+    return restored && diskGenerationId == 0;
   }
 
   @Override

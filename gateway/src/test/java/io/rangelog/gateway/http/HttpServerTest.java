@@ -361,7 +361,7 @@ class HttpServerTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-http-refuses-own-cursor.md",
+      value = "journal/bugs/http-refuses-own-cursor.md",
       withExceptions = AssertionError.class)
   void acceptsAHeadWithTheLargestCursorOfAConsumer() throws Exception {
     startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);

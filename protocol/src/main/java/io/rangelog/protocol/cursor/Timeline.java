@@ -35,7 +35,9 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
     public static final long LOSS_POSITION = Long.MAX_VALUE;
   }
 
-  /** Selects the fork to which a line falls if the fork between two timelines is unknown. */
+  /**
+   * Selects the fork to which a position map falls if the fork between two timelines is unknown.
+   */
   public enum ForkFallback {
     /** A restore adds two forks with one ID, of which the first has the position. */
     LAST_RESTORE,
@@ -154,27 +156,28 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
   }
 
   /**
-   * Returns a line of timeline {@code source} as one of this timeline. Positions that the two do
-   * not share fall to the fork or the cut between them. {@code source} must not diverge.
+   * Returns a position map of timeline {@code source} as one of this timeline. Positions that the
+   * two do not share fall to the fork or the cut between them. {@code source} must not diverge.
    */
-  public IntervalMap<Long> rebaseLine(IntervalMap<Long> line, Timeline source) {
-    return rebaseLine(line, source, ForkFallback.LAST_RESTORE);
+  public IntervalMap<Long> rebasePositions(IntervalMap<Long> positionMap, Timeline source) {
+    return rebasePositions(positionMap, source, ForkFallback.LAST_RESTORE);
   }
 
-  public IntervalMap<Long> rebaseLine(
-      IntervalMap<Long> line, Timeline source, ForkFallback fallback) {
-    if (isPrefixOf(source) || line.isEmpty()) {
-      return line;
+  public IntervalMap<Long> rebasePositions(
+      IntervalMap<Long> positionMap, Timeline source, ForkFallback fallback) {
+    if (isPrefixOf(source) || positionMap.isEmpty()) {
+      return positionMap;
     }
     if (source.hasHistoryId()) {
-      return history.applyCuts(line, source.history.id());
+      return history.applyCuts(positionMap, source.history.id());
     }
     if (hasHistoryId()) {
-      return history.applyCuts(withHistory(TopicHistory.INITIAL).rebaseLine(line, source), 0);
+      return history.applyCuts(
+          withHistory(TopicHistory.INITIAL).rebasePositions(positionMap, source), 0);
     }
     long forkPosition = findForkFrom(source, fallback).position();
-    IntervalMap<Long> rebased = new IntervalMap<>(line);
-    rebased.put(line.findIntervals(position -> position > forkPosition), forkPosition);
+    IntervalMap<Long> rebased = new IntervalMap<>(positionMap);
+    rebased.put(positionMap.findIntervals(position -> position > forkPosition), forkPosition);
     return rebased;
   }
 

@@ -74,7 +74,7 @@ public record TopicCursor(
         topicNameHash,
         positions,
         timeline,
-        List.of(PositionLines.findMinPosition(positions)));
+        List.of(PositionMaps.findMinPosition(positions)));
   }
 
   public TopicCursor withPositions(IntervalMap<Long> newPositions) {
@@ -94,7 +94,8 @@ public record TopicCursor(
     if (usesHistoryIds ? timeline.divergesFrom(target) : target.isPrefixOf(timeline)) {
       return this;
     }
-    IntervalMap<Long> rebased = new IntervalMap<>(target.rebaseLine(positions, timeline, fallback));
+    IntervalMap<Long> rebased =
+        new IntervalMap<>(target.rebasePositions(positions, timeline, fallback));
     Set<Long> times = Set.copyOf(timePositions);
     positions.getEntries().stream()
         .filter(entry -> times.contains(entry.value()))
@@ -153,14 +154,15 @@ public record TopicCursor(
     return new TopicCursor(
         topicId,
         topicNameHash,
-        PositionLines.mergeLines(rebaseOnto(later).positions, other.rebaseOnto(later).positions),
+        PositionMaps.mergePositions(rebaseOnto(later).positions, other.rebaseOnto(later).positions),
         later,
         Stream.concat(timePositions.stream(), other.timePositions.stream()).toList());
   }
 
-  private static List<Long> normalizeTimePositions(List<Long> times, IntervalMap<Long> line) {
+  private static List<Long> normalizeTimePositions(
+      List<Long> times, IntervalMap<Long> positionMap) {
     Set<Long> linePositions =
-        line.getEntries().stream().map(IntervalMap.Entry::value).collect(Collectors.toSet());
+        positionMap.getEntries().stream().map(IntervalMap.Entry::value).collect(Collectors.toSet());
     return times.stream()
         .filter(time -> time != 0 && linePositions.contains(time))
         .distinct()
@@ -169,7 +171,7 @@ public record TopicCursor(
   }
 
   private TopicCursor restrictTo(HashInterval interval) {
-    return withPositions(PositionLines.restrictLine(positions, IntervalSet.of(interval)));
+    return withPositions(PositionMaps.restrictPositions(positions, IntervalSet.of(interval)));
   }
 
   /** Returns the member of {@code intervals} that has {@code rank} members below it. */

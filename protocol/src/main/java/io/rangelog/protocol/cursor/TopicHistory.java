@@ -86,12 +86,12 @@ public record TopicHistory(long id, List<Cut> cuts) {
   }
 
   /** Lowers the positions of history {@code sourceId} into the first lost run that they lack. */
-  IntervalMap<Long> applyCuts(IntervalMap<Long> line, long sourceId) {
+  IntervalMap<Long> applyCuts(IntervalMap<Long> positionMap, long sourceId) {
     if (!containsId(sourceId)) {
       throw new IllegalArgumentException(
           "history %016x does not continue sourceId %016x".formatted(id, sourceId));
     }
-    IntervalMap<Long> lowered = new IntervalMap<>(line);
+    IntervalMap<Long> lowered = new IntervalMap<>(positionMap);
     cuts.stream()
         .dropWhile(cut -> cut.previousId() != sourceId)
         .forEachOrdered(

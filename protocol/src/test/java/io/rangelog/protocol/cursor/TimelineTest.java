@@ -90,8 +90,8 @@ class TimelineTest {
     for (int forkId = 0; forkId < 1000; forkId++) {
       timeline = timeline.addFork(new Fork(forkId, NOW_NANOS + forkId));
     }
-    IntervalMap<Long> line = createCursor(timeline, 5, NOW_NANOS).positions();
-    TopicCursor cursor = new TopicCursor(1, 1, line, timeline, List.of(NOW_NANOS));
+    IntervalMap<Long> positionMap = createCursor(timeline, 5, NOW_NANOS).positions();
+    TopicCursor cursor = new TopicCursor(1, 1, positionMap, timeline, List.of(NOW_NANOS));
     byte[] bytes = CursorCodec.encode(cursor);
 
     assertThat(CursorCodec.decode(bytes)).isEqualTo(cursor);

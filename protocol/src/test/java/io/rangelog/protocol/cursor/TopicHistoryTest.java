@@ -47,9 +47,9 @@ class TopicHistoryTest {
   }
 
   private static TopicCursor createCursor(long historyId, long lowerPosition, long upperPosition) {
-    IntervalMap<Long> line = new IntervalMap<>();
-    line.put(LOWER, lowerPosition);
-    line.put(UPPER, upperPosition);
-    return new TopicCursor(1, 2, line, Timeline.fromHistoryId(historyId));
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(LOWER, lowerPosition);
+    positionMap.put(UPPER, upperPosition);
+    return new TopicCursor(1, 2, positionMap, Timeline.fromHistoryId(historyId));
   }
 }

@@ -81,7 +81,7 @@ class ClientAccountsHeapTest {
   /** One broker serves half of the 3,000 intervals of each of 600 consumers. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-uncharged-connection-state.md",
+      value = "journal/bugs/uncharged-connection-state.md",
       withExceptions = AssertionError.class)
   void subscriptionsOfASurgeFitOnTwoBrokers() {
     // The limit follows this JVM's base size, so the state is scaled from a default broker's.

@@ -99,7 +99,7 @@ class FramePacerTest {
   /** A connection's first frame above {@link FramePacer#MAX_SMALL_FRAME_BYTES} has no priority. */
   @Test
   @ExpectedToFail(
-      value = "journal/bug-slow-uploads-evict-each-other.md",
+      value = "journal/bugs/slow-uploads-evict-each-other.md",
       withExceptions = AssertionError.class)
   void firstLargeFrameOfAConnectionBypassesSlowFramesOfItsClient() {
     FramePacer pacer = new FramePacer(1, () -> 2, () -> 2);

@@ -22,8 +22,8 @@ public final class BrokerHost {
   private @Nullable SimulatedProcess process;
   private @Nullable RunningBroker running;
   private Runnable diskFailureListener = () -> {};
-  private List<StreamModel> streamsBeforeLineage = List.of();
-  private long lineageId;
+  private List<StreamModel> streamsBeforeDiskGeneration = List.of();
+  private long diskGenerationId;
   private boolean destroyed;
   private long clockStepNanos;
   private int moveCount;
@@ -73,9 +73,9 @@ public final class BrokerHost {
     diskFailureListener = listener;
   }
 
-  /** Returns whether {@code stream} is still open, and older than the current lineage. */
+  /** Returns whether {@code stream} is still open, and older than the current disk generation. */
   public boolean hasUnverifiedCopy(StreamModel stream) {
-    return !stream.isClosed() && streamsBeforeLineage.contains(stream);
+    return !stream.isClosed() && streamsBeforeDiskGeneration.contains(stream);
   }
 
   public boolean isDestroyed() {
@@ -90,9 +90,9 @@ public final class BrokerHost {
     process = cluster.createProcess(getBrokerId(), clockSkewNanos + clockStepNanos);
     try {
       running = cluster.startBroker(config, process, disk, this::handleDiskFailure);
-      if (lineageId != running.storage().getLineage().getId()) {
-        lineageId = running.storage().getLineage().getId();
-        streamsBeforeLineage =
+      if (diskGenerationId != running.storage().getDiskGeneration().getId()) {
+        diskGenerationId = running.storage().getDiskGeneration().getId();
+        streamsBeforeDiskGeneration =
             cluster.getModel().getStreams().stream().filter(stream -> !stream.isClosed()).toList();
       }
     } catch (UncheckedIOException e) {

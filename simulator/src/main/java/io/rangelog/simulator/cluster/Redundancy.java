@@ -1,8 +1,8 @@
 package io.rangelog.simulator.cluster;
 
 import io.rangelog.broker.Broker;
-import io.rangelog.broker.cluster.CatchUpCheck;
 import io.rangelog.broker.cluster.MemberStatus;
+import io.rangelog.broker.cluster.node.CatchUpCheck;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.consensus.raft.MemberId;
@@ -155,7 +155,7 @@ public final class Redundancy {
     }
     if (newest == null
         || newest.changeInProgress()
-        || newest.membership().voters().stream().anyMatch(this::hasNewLineage)) {
+        || newest.membership().voters().stream().anyMatch(this::hasNewDiskGeneration)) {
       return List.of();
     }
     return newest.membership().voters().stream()
@@ -163,9 +163,10 @@ public final class Redundancy {
         .toList();
   }
 
-  private boolean hasNewLineage(MemberId voter) {
+  private boolean hasNewDiskGeneration(MemberId voter) {
     RunningBroker running = cluster.getBroker(voter.brokerId()).getRunningBroker();
-    return running != null && running.storage().getLineage().getId() != voter.lineageId();
+    return running != null
+        && running.storage().getDiskGeneration().getId() != voter.diskGenerationId();
   }
 
   private long countRacks(Collection<ReplicaId> replicas) {

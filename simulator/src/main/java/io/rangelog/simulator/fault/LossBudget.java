@@ -173,7 +173,8 @@ public final class LossBudget {
                 stream.isOpenWithDamagedCopy(brokerId)
                     || (!stream.isClosed()
                         && stream.getIncarnation(brokerId) > 0
-                        && !model.isInCurrentLineage(brokerId, stream.getIncarnation(brokerId)))
+                        && !model.isInCurrentDiskGeneration(
+                            brokerId, stream.getIncarnation(brokerId)))
                     || cluster.getBroker(brokerId).hasUnverifiedCopy(stream));
   }
 

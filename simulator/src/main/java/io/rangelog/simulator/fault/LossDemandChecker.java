@@ -129,7 +129,7 @@ final class LossDemandChecker {
                     mayBeSilent(voter.getBrokerId())
                         || hasLostData(
                             new ReplicaId(voter.getBrokerId(), voter.getDiskId()),
-                            voter.getLineageId()))
+                            voter.getDiskGenerationId()))
             .count();
     return 2 * failedCount > membership.getVotersCount();
   }
@@ -181,7 +181,7 @@ final class LossDemandChecker {
           || mayBeSilent(brokerId)) {
         failedIds.add(brokerId);
       } else {
-        unverifiedCount += model.isInCurrentLineage(brokerId, incarnation) ? 0 : 1;
+        unverifiedCount += model.isInCurrentDiskGeneration(brokerId, incarnation) ? 0 : 1;
         intactPosition = Math.max(intactPosition, stream.getDurablePosition(brokerId));
       }
     }
@@ -197,7 +197,7 @@ final class LossDemandChecker {
     int brokerId = replica.brokerId();
     return cluster.getBroker(brokerId).isDestroyed()
         || replica.diskId() != model.getDiskId(brokerId)
-        || (!model.isInCurrentLineage(brokerId, incarnation)
+        || (!model.isInCurrentDiskGeneration(brokerId, incarnation)
             && budget.getLastLossEndNanos(brokerId) > model.getStartNanos(incarnation));
   }
 }

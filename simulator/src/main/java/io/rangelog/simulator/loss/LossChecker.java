@@ -50,7 +50,7 @@ record LossChecker(
               "%s skipped the surviving %s%s",
               read,
               delivery,
-              matchesOpenBug ? ", as in journal/bug-discarded-records-return.md" : "");
+              matchesOpenBug ? ", as in journal/bugs/discarded-records-return.md" : "");
         }
       }
     }

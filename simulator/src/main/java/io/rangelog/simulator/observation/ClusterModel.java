@@ -10,7 +10,7 @@ import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
-import io.rangelog.storage.Lineage;
+import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ public final class ClusterModel implements StorageObserver {
   private final Map<Long, TopicView> deletedTopics = new HashMap<>();
   private final Set<Integer> damagedBrokerIds = new HashSet<>();
   private final Map<Integer, Long> diskIdsByBrokerId = new HashMap<>();
-  private final Map<Integer, Lineage> lineagesByBrokerId = new HashMap<>();
+  private final Map<Integer, DiskGeneration> diskGenerationsByBrokerId = new HashMap<>();
   private final Map<Long, Long> startNanosByIncarnation = new HashMap<>();
   private final Map<Integer, Boolean> reconcilingByShard = new HashMap<>();
   private final RaftLogs raftLogs = new RaftLogs();
@@ -268,18 +268,18 @@ public final class ClusterModel implements StorageObserver {
   }
 
   @Override
-  public void recordProcess(int brokerId, long diskId, Lineage lineage) {
+  public void recordProcess(int brokerId, long diskId, DiskGeneration diskGeneration) {
     diskIdsByBrokerId.put(brokerId, diskId);
-    lineagesByBrokerId.put(brokerId, lineage);
-    startNanosByIncarnation.put(lineage.getIncarnation(), getNowNanos());
+    diskGenerationsByBrokerId.put(brokerId, diskGeneration);
+    startNanosByIncarnation.put(diskGeneration.getIncarnation(), getNowNanos());
   }
 
   /**
    * Returns whether the broker's latest process provably has every write of {@code incarnation}.
    */
-  public boolean isInCurrentLineage(int brokerId, long incarnation) {
-    Lineage lineage = lineagesByBrokerId.get(brokerId);
-    return lineage != null && lineage.containsIncarnation(incarnation);
+  public boolean isInCurrentDiskGeneration(int brokerId, long incarnation) {
+    DiskGeneration diskGeneration = diskGenerationsByBrokerId.get(brokerId);
+    return diskGeneration != null && diskGeneration.containsIncarnation(incarnation);
   }
 
   /** Returns when the process {@code incarnation} opened its storage, or 0 if it never did. */

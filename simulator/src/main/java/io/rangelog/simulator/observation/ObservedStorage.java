@@ -6,7 +6,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MachineMemory;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
-import io.rangelog.storage.Lineage;
+import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StateLog;
 import io.rangelog.storage.Storage;
@@ -29,7 +29,7 @@ public final class ObservedStorage implements Storage {
     this.delegate = delegate;
     this.brokerId = brokerId;
     this.observer = observer;
-    observer.recordProcess(brokerId, delegate.getDiskId(), delegate.getLineage());
+    observer.recordProcess(brokerId, delegate.getDiskId(), delegate.getDiskGeneration());
     observer.recordRecovery(brokerId, delegate.getRecoveredStreams());
   }
 
@@ -65,8 +65,8 @@ public final class ObservedStorage implements Storage {
   }
 
   @Override
-  public Lineage getLineage() {
-    return delegate.getLineage();
+  public DiskGeneration getDiskGeneration() {
+    return delegate.getDiskGeneration();
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.rangelog.simulator.observation;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
-import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;

@@ -1,14 +1,14 @@
 package io.rangelog.simulator.observation;
 
 import io.rangelog.protocol.Block;
-import io.rangelog.storage.Lineage;
+import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StateLog;
 import java.util.List;
 
 /** Receives the calls that an {@link ObservedStorage} forwards. */
 public interface StorageObserver {
-  default void recordProcess(int brokerId, long diskId, Lineage lineage) {}
+  default void recordProcess(int brokerId, long diskId, DiskGeneration diskGeneration) {}
 
   /** Takes what a restarted broker found on its disk. */
   default void recordRecovery(int brokerId, List<RecoveredStream> recoveredStreams) {}

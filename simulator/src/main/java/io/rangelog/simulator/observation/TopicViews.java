@@ -1,6 +1,6 @@
 package io.rangelog.simulator.observation;
 
-import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;

@@ -7,7 +7,7 @@ import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
 import io.rangelog.broker.coordinator.RangeBudget;
-import io.rangelog.broker.coordinator.TopicShard;
+import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.protocol.ShardIds;

@@ -1,6 +1,6 @@
 package io.rangelog.simulator.scale;
 
-import io.rangelog.broker.coordinator.sealing.Changes;
+import io.rangelog.broker.coordinator.sealing.ChangeFactory;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
@@ -113,7 +113,7 @@ final class SyntheticHistory {
     change.getEndUploadBuilder().setVerified(true);
     applyChange(Change.newBuilder().setArchive(change));
     if (elapsedNanos - stream.closeElapsedNanos() > topic.getLocalRetentionNanos()) {
-      applyChange(Changes.createReplaceReplicas(stream, List.of()));
+      applyChange(ChangeFactory.createReplaceReplicas(stream, List.of()));
     }
   }
 
@@ -123,8 +123,8 @@ final class SyntheticHistory {
       HashInterval interval = range.interval();
       applyChange(
           Change.newBuilder()
-              .setStartRepartition(
-                  Change.StartRepartition.newBuilder()
+              .setStartSplitOrMerge(
+                  Change.StartSplitOrMerge.newBuilder()
                       .setTopicId(topic.getTopicId())
                       .setInterval(interval.toProto())
                       .addAllRangeFirsts(

@@ -4,7 +4,7 @@ import io.rangelog.broker.cluster.ClusterTimeouts;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.SealConfig;
-import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.ScalingConfig;
 import io.rangelog.consensus.raft.RaftConfig;

@@ -4,7 +4,7 @@ import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.broker.cluster.ClusterTimeouts;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
-import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.simulated.NetworkConfig;
 import io.rangelog.simulator.observation.Hosts;

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** Each test starts with one record, acknowledged at time 10 at position 100 of stream 1. */
 class LossCheckerTest {
   private static final HistoryTopic TOPIC = new HistoryTopic("topic", Long.MAX_VALUE);
-  private static final String OPEN_BUG_PATH = "journal/bug-discarded-records-return.md";
+  private static final String OPEN_BUG_PATH = "journal/bugs/discarded-records-return.md";
 
   private final History history = new History();
   private long nowNanos = 10;

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Small versions of the measurements in docs/scale-costs.md. They compare counts, not times. */
+/**
+ * Small versions of the measurements in docs/testing/scale-costs.md. They compare counts, not
+ * times.
+ */
 class ScaleCostTest {
   private final Map<String, PeriodReport> reports = new LinkedHashMap<>();
 

@@ -43,7 +43,7 @@ class AbandonedDiskTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-abandoned-backup-halts-healthy-brokers.md",
+      value = "journal/bugs/abandoned-backup-halts-healthy-brokers.md",
       withExceptions = AssertionError.class)
   void brokerWithoutAnAnswerToItsHistoryCheckDeliversNoAbandonedRecord() {
     cluster.disableObservation();

@@ -60,7 +60,7 @@ class CaughtUpCursorTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/lead-caught-up-cursor-expired.md",
+      value = "journal/leads/caught-up-cursor-expired.md",
       withExceptions = AssertionError.class)
   void cursorAfterTheLastRecordOutlivesThatRecordAfterARestartOfAllReplicas() {
     producer.sendAndWait(Keys.LOWER);

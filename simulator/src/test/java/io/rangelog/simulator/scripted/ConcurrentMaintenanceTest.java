@@ -44,7 +44,7 @@ class ConcurrentMaintenanceTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-two-scripts-safe-to-stop.md",
+      value = "journal/bugs/two-scripts-safe-to-stop.md",
       withExceptions = AssertionError.class)
   void oneOfTwoRacksWithInterleavedDrainsIsSafeToStop() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(6).start();

@@ -424,7 +424,7 @@ class DestroyedCopiesTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-acceptance-returns-unapplied.md",
+      value = "journal/bugs/acceptance-returns-unapplied.md",
       withExceptions = AssertionError.class)
   void retryIsNoDuplicateWhileAnAcceptedLossIsUnapplied() {
     BrokerHost unrelated = destroyClosedStreamAndStopUnrelatedBroker();

@@ -107,8 +107,8 @@ class DiskFailureTest {
               }
             });
 
-    long oldLineageId =
-        Objects.requireNonNull(member.getRunningBroker()).storage().getLineage().getId();
+    long oldDiskGenerationId =
+        Objects.requireNonNull(member.getRunningBroker()).storage().getDiskGeneration().getId();
     member.crash();
     // A Raft log begins with its snapshot.
     DiskFiles.flipBurst(member, DiskFiles.findFile(member, "state-raft-shard-0-.*"), 128, seed);
@@ -125,7 +125,7 @@ class DiskFailureTest {
     // counts.
     assertThat(raftMessages.getMatches())
         .map(Frames::parseShardMessage)
-        .noneMatch(message -> message.getSender().getLineageId() == oldLineageId)
+        .noneMatch(message -> message.getSender().getDiskGenerationId() == oldDiskGenerationId)
         .noneMatch(
             message -> message.hasVoteRequest() && !message.getVoteRequest().getNeedsUnanimity());
     run.waitUntil("the member's leadership", () -> run.getCoordinatorId() == member.getBrokerId());
@@ -182,8 +182,8 @@ class DiskFailureTest {
                     .and(Frames.isTo(replicaIds.getLast())));
     producer.sendBacklog(5);
     run.getProcess(leaderId).pause();
-    long oldLineageId =
-        Objects.requireNonNull(restored.getRunningBroker()).storage().getLineage().getId();
+    long oldDiskGenerationId =
+        Objects.requireNonNull(restored.getRunningBroker()).storage().getDiskGeneration().getId();
     int coordinatorStartCount = run.getStepCount(ProtocolStep.COORDINATOR_START);
     restored.restoreDisk(backup);
     FrameRules.Rule raftMessages = recordRaftMessages(run, restored);
@@ -193,7 +193,7 @@ class DiskFailureTest {
     assertThat(run.getStepCount(ProtocolStep.COORDINATOR_START)).isEqualTo(coordinatorStartCount);
     assertThat(raftMessages.getMatches())
         .map(Frames::parseShardMessage)
-        .noneMatch(message -> message.getSender().getLineageId() == oldLineageId);
+        .noneMatch(message -> message.getSender().getDiskGenerationId() == oldDiskGenerationId);
     run.getProcess(leaderId).resume();
     run.pollUntil(
         "a vote for the new lineage",
@@ -206,7 +206,7 @@ class DiskFailureTest {
                 .anyMatch(
                     voter ->
                         voter.brokerId() == restored.getBrokerId()
-                            && voter.lineageId() != oldLineageId));
+                            && voter.diskGenerationId() != oldDiskGenerationId));
     run.waitUntil("the recovery", stream::isClosed);
     appends.release();
 

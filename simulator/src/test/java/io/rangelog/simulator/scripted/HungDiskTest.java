@@ -2,7 +2,7 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.data.DataPlaneConfig;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.simulator.cluster.BrokerHost;
 import java.time.Duration;
 import java.util.List;

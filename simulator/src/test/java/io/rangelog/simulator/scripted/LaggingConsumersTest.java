@@ -3,7 +3,7 @@ package io.rangelog.simulator.scripted;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.delivery.DeliveryService;
+import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;

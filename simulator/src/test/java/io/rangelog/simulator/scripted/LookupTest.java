@@ -53,7 +53,7 @@ class LookupTest {
   }
 
   @SeededTest
-  void lookupContactsOnlyTheKeysLineageAndTransfersOnlyItsRecords(long seed) {
+  void lookupContactsOnlyTheKeysAncestryAndTransfersOnlyItsRecords(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(9).start();
     run.forceOperation(ForceOperations.Kind.SPLIT);
     List<Integer> firstIds = run.getReplicaIds(Keys.UPPER);

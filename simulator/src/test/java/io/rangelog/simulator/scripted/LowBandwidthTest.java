@@ -17,7 +17,7 @@ class LowBandwidthTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-low-bandwidth-links.md",
+      value = "journal/bugs/low-bandwidth-links.md",
       withExceptions = AssertionError.class)
   void consumersThatSaturateLinksOfFiveMegabitsPerSecondImpairNoBroker() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(BROKER_COUNT).useDefaultStorage().start();

@@ -161,7 +161,7 @@ class MetadataRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-forgotten-topics.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/bugs/forgotten-topics.md", withExceptions = AssertionError.class)
   void deletedTopicIsNotRebuiltIfEveryTombstoneIsDestroyed() {
     startCluster(1);
     createTopic(firstIds);
@@ -286,7 +286,7 @@ class MetadataRebuildTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-rebuild-stores-expired-retry.md",
+      value = "journal/bugs/rebuild-stores-expired-retry.md",
       withExceptions = AssertionError.class)
   void retryIsRefusedIfItsRecordExpiredWhileTheOnlySurvivorWasCutOff() {
     startCluster(1);
@@ -357,7 +357,7 @@ class MetadataRebuildTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-erased-group-skips-records.md",
+      value = "journal/bugs/erased-group-skips-records.md",
       withExceptions = AssertionError.class)
   void groupSurvivesTheLossOfItsShard() {
     startCluster(1);
@@ -371,7 +371,7 @@ class MetadataRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-forgotten-topics.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/bugs/forgotten-topics.md", withExceptions = AssertionError.class)
   void intactRecordsOfAnOpenCopyWithADamagedMarkerAreRebuilt() {
     startCluster(1);
     createTopic(firstIds);
@@ -393,7 +393,7 @@ class MetadataRebuildTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/bug-forgotten-topics.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/bugs/forgotten-topics.md", withExceptions = AssertionError.class)
   void topicIsRebuiltWhileAnUnrelatedBrokerIsDown() {
     startCluster(1);
     // Otherwise this broker could hold the topic's first stream.

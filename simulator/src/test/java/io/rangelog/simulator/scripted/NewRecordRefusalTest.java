@@ -113,7 +113,7 @@ class NewRecordRefusalTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-size-limit-refuses-named-producers.md",
+      value = "journal/bugs/size-limit-refuses-named-producers.md",
       withExceptions = AssertionError.class)
   void namedProducerContinuesAfterARebuildIfTheSizeLimitHasDeletedNothing() {
     assertThat(retryLostRecordAfterRebuild(/* retentionBytes= */ 1L << 40)).isEqualTo(APPENDED);

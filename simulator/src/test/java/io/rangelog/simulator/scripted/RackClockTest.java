@@ -7,7 +7,7 @@ import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.PositionLines;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.List;
@@ -40,7 +40,7 @@ class RackClockTest {
       Cursor end =
           run.await(client.resolveCursorAsync(run.getTopic().name(), StartPosition.latest()));
 
-      assertThat(PositionLines.findMinPosition(CursorCodec.decode(end.toBytes()).positions()))
+      assertThat(PositionMaps.findMinPosition(CursorCodec.decode(end.toBytes()).positions()))
           .as("the position of leader %d", brokerId)
           .isCloseTo(host.getProcess().getWallClockNanos(), within(MAX_ERROR_NANOS));
     }

@@ -2,7 +2,7 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.cluster.CatchUpCheck;
+import io.rangelog.broker.cluster.node.CatchUpCheck;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.simulator.cluster.BrokerHost;
 import java.time.Duration;

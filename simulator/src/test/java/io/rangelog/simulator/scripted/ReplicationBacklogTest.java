@@ -32,7 +32,7 @@ class ReplicationBacklogTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-low-bandwidth-links.md",
+      value = "journal/bugs/low-bandwidth-links.md",
       withExceptions = AssertionError.class)
   void handoffBelowTenMegabitsPerSecondEndsBeforeItsKeysCountAsUnavailable() {
     List<Duration> durations = new ArrayList<>();
@@ -47,7 +47,7 @@ class ReplicationBacklogTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-low-bandwidth-links.md",
+      value = "journal/bugs/low-bandwidth-links.md",
       withExceptions = AssertionError.class)
   void leaderWithFourMegabitsPerSecondIsNotRecovered() {
     ScriptedRun run = startCluster(512 << 10);

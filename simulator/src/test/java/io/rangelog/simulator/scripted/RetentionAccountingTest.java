@@ -71,7 +71,7 @@ class RetentionAccountingTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-barriers-count-as-records.md",
+      value = "journal/bugs/barriers-count-as-records.md",
       withExceptions = AssertionError.class)
   void barriersBetweenRecordsAreBoundedByTheSizeLimit() {
     ScriptedRun run = startWithSizeLimit(1);
@@ -92,7 +92,7 @@ class RetentionAccountingTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-lowered-retention-deletes-late.md",
+      value = "journal/bugs/lowered-retention-deletes-late.md",
       withExceptions = AssertionError.class)
   void loweredRetentionDeletesAnOldRecordThatSharesItsStreamWithANewOne() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();

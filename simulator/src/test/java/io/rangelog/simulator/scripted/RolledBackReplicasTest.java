@@ -127,7 +127,7 @@ class RolledBackReplicasTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-final-writes-lost-with-a-reboot.md",
+      value = "journal/bugs/final-writes-lost-with-a-reboot.md",
       withExceptions = AssertionError.class)
   void waitThatALeaderReportCausedOutlastsAChangeOfCoordinator() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(8).start();
@@ -157,7 +157,7 @@ class RolledBackReplicasTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-final-writes-lost-with-a-reboot.md",
+      value = "journal/bugs/final-writes-lost-with-a-reboot.md",
       withExceptions = AssertionError.class)
   void lastWritesThatTheStateDirectoriesLoseTooWaitForAnAcceptance() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(8).start();

@@ -31,10 +31,10 @@ enum Seal {
       case SPLIT, MERGE ->
           List.of(
               SealStep.PLAN_COMMITTED,
-              SealStep.REPARTITION_ASSIGNED,
-              SealStep.REPARTITION_MARKER_APPENDED,
-              SealStep.REPARTITION_MARKER_COMMITTED,
-              SealStep.REPARTITION_REPORTED,
+              SealStep.SPLIT_OR_MERGE_ASSIGNED,
+              SealStep.SPLIT_OR_MERGE_MARKER_APPENDED,
+              SealStep.SPLIT_OR_MERGE_MARKER_COMMITTED,
+              SealStep.SPLIT_OR_MERGE_REPORTED,
               SealStep.SEAL_COMMITTED);
       case HANDOFF ->
           addOpenSteps(

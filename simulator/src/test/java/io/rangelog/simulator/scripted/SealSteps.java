@@ -97,7 +97,7 @@ final class SealSteps implements ClusterListener, FrameObserver {
     for (Marker marker : block.markers()) {
       String kind =
           switch (marker.getKind()) {
-            case SPLIT, MERGE -> "REPARTITION";
+            case SPLIT, MERGE -> "SPLIT_OR_MERGE";
             default -> marker.getKind().name();
           };
       if (marker.getKind() != Marker.Kind.BARRIER) {

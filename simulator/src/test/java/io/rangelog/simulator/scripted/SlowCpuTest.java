@@ -41,7 +41,7 @@ class SlowCpuTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-topic-stays-on-saturated-leader.md",
+      value = "journal/bugs/topic-stays-on-saturated-leader.md",
       withExceptions = AssertionError.class)
   void topicWithoutAutoscalingLeavesTheLeaderThatItSaturates() {
     ScriptedRun run = new RunBuilder(1).start();

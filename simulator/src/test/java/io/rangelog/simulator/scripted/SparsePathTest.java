@@ -13,7 +13,7 @@ class SparsePathTest {
   private static final int BROKER_COUNT = 6;
 
   @Test
-  @ExpectedToFail(value = "journal/bug-two-hop-path.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "journal/bugs/two-hop-path.md", withExceptions = AssertionError.class)
   void producerReachesALeaderThatIsTwoHopsAway() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(BROKER_COUNT).start();
     // The coordinator is a follower, so it hears the leader and starts no recovery.

@@ -63,7 +63,7 @@ class StartInOutageTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-slow-clock-without-majority.md",
+      value = "journal/bugs/slow-clock-without-majority.md",
       withExceptions = AssertionError.class)
   void startByTimeReturnsNoEarlierRecordOfUnavailableKeysWhoseClocksWereAhead() {
     separateKeys();

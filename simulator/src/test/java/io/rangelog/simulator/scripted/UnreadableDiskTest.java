@@ -29,7 +29,7 @@ class UnreadableDiskTest {
   private final StreamModel stream = run.handOff(Keys.UPPER, replicaIds);
   private final TestProducer producer = run.startProducer("producer");
   private final BrokerHost broker = run.getBroker(replicaIds.getFirst());
-  private long lineageId;
+  private long diskGenerationId;
 
   private record Sector(String fileName, long offset) {}
 
@@ -72,13 +72,13 @@ class UnreadableDiskTest {
     assertThat(DiskFiles.readFile(broker, sector.fileName())).isEqualTo(expected);
     broker.start();
     other.start();
-    assertThat(findLineageId()).isEqualTo(lineageId);
+    assertThat(findDiskGenerationId()).isEqualTo(diskGenerationId);
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
   }
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-unreadable-sector-stops-start.md",
+      value = "journal/bugs/unreadable-sector-stops-start.md",
       withExceptions = AssertionError.class)
   void unreadableSectorOfAStreamDoesNotStopTheMetadataWhileAnotherBrokerIsDown()
       throws IOException {
@@ -104,7 +104,7 @@ class UnreadableDiskTest {
     long checkpointedBytes = broker.getDisk().getFileSizeBytes(dataFileName);
     producer.sendAndWait(Keys.UPPER);
     run.runFor(Duration.ofMillis(50));
-    lineageId = findLineageId();
+    diskGenerationId = findDiskGenerationId();
     broker.crash();
     return switch (filePattern) {
       case "stream" -> new Sector(dataFileName, checkpointedBytes - 1);
@@ -121,8 +121,8 @@ class UnreadableDiskTest {
     };
   }
 
-  private long findLineageId() {
-    return Objects.requireNonNull(broker.getRunningBroker()).storage().getLineage().getId();
+  private long findDiskGenerationId() {
+    return Objects.requireNonNull(broker.getRunningBroker()).storage().getDiskGeneration().getId();
   }
 
   /** Does what {@code broker run} does, and returns whether the storage may be opened again. */

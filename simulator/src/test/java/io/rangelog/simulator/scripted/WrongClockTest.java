@@ -95,7 +95,7 @@ class WrongClockTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-one-clock-sets-append-times.md",
+      value = "journal/bugs/one-clock-sets-append-times.md",
       withExceptions = AssertionError.class)
   void recordsOfASlowMajorityLieInTheirWindowAfterTheCorrection() {
     stepClocks(BROKER_IDS, Duration.ofHours(-12));
@@ -138,7 +138,7 @@ class WrongClockTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/bug-one-clock-sets-append-times.md",
+      value = "journal/bugs/one-clock-sets-append-times.md",
       withExceptions = AssertionError.class)
   void futureUntilIsNotWaitedForByAClientWhoseClockIsAhead() {
     producer.sendBacklog(1);

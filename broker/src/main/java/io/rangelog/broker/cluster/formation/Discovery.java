@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.formation;
 
 import io.rangelog.broker.cluster.MembershipException;
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.DiscoveryRequest;
 import io.rangelog.broker.cluster.proto.DiscoveryResponse;
@@ -44,7 +44,7 @@ public final class Discovery {
   }
 
   private final LocalBroker local;
-  private final PeerLinks links;
+  private final ControlLinks links;
   private final MembershipStore store;
   private final Listener listener;
   private final List<String> seeds;
@@ -74,7 +74,8 @@ public final class Discovery {
 
   private long promisedNanos = Long.MIN_VALUE;
 
-  public Discovery(LocalBroker local, PeerLinks links, MembershipStore store, Listener listener) {
+  public Discovery(
+      LocalBroker local, ControlLinks links, MembershipStore store, Listener listener) {
     this.local = local;
     this.links = links;
     this.store = store;
@@ -162,7 +163,7 @@ public final class Discovery {
           .setSupportedFeatureVersion(local.getFeatures().getSupportedVersion().getNumber())
           .getRegistrationBuilder()
           .setEndpoint(local.getEndpoint())
-          .setFounderLineageId(local.getMemberId().lineageId())
+          .setFounderDiskGenerationId(local.getMemberId().diskGenerationId())
           .setDiskId(local.getDiskId());
     }
     links.send(sender.getAddress(), PeerFrame.newBuilder().setDiscoveryResponse(response));

@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.formation;
 
 import io.rangelog.broker.cluster.MembershipException;
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +20,7 @@ public final class SeedCheck {
   private final Set<String> peerAddresses = new TreeSet<>();
   private final Map<Long, Set<String>> addressesByForeignClusterId = new HashMap<>();
 
-  public SeedCheck(LocalBroker local, PeerLinks links, ClusterView view) {
+  public SeedCheck(LocalBroker local, ControlLinks links, ClusterView view) {
     clusterId = view.getClusterId();
     seeds = new TreeSet<>(local.getConfig().seeds());
     seeds.remove(local.getSender().getAddress());

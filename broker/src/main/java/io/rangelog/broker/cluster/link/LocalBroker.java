@@ -58,7 +58,7 @@ public final class LocalBroker {
                 BrokerIdentity.newBuilder()
                     .setBrokerId(config.brokerId())
                     .setDiskId(storage.getDiskId())
-                    .setIncarnation(storage.getLineage().getIncarnation()))
+                    .setIncarnation(storage.getDiskGeneration().getIncarnation()))
             .build();
   }
 
@@ -117,7 +117,7 @@ public final class LocalBroker {
   }
 
   public MemberId getMemberId() {
-    return new MemberId(getBrokerId(), getDiskId(), storage.getLineage().getId());
+    return new MemberId(getBrokerId(), getDiskId(), storage.getDiskGeneration().getId());
   }
 
   public DeclaredLosses getLosses() {

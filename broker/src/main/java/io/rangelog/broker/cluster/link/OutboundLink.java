@@ -27,7 +27,7 @@ final class OutboundLink implements ConnectionHandler {
 
   private final LocalBroker local;
   private final Network network;
-  private final PeerLinks.Listener listener;
+  private final ControlLinks.Listener listener;
   private final String address;
   private @Nullable FrameChannel channel;
   private @Nullable StatusCode loggedRefusalCode;
@@ -43,7 +43,7 @@ final class OutboundLink implements ConnectionHandler {
   /** When the oldest frame after the last acknowledgement was sent. */
   private long waitingSinceNanos = NOT_WAITING;
 
-  OutboundLink(LocalBroker local, Network network, PeerLinks.Listener listener, String address) {
+  OutboundLink(LocalBroker local, Network network, ControlLinks.Listener listener, String address) {
     this.local = local;
     this.backoff = new Backoff(local.getLoop(), LocalBroker.TICK_NANOS, MAX_BACKOFF_NANOS);
     this.network = network;

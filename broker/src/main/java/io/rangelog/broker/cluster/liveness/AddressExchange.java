@@ -1,7 +1,7 @@
 package io.rangelog.broker.cluster.liveness;
 
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.MovedAddresses;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
@@ -16,10 +16,10 @@ public final class AddressExchange {
   private static final long REQUEST_INTERVAL_NANOS = 1_000_000_000;
 
   private final LocalBroker local;
-  private final PeerLinks links;
+  private final ControlLinks links;
   private final BrokerDirectory directory;
 
-  public AddressExchange(LocalBroker local, PeerLinks links, BrokerDirectory directory) {
+  public AddressExchange(LocalBroker local, ControlLinks links, BrokerDirectory directory) {
     this.local = local;
     this.links = links;
     this.directory = directory;

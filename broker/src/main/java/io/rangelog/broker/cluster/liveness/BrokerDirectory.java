@@ -3,8 +3,8 @@ package io.rangelog.broker.cluster.liveness;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.WaitAdvice;
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.DowntimeResponse.Downtime;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
@@ -112,7 +112,7 @@ public final class BrokerDirectory {
   }
 
   private final LocalBroker local;
-  private final PeerLinks links;
+  private final ControlLinks links;
   private final Runnable onChange;
   private final RelayRoutes relays;
   private final DowntimeQuery downtimeQuery;
@@ -131,7 +131,7 @@ public final class BrokerDirectory {
    * @param onChange requests a later reaction to a change of a broker's liveness, incarnation,
    *     draining flag or registration
    */
-  public BrokerDirectory(LocalBroker local, PeerLinks links, Runnable onChange) {
+  public BrokerDirectory(LocalBroker local, ControlLinks links, Runnable onChange) {
     this.local = local;
     this.links = links;
     this.onChange = onChange;

@@ -7,8 +7,8 @@ import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.ConnectionCheck;
 import io.rangelog.broker.cluster.link.ConnectionCheck.State;
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ public final class ImpairmentDetector {
   private static final long TOKENS_TIMEOUT_NANOS = 5_000_000_000L;
 
   private final LocalBroker local;
-  private final PeerLinks links;
+  private final ControlLinks links;
   private final DataRates dataRates;
 
   /** By the incarnation of the checked process. */
@@ -48,7 +48,7 @@ public final class ImpairmentDetector {
   private long tokensMatchedNanos;
   private Impairment impairment = Impairment.NONE;
 
-  public ImpairmentDetector(LocalBroker local, PeerLinks links) {
+  public ImpairmentDetector(LocalBroker local, ControlLinks links) {
     this.local = local;
     this.links = links;
     this.dataRates = new DataRates(local);

@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.liveness;
 
 import io.rangelog.broker.cluster.link.ConnectionCheck;
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ final class PeerChecker {
   private static final int REPORTED_FAILURE_COUNT = 2;
 
   private final LocalBroker local;
-  private final PeerLinks links;
+  private final ControlLinks links;
   private final BooleanSupplier isSlownessExplained;
   private final BooleanSupplier isTargetReceiving;
   private @Nullable ConnectionCheck check;
@@ -49,7 +49,7 @@ final class PeerChecker {
 
   PeerChecker(
       LocalBroker local,
-      PeerLinks links,
+      ControlLinks links,
       BooleanSupplier isSlownessExplained,
       BooleanSupplier isTargetReceiving) {
     this.isTargetReceiving = isTargetReceiving;

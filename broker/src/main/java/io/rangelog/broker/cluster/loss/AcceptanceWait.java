@@ -1,7 +1,7 @@
 package io.rangelog.broker.cluster.loss;
 
-import io.rangelog.broker.cluster.group.GroupEnvironment;
 import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.broker.cluster.routing.RequestRouter;

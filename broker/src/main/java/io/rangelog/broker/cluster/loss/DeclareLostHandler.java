@@ -1,10 +1,10 @@
 package io.rangelog.broker.cluster.loss;
 
-import io.rangelog.broker.cluster.group.GroupEnvironment;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.LeaderTable;

@@ -2,8 +2,8 @@ package io.rangelog.broker.cluster.loss;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.MembershipException;
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
@@ -24,7 +24,7 @@ public final class LossTable {
   private static final long RESEND_INTERVAL_NANOS = 200_000_000;
 
   private final LocalBroker local;
-  private final PeerLinks links;
+  private final ControlLinks links;
   private final Runnable onChange;
   private final StateLog log;
   private final Set<String> recentRecipientAddresses = new HashSet<>();
@@ -39,7 +39,7 @@ public final class LossTable {
    *
    * @throws MembershipException if this broker's disk is among the lost ones
    */
-  public LossTable(LocalBroker local, PeerLinks links, Runnable onChange) {
+  public LossTable(LocalBroker local, ControlLinks links, Runnable onChange) {
     this.local = local;
     this.links = links;
     this.onChange = onChange;

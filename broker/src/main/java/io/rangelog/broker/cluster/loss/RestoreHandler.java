@@ -1,11 +1,11 @@
 package io.rangelog.broker.cluster.loss;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
-import io.rangelog.broker.cluster.group.GroupEnvironment;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.RequestRouter;
 import io.rangelog.protocol.Findings;
@@ -30,8 +30,8 @@ import java.util.stream.Stream;
  * Answers {@code cluster restore} on the broker that receives it, in three steps:
  *
  * <ol>
- *   <li>Once every broker has answered, it accepts the rollback of each one's lineage. The Raft
- *       groups that have detected the rollback then elect a leader.
+ *   <li>Once every broker has answered, it accepts the rollback of each one's disk generation. The
+ *       Raft groups that have detected the rollback then elect a leader.
  *   <li>It has the leader of every other group declare the restore.
  *   <li>It accepts whatever else the shards await from these processes, such as the blocks that
  *       backups from different times lack, until every shard has applied its losses.

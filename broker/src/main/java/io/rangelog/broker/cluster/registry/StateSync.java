@@ -1,7 +1,7 @@
 package io.rangelog.broker.cluster.registry;
 
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
@@ -18,14 +18,14 @@ public final class StateSync {
   private static final int NOTIFIED_PEER_COUNT = 3;
 
   private final LocalBroker local;
-  private final PeerLinks links;
+  private final ControlLinks links;
   private final MembershipStore store;
   private final Runnable onViewChanged;
   private long nextRequestNanos;
   private boolean notificationDue;
 
   public StateSync(
-      LocalBroker local, PeerLinks links, MembershipStore store, Runnable onViewChanged) {
+      LocalBroker local, ControlLinks links, MembershipStore store, Runnable onViewChanged) {
     this.local = local;
     this.links = links;
     this.store = store;

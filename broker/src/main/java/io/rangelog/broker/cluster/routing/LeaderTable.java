@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.routing;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
+import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
-import io.rangelog.broker.cluster.link.PeerLinks;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
 import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.GroupWait;
@@ -40,7 +40,7 @@ public final class LeaderTable {
   private record ReportedWait(int brokerId, DiskWait diskWait) {}
 
   private final LocalBroker local;
-  private final PeerLinks links;
+  private final ControlLinks links;
   private final MembershipStore store;
   private final BrokerDirectory directory;
   private final Runnable onChange;
@@ -55,7 +55,7 @@ public final class LeaderTable {
 
   public LeaderTable(
       LocalBroker local,
-      PeerLinks links,
+      ControlLinks links,
       MembershipStore store,
       BrokerDirectory directory,
       Runnable onChange) {

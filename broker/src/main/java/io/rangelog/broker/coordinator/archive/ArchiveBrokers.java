@@ -1,12 +1,12 @@
 package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.cluster.proto.BrokerChecks;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.policy.PlacementView;
 import java.util.List;
 
 /** Chooses the brokers that work with the archive. Their gossip is only a hint for that choice. */
-record ArchiveBrokers(Services services) {
+record ArchiveBrokers(CoordinatorContext services) {
   /** Returns the running brokers whose last check of the store has passed. */
   List<Integer> listWorkingIds() {
     return listAliveIds().stream().filter(this::isWorking).toList();

@@ -1,7 +1,7 @@
 package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.archive.ArchiveStore;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -23,7 +23,7 @@ public final class ArchiveDriver {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveDriver.class);
   private static final int MAX_SCANNED_STREAMS_PER_INTERVAL = 32_768;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final BooleanSupplier isFinalized;
   private final ArchiveBrokers brokers;
   private final UploadDriver uploads;
@@ -36,7 +36,7 @@ public final class ArchiveDriver {
 
   /** {@code store} is null if the coordinator's own broker has no archive. */
   public ArchiveDriver(
-      Services services,
+      CoordinatorContext services,
       AssignmentDriver assignments,
       @Nullable ArchiveStore store,
       BooleanSupplier isFinalized) {

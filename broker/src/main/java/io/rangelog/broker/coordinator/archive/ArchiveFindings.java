@@ -3,7 +3,7 @@ package io.rangelog.broker.coordinator.archive;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
@@ -12,11 +12,11 @@ import io.rangelog.protocol.proto.Health;
 import java.util.List;
 
 /** Adds the state of the archive to one shard's {@code health}. */
-record ArchiveFindings(Services services, Health.Builder health) {
+record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
   /** Further damaged streams are reported once these are repaired or given up. */
   private static final int MAX_DAMAGE_FINDING_COUNT = 256;
 
-  static boolean isLossAccepted(Services services, ClosedStream damagedStream) {
+  static boolean isLossAccepted(CoordinatorContext services, ClosedStream damagedStream) {
     return damagedStream.isReleased()
         && services.brokers().getLosses().isKnownDamage(computeDamageId(damagedStream));
   }

@@ -1,7 +1,7 @@
 package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.archive.ArchiveStore;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ShardMetadata;
@@ -36,7 +36,7 @@ public final class ArchiveInventory {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveInventory.class);
   private static final int MAX_CONCURRENT_REQUEST_COUNT = 32;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final @Nullable ArchiveStore store;
 
   /** A restore has abandoned what a generation holds above its position here. */
@@ -50,7 +50,7 @@ public final class ArchiveInventory {
   private @Nullable String error;
 
   /** {@code store} is null if the coordinator's own broker has no archive. */
-  public ArchiveInventory(Services services, @Nullable ArchiveStore store) {
+  public ArchiveInventory(CoordinatorContext services, @Nullable ArchiveStore store) {
     this.services = services;
     this.store = store;
   }

@@ -1,7 +1,7 @@
 package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.coordinator.BrokerTracker;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
@@ -19,7 +19,7 @@ final class ArchiveProposals {
   }
 
   /** Gives up all records of a stream without copies. Its lost runs get new, empty copies. */
-  static Change.Builder createLoss(Services services, ClosedStream stream, int brokerId) {
+  static Change.Builder createLoss(CoordinatorContext services, ClosedStream stream, int brokerId) {
     BrokerTracker brokers = services.brokers();
     NewStream members =
         brokers.createMembers(

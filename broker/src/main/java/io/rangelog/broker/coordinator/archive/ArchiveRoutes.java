@@ -1,6 +1,6 @@
 package io.rangelog.broker.coordinator.archive;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.StreamCommand;
@@ -16,11 +16,11 @@ import java.util.stream.Stream;
 
 /** Chooses the brokers that serve an archived stream, and tells them to. */
 public final class ArchiveRoutes {
-  private final Services services;
+  private final CoordinatorContext services;
   private final ArchiveBrokers brokers;
   private final ArchiveVerifier verifier;
 
-  ArchiveRoutes(Services services, ArchiveVerifier verifier) {
+  ArchiveRoutes(CoordinatorContext services, ArchiveVerifier verifier) {
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.verifier = verifier;

@@ -2,7 +2,7 @@ package io.rangelog.broker.coordinator.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.proto.ArchiveStatus;
@@ -26,14 +26,14 @@ final class ArchiveVerifier {
 
   private record Damage(String error, long checkNanos) {}
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final ArchiveBrokers brokers;
   private final long timeoutNanos;
   private final Consumer<ClosedStream> onVerified;
   private final Map<ArchiveRef, Check> checksByArchive = new LinkedHashMap<>();
   private final Map<ArchiveRef, Damage> damageByArchive = new LinkedHashMap<>();
 
-  ArchiveVerifier(Services services, Consumer<ClosedStream> onVerified) {
+  ArchiveVerifier(CoordinatorContext services, Consumer<ClosedStream> onVerified) {
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.timeoutNanos = services.config().seal().prepareTimeoutNanos();

@@ -1,7 +1,7 @@
 package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.archive.ArchiveStore;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
@@ -13,12 +13,12 @@ import java.util.Set;
 final class ObjectDeleter {
   private static final int MAX_CONCURRENT_DELETION_COUNT = 4;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final ArchiveStore store;
   private final Set<ArchiveRef> runningDeletions = new HashSet<>();
   private String error = "";
 
-  ObjectDeleter(Services services, ArchiveStore store) {
+  ObjectDeleter(CoordinatorContext services, ArchiveStore store) {
     this.services = services;
     this.store = store;
   }

@@ -2,8 +2,8 @@ package io.rangelog.broker.coordinator.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangelog.broker.coordinator.Services;
-import io.rangelog.broker.coordinator.sealing.Changes;
+import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.sealing.ChangeFactory;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Retention;
@@ -26,12 +26,12 @@ final class ReleaseDriver {
   private static final Comparator<Candidate> OLDEST_FIRST =
       Comparator.comparingLong(Candidate::closeElapsedNanos).thenComparingLong(Candidate::streamId);
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final ArchiveBrokers brokers;
   private final ArchiveVerifier verifier;
   private final Map<Long, TreeSet<Candidate>> candidatesByTopicId = new LinkedHashMap<>();
 
-  ReleaseDriver(Services services) {
+  ReleaseDriver(CoordinatorContext services) {
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.verifier = new ArchiveVerifier(services, this::releaseIfDue);
@@ -121,7 +121,7 @@ final class ReleaseDriver {
     services
         .proposer()
         .propose(
-            Changes.createReplaceReplicas(stream, replicas),
+            ChangeFactory.createReplaceReplicas(stream, replicas),
             () -> deleteReleasedCopies(stream.streamId(), stream.replicas()));
   }
 

@@ -1,6 +1,6 @@
 package io.rangelog.broker.coordinator.archive;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
@@ -20,11 +20,11 @@ import java.util.Map;
 final class ReplayDriver {
   private static final int MAX_COMMANDS_PER_INTERVAL = 256;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final AssignmentDriver assignments;
   private Map<Long, ArrayDeque<Long>> unsentIdsByOpenStreamId = new HashMap<>();
 
-  ReplayDriver(Services services, AssignmentDriver assignments) {
+  ReplayDriver(CoordinatorContext services, AssignmentDriver assignments) {
     this.services = services;
     this.assignments = assignments;
   }

@@ -2,7 +2,7 @@ package io.rangelog.broker.coordinator.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveLedger;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
@@ -31,7 +31,7 @@ final class UploadDriver {
 
   private static final int MAX_CANDIDATES_PER_PASS = 256;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final ArchiveBrokers brokers;
   private final ArchiveLedger ledger;
   private final Predicate<ClosedStream> isDamaged;
@@ -43,7 +43,7 @@ final class UploadDriver {
 
   private int proposalCount;
 
-  UploadDriver(Services services, Predicate<ClosedStream> isDamaged) {
+  UploadDriver(CoordinatorContext services, Predicate<ClosedStream> isDamaged) {
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.ledger = services.metadata().getArchiveLedger();

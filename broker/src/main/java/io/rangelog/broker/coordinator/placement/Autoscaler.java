@@ -1,18 +1,18 @@
 package io.rangelog.broker.coordinator.placement;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.LayoutPolicy;
-import io.rangelog.broker.policy.Move;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
-import io.rangelog.broker.policy.Repartition;
 import io.rangelog.broker.policy.ScalingConfig;
 import io.rangelog.broker.policy.ScalingPolicy;
 import io.rangelog.broker.policy.SlowStart;
+import io.rangelog.broker.policy.SplitOrMerge;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.ForceOperations;
 import java.util.HashMap;
@@ -49,7 +49,7 @@ public final class Autoscaler {
     }
   }
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final ScalingConfig scaling;
   private final PlacementConfig placement;
   private final Planner planner;
@@ -57,7 +57,7 @@ public final class Autoscaler {
   private final long startNanos;
   private final Map<Long, TopicState> statesByTopicId = new HashMap<>();
 
-  public Autoscaler(Services services, Planner planner, HandoffScheduler scheduler) {
+  public Autoscaler(CoordinatorContext services, Planner planner, HandoffScheduler scheduler) {
     this.services = services;
     this.scaling = services.config().scaling();
     this.placement = services.config().placement();
@@ -114,7 +114,7 @@ public final class Autoscaler {
     if (mayMove) {
       submitMoves(topic, state, ranges, mayShrink, scalingPlan);
     }
-    planner.submitPlan(topic, Plan.ofRepartitions(scalingPlan.repartitions()), 0);
+    planner.submitPlan(topic, Plan.ofSplitsAndMerges(scalingPlan.splitsAndMerges()), 0);
     proposeMoves(topic, Priority.MERGE, holdsLayout ? List.of() : scalingPlan.moves());
     boolean isFinal =
         mayMove
@@ -148,7 +148,7 @@ public final class Autoscaler {
     }
     state.balanceNanos = services.getElapsedNanos();
     // A range that has moved to its buddy would otherwise move back before each merge.
-    List<Move> moves =
+    List<Handoff> moves =
         state.slowStart.takeStep(ranges).stream()
             .filter(move -> !isPartOfMerge(move.interval(), scalingPlan))
             .toList();
@@ -157,12 +157,12 @@ public final class Autoscaler {
   }
 
   private static boolean isPartOfMerge(HashInterval interval, Plan scalingPlan) {
-    return scalingPlan.repartitions().stream()
-        .map(Repartition::interval)
+    return scalingPlan.splitsAndMerges().stream()
+        .map(SplitOrMerge::interval)
         .anyMatch(merged -> merged.contains(interval) && !merged.equals(interval));
   }
 
-  private void proposeMoves(Topic topic, Priority priority, List<Move> moves) {
+  private void proposeMoves(Topic topic, Priority priority, List<Handoff> moves) {
     scheduler.proposeHandoffs(topic, priority, RangeTransfer.groupByTarget(topic, moves));
   }
 
@@ -189,9 +189,9 @@ public final class Autoscaler {
     int maxRangeCount = topic.getRangeCount();
     int minRangeCount = topic.getRangeCount();
     for (PendingOperation operation : topic.getPendingOperations()) {
-      if (operation.hasRepartition()) {
+      if (operation.hasSplitOrMerge()) {
         int parentCount = topic.getRanges(HashInterval.fromProto(operation.getInterval())).size();
-        maxRangeCount += operation.getRepartition().getRangeFirstsCount() - 1;
+        maxRangeCount += operation.getSplitOrMerge().getRangeFirstsCount() - 1;
         minRangeCount -= parentCount - 1;
       }
     }
@@ -212,6 +212,7 @@ public final class Autoscaler {
             : Plan.EMPTY;
     return new Plan(
         merges.moves(),
-        Stream.concat(splits.repartitions().stream(), merges.repartitions().stream()).toList());
+        Stream.concat(splits.splitsAndMerges().stream(), merges.splitsAndMerges().stream())
+            .toList());
   }
 }

@@ -1,16 +1,16 @@
 package io.rangelog.broker.coordinator.placement;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.policy.ForcedPolicy;
-import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
-import io.rangelog.broker.policy.Repartition;
+import io.rangelog.broker.policy.SplitOrMerge;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.runtime.Backoff;
@@ -44,28 +44,29 @@ public final class ForcedRequestDriver {
 
   private record Retry(Backoff backoff, long dueNanos) {}
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final Planner planner;
   private final Map<RoundKey, Retry> retries = new HashMap<>();
 
-  public ForcedRequestDriver(Services services, Planner planner) {
+  public ForcedRequestDriver(CoordinatorContext services, Planner planner) {
     this.services = services;
     this.planner = planner;
   }
 
   /** Returns whether the policies must still leave the result of a forced {@code kind} alone. */
-  static boolean isHeld(Services services, Topic topic, ForceOperations.Kind kind) {
+  static boolean isHeld(CoordinatorContext services, Topic topic, ForceOperations.Kind kind) {
     return findHeldOperations(services, topic).anyMatch(operations -> operations.getKind() == kind);
   }
 
   /** Returns whether a recent forced handoff named exactly the stream's brokers. */
-  static boolean isChosenByOperator(Services services, OpenStream stream) {
+  static boolean isChosenByOperator(CoordinatorContext services, OpenStream stream) {
     Set<Integer> brokerIds = Set.copyOf(stream.getBrokerIds());
     return findHeldOperations(services, stream.getTopic())
         .anyMatch(operations -> Set.copyOf(operations.getTargetBrokerIdsList()).equals(brokerIds));
   }
 
-  private static Stream<ForceOperations> findHeldOperations(Services services, Topic topic) {
+  private static Stream<ForceOperations> findHeldOperations(
+      CoordinatorContext services, Topic topic) {
     long minProgressNanos =
         services.getElapsedNanos() - services.config().scaling().forcedHoldNanos();
     return topic.getForcedRequests().stream()
@@ -105,8 +106,8 @@ public final class ForcedRequestDriver {
       IntervalSet planned =
           IntervalSet.copyOf(
               Stream.concat(
-                      plan.moves().stream().map(Move::interval),
-                      plan.repartitions().stream().map(Repartition::interval))
+                      plan.moves().stream().map(Handoff::interval),
+                      plan.splitsAndMerges().stream().map(SplitOrMerge::interval))
                   .toList());
       ranges.removeIf(range -> planned.contains(range.interval().first()));
     }
@@ -114,7 +115,7 @@ public final class ForcedRequestDriver {
 
   private boolean hasForcedHandoff(Topic topic) {
     return !planner.isSettled(
-        topic, operation -> operation.getForcedKey() != 0 && !operation.hasRepartition());
+        topic, operation -> operation.getForcedKey() != 0 && !operation.hasSplitOrMerge());
   }
 
   public void removeFinishedRounds() {
@@ -188,8 +189,8 @@ public final class ForcedRequestDriver {
         List<Integer> leader = List.of(range.leaderId());
         List<Integer> brokerIds =
             targetIds.isEmpty() ? cluster.selectLeaders(1, leader, random) : targetIds;
-        Move.Target target = new Move.ToBrokers(brokerIds.isEmpty() ? leader : brokerIds);
-        return Plan.ofMoves(List.of(new Move(range.interval(), target)));
+        Handoff.Target target = new Handoff.ToBrokers(brokerIds.isEmpty() ? leader : brokerIds);
+        return Plan.ofMoves(List.of(new Handoff(range.interval(), target)));
       }
     }
     return Plan.EMPTY;

@@ -1,11 +1,11 @@
 package io.rangelog.broker.coordinator.placement;
 
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.PollTimer;
-import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.Plan;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -41,9 +41,9 @@ public final class HandoffScheduler {
 
   private record Proposal(List<ProposedHandoff> handoffs, long expiryNanos) {}
 
-  private record RunningHandoff(Topic topic, List<Move> moves, long expiryNanos) {}
+  private record RunningHandoff(Topic topic, List<Handoff> moves, long expiryNanos) {}
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final MaintenanceConfig config;
   private final Planner planner;
   private final PollTimer pollTimer;
@@ -54,7 +54,7 @@ public final class HandoffScheduler {
   private final List<RunningHandoff> runningHandoffs = new ArrayList<>();
   private final Map<Integer, Long> nextStartNanosByBrokerId = new HashMap<>();
 
-  public HandoffScheduler(Services services, Planner planner) {
+  public HandoffScheduler(CoordinatorContext services, Planner planner) {
     this.services = services;
     this.config = services.config().maintenance();
     this.planner = planner;
@@ -98,7 +98,7 @@ public final class HandoffScheduler {
    * Returns whether a broker that is copying {@code copyCount} closed streams may start another.
    * Repair has the lowest priority, but one copy always runs, so that handoffs cannot starve it.
    */
-  boolean admitsRepair(int brokerId, long copyCount) {
+  public boolean admitsRepair(int brokerId, long copyCount) {
     return copyCount == 0
         || (canReceive(brokerId)
             && copyCount < config.maxConcurrentRepairs() * getHeadroom(brokerId));
@@ -135,7 +135,7 @@ public final class HandoffScheduler {
           brokerId,
           services.getElapsedNanos() + (long) (config.intervalNanos() / countPerInterval));
     }
-    List<Move> moves = handoff.createMoves(planner);
+    List<Handoff> moves = handoff.createMoves(planner);
     runningHandoffs.add(new RunningHandoff(topic, moves, computeExpiryNanos()));
     planner.submitPlan(topic, Plan.ofMoves(moves), 0);
   }
@@ -155,7 +155,7 @@ public final class HandoffScheduler {
         || services.metadata().findTopic(topic.getTopicId()) == null
         || (!planner.hasUnappliedPlan(topic)
             && handoff.moves().stream()
-                .map(Move::interval)
+                .map(Handoff::interval)
                 .noneMatch(
                     interval ->
                         topic.hasPendingOperation(interval)

@@ -1,6 +1,6 @@
 package io.rangelog.broker.coordinator.placement;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.NewStream;
@@ -19,9 +19,9 @@ import java.util.Map;
  * each shard spreads its own streams evenly, and starts at a broker of its own.
  */
 public final class InitialPlacement {
-  private final Services services;
+  private final CoordinatorContext services;
 
-  public InitialPlacement(Services services) {
+  public InitialPlacement(CoordinatorContext services) {
     this.services = services;
   }
 

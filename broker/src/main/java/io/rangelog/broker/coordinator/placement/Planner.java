@@ -1,18 +1,18 @@
 package io.rangelog.broker.coordinator.placement;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
-import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
-import io.rangelog.broker.policy.Repartition;
 import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.broker.policy.SplitOrMerge;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.Interval;
@@ -31,7 +31,7 @@ public final class Planner {
   /** Three report intervals. A stream without load sends no report, so its silence must count. */
   private static final long FIRST_REPORT_TIMEOUT_NANOS = 3_000_000_000L;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final AssignmentDriver assignments;
   private final ReportedRates reportedRates = new ReportedRates();
   private final Map<Long, LoadEstimator> estimatorsByTopicId = new HashMap<>();
@@ -41,7 +41,7 @@ public final class Planner {
   /** The reporting streams of each topic that this coordinator took over, until the timeout. */
   private final Map<Long, Set<Long>> reportedStreamIdsByTopicId = new HashMap<>();
 
-  public Planner(Services services, AssignmentDriver assignments) {
+  public Planner(CoordinatorContext services, AssignmentDriver assignments) {
     this.services = services;
     this.assignments = assignments;
     this.startNanos = services.getElapsedNanos();
@@ -157,23 +157,23 @@ public final class Planner {
     if (!plan.moves().isEmpty()) {
       submitMoves(topic, plan, forcedKey);
     }
-    for (Repartition repartition : plan.repartitions()) {
+    for (SplitOrMerge splitOrMerge : plan.splitsAndMerges()) {
       propose(
           topic,
-          /* addedRangeCount= */ repartition.rangeFirsts().size() - 1,
+          /* addedRangeCount= */ splitOrMerge.rangeFirsts().size() - 1,
           Change.newBuilder()
-              .setStartRepartition(
-                  Change.StartRepartition.newBuilder()
+              .setStartSplitOrMerge(
+                  Change.StartSplitOrMerge.newBuilder()
                       .setTopicId(topic.getTopicId())
-                      .setInterval(repartition.interval().toProto())
-                      .addAllRangeFirsts(repartition.rangeFirsts())
+                      .setInterval(splitOrMerge.interval().toProto())
+                      .addAllRangeFirsts(splitOrMerge.rangeFirsts())
                       .setForcedKey(forcedKey)));
     }
   }
 
   private void submitMoves(Topic topic, Plan plan, long forcedKey) {
-    Map<Move.Target, List<Move>> movesByTarget = new LinkedHashMap<>();
-    for (Move move : plan.moves()) {
+    Map<Handoff.Target, List<Handoff>> movesByTarget = new LinkedHashMap<>();
+    for (Handoff move : plan.moves()) {
       movesByTarget.computeIfAbsent(move.target(), target -> new ArrayList<>()).add(move);
     }
     ReplicaSelector selector = services.brokers().createSelector(topic);
@@ -186,8 +186,8 @@ public final class Planner {
                   .addAllIntervals(intervals)
                   .setForcedKey(forcedKey);
           switch (target) {
-            case Move.ToStream(long streamId, int _) -> handoff.setTargetStreamId(streamId);
-            case Move.ToBrokers(List<Integer> requiredIds) -> {
+            case Handoff.ToStream(long streamId, int _) -> handoff.setTargetStreamId(streamId);
+            case Handoff.ToBrokers(List<Integer> requiredIds) -> {
               List<Integer> brokerIds = selector.selectReplicas(requiredIds, List.of(), List.of());
               if (!services.brokers().areRegistered(brokerIds)) {
                 return;

@@ -1,6 +1,6 @@
 package io.rangelog.broker.coordinator.placement;
 
-import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Handoff;
 import java.util.List;
 
 /** Moves to one target stream that a policy has proposed, and that wait for admission. */
@@ -27,5 +27,5 @@ sealed interface ProposedHandoff permits StreamReplacement, RangeTransfer {
   /** Returns the brokers that get work from it: they copy producer state, or take over clients. */
   List<Integer> listReceiverIds();
 
-  List<Move> createMoves(Planner planner);
+  List<Handoff> createMoves(Planner planner);
 }

@@ -2,7 +2,7 @@ package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
-import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.HashInterval;
 import java.util.ArrayList;
@@ -16,11 +16,11 @@ import java.util.Optional;
  * Hands {@code intervals} to the leader of {@code target}. Streams are opened and closed while it
  * waits, so it joins whichever stream that broker then leads.
  */
-record RangeTransfer(Topic topic, List<HashInterval> intervals, Move.Target target)
+record RangeTransfer(Topic topic, List<HashInterval> intervals, Handoff.Target target)
     implements ProposedHandoff {
-  static List<RangeTransfer> groupByTarget(Topic topic, List<Move> moves) {
-    Map<Move.Target, List<HashInterval>> intervalsByTarget = new LinkedHashMap<>();
-    for (Move move : moves) {
+  static List<RangeTransfer> groupByTarget(Topic topic, List<Handoff> moves) {
+    Map<Handoff.Target, List<HashInterval>> intervalsByTarget = new LinkedHashMap<>();
+    for (Handoff move : moves) {
       intervalsByTarget.computeIfAbsent(move.target(), _ -> new ArrayList<>()).add(move.interval());
     }
     return intervalsByTarget.entrySet().stream()
@@ -37,7 +37,7 @@ record RangeTransfer(Topic topic, List<HashInterval> intervals, Move.Target targ
     PlacementView cluster = planner.getView();
     return !cluster.isAlive(target.leaderId())
         || cluster.isVacating(target.leaderId())
-        || (target instanceof Move.ToStream
+        || (target instanceof Handoff.ToStream
             && cluster.getLoad(target.leaderId()).utilization().isSaturated());
   }
 
@@ -54,19 +54,20 @@ record RangeTransfer(Topic topic, List<HashInterval> intervals, Move.Target targ
   }
 
   @Override
-  public List<Move> createMoves(Planner planner) {
-    Move.Target resolved =
+  public List<Handoff> createMoves(Planner planner) {
+    Handoff.Target resolved =
         findTargetStream(planner)
-            .<Move.Target>map(stream -> new Move.ToStream(stream.getStreamId(), target.leaderId()))
-            .orElse(new Move.ToBrokers(List.of(target.leaderId())));
+            .<Handoff.Target>map(
+                stream -> new Handoff.ToStream(stream.getStreamId(), target.leaderId()))
+            .orElse(new Handoff.ToBrokers(List.of(target.leaderId())));
     return intervals.stream()
         .filter(interval -> planner.isAvailable(topic.getOwner(interval.first())))
-        .map(interval -> new Move(interval, resolved))
+        .map(interval -> new Handoff(interval, resolved))
         .toList();
   }
 
   private Optional<OpenStream> findTargetStream(Planner planner) {
-    long plannedId = target instanceof Move.ToStream planned ? planned.streamId() : 0;
+    long plannedId = target instanceof Handoff.ToStream planned ? planned.streamId() : 0;
     return topic.getOpenStreams().stream()
         .filter(stream -> stream.getLeaderId() == target.leaderId() && planner.isAvailable(stream))
         .max(

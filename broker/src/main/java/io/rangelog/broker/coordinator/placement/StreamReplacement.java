@@ -2,7 +2,7 @@ package io.rangelog.broker.coordinator.placement;
 
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
-import io.rangelog.broker.policy.Move;
+import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.PlacementView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,19 +33,19 @@ record StreamReplacement(OpenStream stream, List<Integer> brokerIds) implements 
   }
 
   @Override
-  public List<Move> createMoves(Planner planner) {
-    Move.Target target = new Move.ToBrokers(brokerIds);
+  public List<Handoff> createMoves(Planner planner) {
+    Handoff.Target target = new Handoff.ToBrokers(brokerIds);
     if (!shouldDivide(planner.getView())) {
-      return stream.getOwnedIntervals().stream().map(each -> new Move(each, target)).toList();
+      return stream.getOwnedIntervals().stream().map(each -> new Handoff(each, target)).toList();
     }
     List<Integer> upperIds = new ArrayList<>(brokerIds);
     Collections.swap(upperIds, 0, 1);
-    Move.Target upperTarget = new Move.ToBrokers(upperIds);
+    Handoff.Target upperTarget = new Handoff.ToBrokers(upperIds);
     List<Range> ranges = new ArrayList<>();
     stream.getOwnedIntervals().forEach(each -> ranges.addAll(stream.getTopic().getRanges(each)));
-    List<Move> moves = new ArrayList<>();
+    List<Handoff> moves = new ArrayList<>();
     for (int index = 0; index < ranges.size(); index++) {
-      Move.appendCoalesced(
+      Handoff.appendCoalesced(
           moves, ranges.get(index).interval(), 2 * index < ranges.size() ? target : upperTarget);
     }
     return moves;

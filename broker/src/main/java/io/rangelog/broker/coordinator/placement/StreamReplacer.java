@@ -1,18 +1,18 @@
 package io.rangelog.broker.coordinator.placement;
 
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
-import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
-import io.rangelog.broker.coordinator.sealing.Changes;
+import io.rangelog.broker.coordinator.sealing.ChangeFactory;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
-import io.rangelog.broker.policy.HealingPolicy;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.Plan;
+import io.rangelog.broker.policy.ReplicaReplacementPolicy;
 import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -43,7 +43,7 @@ public final class StreamReplacer {
   /** Rack spread waits this many replacement delays for the rest of a returning rack. */
   private static final int RACK_RETURN_DELAY_FACTOR = 6;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final MaintenanceConfig config;
   private final AssignmentDriver assignments;
   private final RecoveryDriver recoveries;
@@ -61,7 +61,7 @@ public final class StreamReplacer {
   private FollowerBalance balance;
 
   public StreamReplacer(
-      Services services,
+      CoordinatorContext services,
       AssignmentDriver assignments,
       RecoveryDriver recoveries,
       FailureDetector detector,
@@ -115,7 +115,7 @@ public final class StreamReplacer {
         if (operation.hasPrepare()
             && (target.equals(stream)
                 || operation.getPrepare().getSourceStreamId() == stream.getStreamId())) {
-          services.proposer().propose(Changes.createDropHandoff(target, operation));
+          services.proposer().propose(ChangeFactory.createDropHandoff(target, operation));
         }
       }
     }
@@ -129,7 +129,7 @@ public final class StreamReplacer {
     for (OpenStream stream : topic.getOpenStreams()) {
       selector.addMemberships(stream.getBrokerIds(), -1);
       List<Integer> brokerIds =
-          addReplacement(healings, stream, planHealing(stream, selector))
+          addReplacement(healings, stream, planReplacement(stream, selector))
               .or(() -> addReplacement(rolls, stream, planRoll(stream, selector)))
               .or(() -> addReplacement(followerMoves, stream, planFollowerMove(stream, selector)))
               .orElse(stream.getBrokerIds());
@@ -148,7 +148,7 @@ public final class StreamReplacer {
     return brokerIds;
   }
 
-  private Optional<List<Integer>> planHealing(OpenStream stream, ReplicaSelector selector) {
+  private Optional<List<Integer>> planReplacement(OpenStream stream, ReplicaSelector selector) {
     Optional<List<Integer>> better = findBetterReplicas(stream, selector);
     if (better.isEmpty()) {
       improvableNanosByStreamId.remove(stream.getStreamId());
@@ -257,7 +257,7 @@ public final class StreamReplacer {
     }
     boolean mayRetryFailed =
         getAgeNanos(stream) >= RETRY_DELAY_FACTOR * config.replacementDelayNanos();
-    return new HealingPolicy(cluster, selector, services.loop().getRandom())
+    return new ReplicaReplacementPolicy(cluster, selector, services.loop().getRandom())
         .findBetterReplicas(stream.getBrokerIds(), failedIds, mayRetryFailed)
         // A set that needs brokers which are declared lost would be created without them.
         .filter(ids -> services.brokers().createMembers(ids).getReplicasCount() == ids.size());

@@ -2,12 +2,12 @@ package io.rangelog.broker.coordinator.request;
 
 import static io.rangelog.broker.coordinator.Responses.createFailure;
 
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.Responses;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.history.DeletionDriver;
 import io.rangelog.broker.coordinator.placement.ForcedRequestDriver;
 import io.rangelog.broker.coordinator.placement.InitialPlacement;
-import io.rangelog.broker.coordinator.sealing.DeletionDriver;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
@@ -38,13 +38,14 @@ public final class AdminRequests {
   /** The margin allows for a client whose clock runs slower. */
   private static final long NAME_REUSE_DELAY_NANOS = Limits.NAME_LEASE_NANOS * 5 / 4;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final TopicDescriber describer;
   private final DeletionDriver deletions;
   private final InitialPlacement placement;
   private final Map<String, Change.CreateTopic> pendingCreations = new HashMap<>();
 
-  public AdminRequests(Services services, TopicDescriber describer, DeletionDriver deletions) {
+  public AdminRequests(
+      CoordinatorContext services, TopicDescriber describer, DeletionDriver deletions) {
     this.services = services;
     this.placement = new InitialPlacement(services);
     this.describer = describer;

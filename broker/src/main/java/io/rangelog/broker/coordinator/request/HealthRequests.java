@@ -1,10 +1,10 @@
 package io.rangelog.broker.coordinator.request;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.history.ClosureDriver;
+import io.rangelog.broker.coordinator.loss.TruncationDriver;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
-import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
-import io.rangelog.broker.coordinator.sealing.TruncationDriver;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.BrokerModes;
@@ -25,7 +25,7 @@ public final class HealthRequests {
 
   private static final long TASK_INTERVAL_NANOS = 2_000_000;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final AssignmentDriver assignments;
   private final FailureDetector detector;
   private final ClosureDriver closures;
@@ -40,7 +40,7 @@ public final class HealthRequests {
   private List<Long> cachedIncarnations = List.of();
 
   public HealthRequests(
-      Services services,
+      CoordinatorContext services,
       AssignmentDriver assignments,
       FailureDetector detector,
       ClosureDriver closures,

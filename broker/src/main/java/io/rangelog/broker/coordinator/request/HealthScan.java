@@ -1,15 +1,15 @@
 package io.rangelog.broker.coordinator.request;
 
-import io.rangelog.broker.cluster.RackOutages;
+import io.rangelog.broker.cluster.raft.RackOutages;
 import io.rangelog.broker.cluster.registry.ClusterView;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.StalledOpens;
+import io.rangelog.broker.coordinator.history.ClosureDriver;
+import io.rangelog.broker.coordinator.loss.DiskGenerationCheckDriver;
+import io.rangelog.broker.coordinator.loss.TruncationDriver;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
-import io.rangelog.broker.coordinator.sealing.ClosureDriver;
 import io.rangelog.broker.coordinator.sealing.DiskWaits;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
-import io.rangelog.broker.coordinator.sealing.LineageCheckDriver;
-import io.rangelog.broker.coordinator.sealing.TruncationDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -26,7 +26,7 @@ import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
-import io.rangelog.storage.Lineage;
+import io.rangelog.storage.DiskGeneration;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -70,7 +70,7 @@ final class HealthScan {
     }
   }
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final AssignmentDriver assignments;
   private final FailureDetector detector;
   private final ClosureDriver closures;
@@ -90,7 +90,7 @@ final class HealthScan {
   private final ArrayDeque<TopicScan> unfinishedTopics = new ArrayDeque<>();
 
   HealthScan(
-      Services services,
+      CoordinatorContext services,
       AssignmentDriver assignments,
       FailureDetector detector,
       ClosureDriver closures,
@@ -288,7 +288,7 @@ final class HealthScan {
     return incarnation != namedIncarnation
         && (brokerId == stream.getLeaderId()
             || assignments.isRecovering(stream)
-            || !Lineage.isSameLineage(incarnation, namedIncarnation));
+            || !DiskGeneration.isSameDiskGeneration(incarnation, namedIncarnation));
   }
 
   /** Returns whether the copies span fewer racks than the active brokers allow. */
@@ -461,10 +461,10 @@ final class HealthScan {
             && stream.replicaListVersion() == 0
             && services.getElapsedNanos() - stream.closeElapsedNanos() < COMPLETION_GRACE_NANOS;
     List<ReplicaId> counted = isCompleting ? running : complete;
-    // A restored disk keeps its marks until its new lineage has been checked.
+    // A restored disk keeps its marks until its new disk generation has been checked.
     List<ReplicaId> checked =
         counted.stream()
-            .filter(replica -> LineageCheckDriver.areMarksCurrent(services, replica))
+            .filter(replica -> DiskGenerationCheckDriver.areMarksCurrent(services, replica))
             .toList();
     // A stop is safe only if a checked copy remains.
     List<ReplicaId> available = stoppedIds.isEmpty() ? counted : checked;

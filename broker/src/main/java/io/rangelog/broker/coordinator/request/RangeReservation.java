@@ -2,8 +2,8 @@ package io.rangelog.broker.coordinator.request;
 
 import static io.rangelog.broker.coordinator.Responses.createFailure;
 
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.RangeBudget;
-import io.rangelog.broker.coordinator.Services;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -29,7 +29,7 @@ final class RangeReservation {
   /** A topic of this size is created without asking, also while another shard is unavailable. */
   private static final int MAX_UNCHECKED_RANGE_COUNT = 4096;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final RangeBudget budget;
   private final int shard;
   private final int rangeCount;
@@ -42,7 +42,10 @@ final class RangeReservation {
   private List<ClusterStatus.Shard> otherShards = List.of();
 
   private RangeReservation(
-      Services services, int rangeCount, Runnable onReserved, Consumer<ControlResponse> onRefused) {
+      CoordinatorContext services,
+      int rangeCount,
+      Runnable onReserved,
+      Consumer<ControlResponse> onRefused) {
     this.services = services;
     this.budget = services.rangeBudget();
     this.shard = services.metadata().getShard();
@@ -51,7 +54,7 @@ final class RangeReservation {
     this.onRefused = onRefused;
   }
 
-  static boolean isRequired(Services services, int rangeCount) {
+  static boolean isRequired(CoordinatorContext services, int rangeCount) {
     return rangeCount > MAX_UNCHECKED_RANGE_COUNT
         || rangeCount > services.rangeBudget().getPlannableRangeCount(/* isForced= */ false);
   }
@@ -61,7 +64,10 @@ final class RangeReservation {
    * {@code onReserved} must reserve the ranges again before it returns.
    */
   static void reserveRanges(
-      Services services, int rangeCount, Runnable onReserved, Consumer<ControlResponse> onRefused) {
+      CoordinatorContext services,
+      int rangeCount,
+      Runnable onReserved,
+      Consumer<ControlResponse> onRefused) {
     RangeReservation reservation =
         new RangeReservation(services, rangeCount, onReserved, onRefused);
     reservation.budget.reserveRanges(reservation.shard, rangeCount);

@@ -2,8 +2,8 @@ package io.rangelog.broker.coordinator.request;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.Responses;
-import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.archive.ArchiveRoutes;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Location;
@@ -41,11 +41,11 @@ public final class RouteRequests {
   private record CachedRoutes(
       long topicChangeCount, long endpointChangeCount, ControlResponse response) {}
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final ArchiveRoutes archiveRoutes;
   private final Map<Long, CachedRoutes> routesByTopicId = new HashMap<>();
 
-  public RouteRequests(Services services, ArchiveRoutes archiveRoutes) {
+  public RouteRequests(CoordinatorContext services, ArchiveRoutes archiveRoutes) {
     this.archiveRoutes = archiveRoutes;
     this.services = services;
   }

@@ -1,10 +1,10 @@
 package io.rangelog.broker.coordinator.request;
 
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.Responses;
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.history.ClosureDriver;
+import io.rangelog.broker.coordinator.history.RetentionDriver;
 import io.rangelog.broker.coordinator.placement.Planner;
-import io.rangelog.broker.coordinator.sealing.ClosureDriver;
-import io.rangelog.broker.coordinator.sealing.RetentionDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
@@ -29,14 +29,17 @@ public final class TopicDescriber {
   /** Leaves room for the envelope of a forwarded response. */
   private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES - 1024;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final Planner planner;
 
   private final RetentionDriver retention;
   private final ClosureDriver closures;
 
   public TopicDescriber(
-      Services services, Planner planner, RetentionDriver retention, ClosureDriver closures) {
+      CoordinatorContext services,
+      Planner planner,
+      RetentionDriver retention,
+      ClosureDriver closures) {
     this.services = services;
     this.planner = planner;
     this.retention = retention;

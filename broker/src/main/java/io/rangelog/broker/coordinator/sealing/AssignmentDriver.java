@@ -1,9 +1,9 @@
 package io.rangelog.broker.coordinator.sealing;
 
 import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.SealConfig;
-import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Operations;
 import io.rangelog.broker.metadata.proto.Change;
@@ -39,13 +39,13 @@ public final class AssignmentDriver {
     /** Counting polls, not time, keeps a pause of this process from looking like a timeout. */
     int unansweredPollCount;
 
-    LeaderState(OpenStream stream, Services services) {
+    LeaderState(OpenStream stream, CoordinatorContext services) {
       this.health = new StreamHealth(stream, services.config().seal(), services.loop());
       this.stream = stream;
     }
   }
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final SealConfig config;
   private final RecoveryDriver recoveries;
   private final long pollIntervalNanos;
@@ -54,7 +54,7 @@ public final class AssignmentDriver {
   private final Set<LeaderState> activeStates = new LinkedHashSet<>();
   private final Set<Change> unappliedChanges = new HashSet<>();
 
-  public AssignmentDriver(Services services, RecoveryDriver recoveries) {
+  public AssignmentDriver(CoordinatorContext services, RecoveryDriver recoveries) {
     this.services = services;
     this.config = services.config().seal();
     this.recoveries = recoveries;
@@ -224,7 +224,7 @@ public final class AssignmentDriver {
       if (operation.hasPrepare()
           && isIncomplete(operation)
           && operation.getStartElapsedNanos() < minStartNanos) {
-        proposeOnce(Changes.createDropHandoff(stream, operation));
+        proposeOnce(ChangeFactory.createDropHandoff(stream, operation));
       }
     }
   }

@@ -1,8 +1,8 @@
 package io.rangelog.broker.coordinator.sealing;
 
 import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.SealConfig;
-import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
@@ -22,13 +22,13 @@ public final class FailureDetector {
   /** A leader does not report that its fault is over, so it is asked after this many timeouts. */
   private static final int FAULT_LIFETIME_TIMEOUTS = 4;
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final SealConfig config;
   private final AssignmentDriver assignments;
   private final RecoveryDriver recoveries;
 
   public FailureDetector(
-      Services services, AssignmentDriver assignments, RecoveryDriver recoveries) {
+      CoordinatorContext services, AssignmentDriver assignments, RecoveryDriver recoveries) {
     this.services = services;
     this.config = services.config().seal();
     this.assignments = assignments;

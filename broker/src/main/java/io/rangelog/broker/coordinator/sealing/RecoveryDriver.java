@@ -1,9 +1,9 @@
 package io.rangelog.broker.coordinator.sealing;
 
 import io.rangelog.broker.coordinator.BrokerTracker;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.SealConfig;
-import io.rangelog.broker.coordinator.Services;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.End;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Undecided;
@@ -68,14 +68,14 @@ public final class RecoveryDriver {
     }
   }
 
-  private final Services services;
+  private final CoordinatorContext services;
   private final SealConfig config;
   private final PollTimer pollTimer;
   private final Map<Long, Recovery> recoveries = new LinkedHashMap<>();
   private final Map<Long, Long> commitPositionsByStreamId = new HashMap<>();
   private long failoverStartNanos = -2 * MAX_FAILOVER_NANOS;
 
-  public RecoveryDriver(Services services) {
+  public RecoveryDriver(CoordinatorContext services) {
     this.services = services;
     this.config = services.config().seal();
     this.pollTimer = new PollTimer(services.loop(), config.resendIntervalNanos() / 2, this::poll);
@@ -119,7 +119,7 @@ public final class RecoveryDriver {
     // Their ranges are healthy, and must not wait for a recovery that may lack a majority.
     for (PendingOperation operation : stream.getOperations()) {
       if (operation.hasPrepare()) {
-        services.proposer().propose(Changes.createDropHandoff(stream, operation));
+        services.proposer().propose(ChangeFactory.createDropHandoff(stream, operation));
       }
     }
   }

@@ -201,12 +201,15 @@ final class RecoveryRule {
                         .isPresent());
   }
 
-  /** Only the lineage of the incarnation that the stream names can have acknowledged a block. */
+  /**
+   * Only the disk generation of the incarnation that the stream names can have acknowledged a
+   * block.
+   */
   private boolean isVerified(Reply reply) {
     long namedIncarnation = stream.getIncarnation(reply.getBrokerId());
     return reply.isIntact()
         && voters.contains(ReplicaId.fromIdentity(reply.sender()))
-        && reply.status().getLineageId() <= namedIncarnation
+        && reply.status().getDiskGenerationId() <= namedIncarnation
         && namedIncarnation <= reply.sender().getIncarnation();
   }
 

@@ -1,6 +1,6 @@
 package io.rangelog.broker.coordinator.sealing;
 
-import io.rangelog.broker.coordinator.Services;
+import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.proto.Change;
@@ -19,7 +19,10 @@ import java.util.List;
  * @param otherLeaderIds the leader of each stream of the topic that is not being recovered
  */
 record SuccessorSelector(
-    Services services, OpenStream stream, long endPosition, List<Integer> otherLeaderIds) {
+    CoordinatorContext services,
+    OpenStream stream,
+    long endPosition,
+    List<Integer> otherLeaderIds) {
 
   /**
    * Returns a change that has only its successors.

@@ -56,7 +56,7 @@ public final class SurvivingCopies {
    * Returns the brokers whose present disks are not listed, may hold a copy, and have not replied.
    * Repair leaves such copies until it deletes them, and damage can change the ID of a listed disk.
    */
-  List<Integer> getUnsearchedBrokerIds() {
+  public List<Integer> getUnsearchedBrokerIds() {
     return listUnlistedDisks()
         .filter(disk -> !statusesByReplica.containsKey(disk))
         .map(ReplicaId::brokerId)
@@ -68,12 +68,12 @@ public final class SurvivingCopies {
   }
 
   /** Returns those of {@link #getUnsearchedBrokerIds} that are down. */
-  List<Integer> getUnsearchableBrokerIds() {
+  public List<Integer> getUnsearchableBrokerIds() {
     return getUnsearchedBrokerIds().stream().filter(id -> !brokers.getView().isAlive(id)).toList();
   }
 
   /** Returns whether every listed disk whose reply is missing belongs to a running broker. */
-  boolean canAwaitedReplicasReply() {
+  public boolean canAwaitedReplicasReply() {
     return replicas.stream()
         .filter(replica -> getAwaitedBrokerIds().contains(replica.brokerId()))
         .allMatch(
@@ -83,7 +83,7 @@ public final class SurvivingCopies {
   }
 
   /** Returns an unlisted copy that is longer than all listed ones. */
-  Optional<ReplicaId> findLongerUnlistedCopy() {
+  public Optional<ReplicaId> findLongerUnlistedCopy() {
     long endPosition = getEndPosition();
     return listUnlistedDisks()
         .filter(statusesByReplica::containsKey)
@@ -137,12 +137,12 @@ public final class SurvivingCopies {
   }
 
   /** Returns whether no copy that has replied is known to have lost blocks that it once held. */
-  boolean doSurvivorsOnlyLag() {
+  public boolean doSurvivorsOnlyLag() {
     return listSurvivors().stream().map(this::getStatus).allMatch(ReplicaStatus::getOnlyLags);
   }
 
   /** Returns the lowest position after which a copy that ends at a damaged block resumes, or 0. */
-  long getResumePosition() {
+  public long getResumePosition() {
     long endPosition = getEndPosition();
     return listSurvivors().stream()
         .map(this::getStatus)

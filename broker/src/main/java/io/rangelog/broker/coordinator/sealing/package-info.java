@@ -1,6 +1,5 @@
 /**
- * Drives a stream through its life: it delivers assignments, detects failures, recovers, closes and
- * deletes streams.
+ * Drives an open stream: it delivers assignments, detects failures and recovers streams.
  *
  * <p>This package decides where a stream ends. It does not choose the brokers of a successor.
  */

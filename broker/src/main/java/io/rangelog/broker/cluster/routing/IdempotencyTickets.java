@@ -1,0 +1,128 @@
+package io.rangelog.broker.cluster.routing;
+
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GroupRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Keeps a delayed copy of a request from changing anything after its call has returned. A change
+ * runs only with a ticket that this gate has issued for its idempotency key, and its answer
+ * consumes the ticket. Any other copy only receives a ticket, which a finished call never uses.
+ *
+ * <p>A gate lives for one term of a Raft leader, and issues tickets only under confirmed
+ * leadership. The terms of a call's tickets therefore never fall, and an earlier term cannot commit
+ * after a later one has answered. Forgetting a ticket is always safe, so nothing is replicated.
+ */
+public final class IdempotencyTickets {
+  static final int MAX_UNUSED_TICKET_COUNT = 8192;
+
+  private record RunningCall(long ticket, List<Consumer<ControlResponse>> responders) {}
+
+  private final RandomGenerator random;
+  private final Consumer<Runnable> confirmLeadership;
+  private final BiConsumer<ControlRequest, Consumer<ControlResponse>> handler;
+  private final SequencedMap<Long, Long> unusedTicketsByKey = new LinkedHashMap<>();
+  private final Map<Long, RunningCall> runningCallsByKey = new HashMap<>();
+
+  /**
+   * Creates a gate in front of {@code handler}.
+   *
+   * @param handler must change nothing for a request after it has answered that request
+   */
+  public IdempotencyTickets(
+      RandomGenerator random,
+      Consumer<Runnable> confirmLeadership,
+      BiConsumer<ControlRequest, Consumer<ControlResponse>> handler) {
+    this.random = random;
+    this.confirmLeadership = confirmLeadership;
+    this.handler = handler;
+  }
+
+  public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    long key = request.getIdempotencyKey();
+    long ticket = request.getTicket();
+    RunningCall running = runningCallsByKey.get(key);
+    // A request without a key is never repeated.
+    if (key == 0 || !needsTicket(request)) {
+      handler.accept(request, responder);
+    } else if (running != null && running.ticket() == ticket) {
+      running.responders().add(responder);
+    } else if (running == null && unusedTicketsByKey.remove(key, ticket)) {
+      runCall(request, responder);
+    } else {
+      confirmLeadership.accept(
+          () ->
+              responder.accept(
+                  ControlResponse.newBuilder().setNewTicket(issueTicket(key)).build()));
+    }
+  }
+
+  private void runCall(ControlRequest request, Consumer<ControlResponse> responder) {
+    RunningCall call = new RunningCall(request.getTicket(), new ArrayList<>(List.of(responder)));
+    runningCallsByKey.put(request.getIdempotencyKey(), call);
+    handler.accept(
+        request,
+        response -> {
+          runningCallsByKey.remove(request.getIdempotencyKey());
+          ControlResponse outcome = response.toBuilder().setTicketConsumed(true).build();
+          call.responders().forEach(each -> each.accept(outcome));
+        });
+  }
+
+  /** A key has at most one valid ticket. */
+  private long issueTicket(long key) {
+    RunningCall running = runningCallsByKey.get(key);
+    if (running != null) {
+      return running.ticket();
+    }
+    long ticket = unusedTicketsByKey.computeIfAbsent(key, _ -> random.nextLong(1, Long.MAX_VALUE));
+    if (unusedTicketsByKey.size() > MAX_UNUSED_TICKET_COUNT) {
+      unusedTicketsByKey.pollFirstEntry();
+    }
+    return ticket;
+  }
+
+  private static boolean needsTicket(ControlRequest request) {
+    return switch (request.getBodyCase()) {
+      case CREATE_TOPIC,
+          ALTER_TOPIC,
+          DELETE_TOPIC,
+          SET_BROKER_MODE,
+          FINALIZE_UPGRADE,
+          DECLARE_BROKER_LOST,
+          RESTORE_CLUSTER,
+          ACKNOWLEDGE_LOSS ->
+          true;
+      case FORCE_OPERATIONS -> !request.hasProgressTopicId();
+      case GROUP_REQUEST -> needsTicket(request.getGroupRequest());
+      // A repeated InitCluster has no effect on a cluster that exists.
+      case GET_CLUSTER_STATUS,
+          LIST_TOPICS,
+          DESCRIBE_TOPIC,
+          GET_ROUTES,
+          LOCATE,
+          LIST_SEALS,
+          GET_HEALTH,
+          INIT_CLUSTER,
+          BODY_NOT_SET ->
+          false;
+    };
+  }
+
+  private static boolean needsTicket(GroupRequest request) {
+    return switch (request.getBodyCase()) {
+      case JOIN, RESET, DELETE -> true;
+      // A heartbeat carries its worker's whole state, and is valid only while that is a member.
+      case HEARTBEAT, WATCH, DESCRIBE, LIST_GROUPS, BODY_NOT_SET -> false;
+    };
+  }
+}

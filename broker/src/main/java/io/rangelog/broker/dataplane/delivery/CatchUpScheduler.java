@@ -1,0 +1,52 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.runtime.EventLoop;
+
+/**
+ * Serves the sockets that have lagging subscriptions in round-robin order. It runs one short task
+ * per pass of the loop, so flushes, requests and heartbeats never wait for a backlog.
+ */
+final class CatchUpScheduler {
+  private static final long MAX_TASK_NANOS = 1_000_000;
+
+  private final EventLoop loop;
+  private final TaskMeter meter;
+  private final TwoLevelQueue<ConsumeSocket> sockets = new TwoLevelQueue<>();
+  private boolean isScheduled;
+
+  CatchUpScheduler(EventLoop loop, TaskMeter meter) {
+    this.loop = loop;
+    this.meter = meter;
+  }
+
+  void addSocket(ConsumeSocket socket, boolean isUrgent) {
+    sockets.addItem(socket, isUrgent);
+    scheduleTask();
+  }
+
+  /** Returns whether a lagging subscription waits for nothing but this loop. */
+  boolean hasBacklog() {
+    return !sockets.isEmpty();
+  }
+
+  boolean hasTimeLeft() {
+    return meter.estimateDurationNanos() < MAX_TASK_NANOS;
+  }
+
+  private void scheduleTask() {
+    if (!isScheduled && hasBacklog()) {
+      isScheduled = true;
+      // Unlike a queued task, a timer runs only after the sockets of this pass are written.
+      loop.schedule(0, this::serveSockets);
+    }
+  }
+
+  private void serveSockets() {
+    meter.startTask();
+    while (hasBacklog() && hasTimeLeft()) {
+      sockets.removeNext().serveSubscriptions();
+    }
+    isScheduled = false;
+    scheduleTask();
+  }
+}

@@ -1,0 +1,184 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MemoryBudgets;
+import io.rangelog.runtime.ReferenceCounted;
+import io.rangelog.runtime.SharedBuffer;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/**
+ * The records of one stream in (afterPosition, throughPosition], encoded as the slices of a {@link
+ * Delivery} through that position. A subscriber that takes all of them is sent this buffer itself.
+ * The chunk also keeps what subscribers derive from it. Thread-safe.
+ */
+final class Chunk extends ReferenceCounted {
+  /** A heap byte weighs this many direct bytes, so one limit on the weight bounds both. */
+  private static final int HEAP_WEIGHT = MemoryBudgets.CHUNK_HEAP_WEIGHT;
+
+  /** The objects around a buffer or a frame, and their entries in maps. */
+  private static final int OBJECT_HEAP_BYTES = 400;
+
+  private static final int INTERVAL_HEAP_BYTES = 48;
+  private static final int MATCHES_HEAP_BYTES = 128;
+
+  record FrameKey(Selection selection, long afterPosition, long throughPosition) {}
+
+  private final long afterPosition;
+  private final long throughPosition;
+  private final SharedBuffer slices;
+  private final ChunkIndex index;
+
+  /** By encoded filter, which is far smaller than a parsed one. */
+  private final Map<ByteString, BitSet> matchesByFilter = new HashMap<>();
+
+  private final Map<FrameKey, DeliveryFrame> frames = new HashMap<>();
+  private long directBytes;
+  private long heapBytes;
+  private volatile long weightBytes;
+
+  Chunk(List<Block> blocks, long afterPosition, long throughPosition, EventLoop loop) {
+    this.afterPosition = afterPosition;
+    this.throughPosition = throughPosition;
+    int recordCount = 0;
+    int sizeBytes = 0;
+    for (Block block : blocks) {
+      int from = block.countRecordsThrough(afterPosition);
+      int to = block.countRecordsThrough(throughPosition);
+      if (from < to) {
+        recordCount += to - from;
+        sizeBytes +=
+            Delivery.computeSliceHeaderBytes(
+                    throughPosition - block.getRecordPosition(from), to - from)
+                + block.getRecordOffset(to)
+                - block.getRecordOffset(from);
+      }
+    }
+    this.slices = loop.allocateBuffer(sizeBytes);
+    ByteBuffer target = slices.createView();
+    ChunkIndex.Builder indexBuilder = new ChunkIndex.Builder(recordCount);
+    for (Block block : blocks) {
+      writeSlice(block, target, indexBuilder);
+    }
+    this.index = indexBuilder.build(loop);
+    addWeight(slices);
+    addWeight(index.getBuffer());
+  }
+
+  long getAfterPosition() {
+    return afterPosition;
+  }
+
+  long getThroughPosition() {
+    return throughPosition;
+  }
+
+  SharedBuffer getSlices() {
+    return slices;
+  }
+
+  ChunkIndex getIndex() {
+    requireReferenced();
+    return index;
+  }
+
+  /** Returns what the chunk counts toward the cache's capacity. It grows with derived data. */
+  long getWeightBytes() {
+    return weightBytes;
+  }
+
+  /**
+   * Returns the indexes of the records that match {@code filter}, which the caller must not change.
+   *
+   * @param scratchArrays returns an array of at least the given length
+   */
+  synchronized BitSet findMatches(HeaderFilter filter, IntFunction<byte[]> scratchArrays) {
+    ByteString key = filter.toProto().toByteString();
+    BitSet matches = matchesByFilter.get(key);
+    if (matches == null) {
+      matches = evaluateFilter(filter, scratchArrays.apply(slices.getSizeBytes()));
+      matchesByFilter.put(key, matches);
+      addWeight(0, (long) MATCHES_HEAP_BYTES + matches.size() / Byte.SIZE + key.size());
+    }
+    return matches;
+  }
+
+  /** Calls {@code encoder} once per key. The caller must release the frame. */
+  synchronized DeliveryFrame acquireFrame(FrameKey key, Supplier<DeliveryFrame> encoder) {
+    DeliveryFrame frame = frames.get(key);
+    if (frame == null) {
+      frame = encoder.get();
+      frames.put(key, frame);
+      long intervalCount = key.selection().intervals().getIntervals().size();
+      long filterBytes = Selection.estimateHeapBytes(key.selection().filter());
+      addWeight(0, OBJECT_HEAP_BYTES + intervalCount * INTERVAL_HEAP_BYTES + filterBytes);
+      if (!frame.body().equals(slices)) {
+        addWeight(frame.body());
+      }
+    }
+    frame.body().retain();
+    return frame;
+  }
+
+  @Override
+  protected synchronized void deallocate() {
+    slices.release();
+    index.getBuffer().release();
+    frames.values().forEach(DeliveryFrame::release);
+  }
+
+  private void writeSlice(Block block, ByteBuffer target, ChunkIndex.Builder indexBuilder) {
+    int from = block.countRecordsThrough(afterPosition);
+    int to = block.countRecordsThrough(throughPosition);
+    if (from >= to) {
+      return;
+    }
+    long firstPosition = block.getRecordPosition(from);
+    Delivery.writeSliceHeader(target, throughPosition - firstPosition, to - from);
+    int sourceOffset = block.getRecordOffset(from);
+    int startOffset = target.position();
+    for (int i = from; i < to; i++) {
+      int endOffset = target.position() + block.getRecordOffset(i + 1) - sourceOffset;
+      indexBuilder.addRecord(firstPosition + i - from, block.getKeyHash(i), startOffset, endOffset);
+      startOffset = endOffset;
+    }
+    target.put(block.getArray(), sourceOffset, block.getRecordOffset(to) - sourceOffset);
+  }
+
+  private BitSet evaluateFilter(HeaderFilter filter, byte[] array) {
+    slices.createView().get(array, 0, slices.getSizeBytes());
+    BitSet matches = new BitSet(index.getRecordCount());
+    WireReader reader = new WireReader(array, 0, slices.getSizeBytes());
+    RecordView record = new RecordView();
+    for (int i = 0; i < index.getRecordCount(); i++) {
+      reader.skip(index.getStartOffset(i) - reader.getOffset());
+      record.read(reader);
+      if (filter.matchesRecord(record)) {
+        matches.set(i);
+      }
+    }
+    return matches;
+  }
+
+  private void addWeight(SharedBuffer buffer) {
+    int bufferHeapBytes = buffer.getDirectBytes() == 0 ? buffer.getSizeBytes() : 0;
+    addWeight(buffer.getDirectBytes(), OBJECT_HEAP_BYTES + bufferHeapBytes);
+  }
+
+  private void addWeight(long addedDirectBytes, long addedHeapBytes) {
+    directBytes += addedDirectBytes;
+    heapBytes += addedHeapBytes;
+    weightBytes = Math.max(directBytes, HEAP_WEIGHT * heapBytes);
+  }
+}

@@ -1,0 +1,157 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.SharedBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Locates the records of a {@link Chunk}, which are numbered in position order. Finding those of a
+ * key slice takes time in proportion to their count, however small the blocks are.
+ */
+final class ChunkIndex {
+  // The columns, each with one long per record.
+  private static final int POSITIONS = 0;
+  private static final int BYTE_RANGES = 1;
+  private static final int HASHES = 2;
+
+  /** The upper bits of each hash followed by its record's index, in ascending order. */
+  private static final int SORT_KEYS = 3;
+
+  private static final int COLUMN_COUNT = 4;
+
+  /** Exceeds the record count of a read of the maximum size. */
+  private static final long RECORD_INDEX_MASK = (1 << 21) - 1;
+
+  /** Takes the records in position order. */
+  static final class Builder {
+    private final int recordCount;
+    private final long[] values;
+    private int recordIndex;
+
+    Builder(int recordCount) {
+      this.recordCount = recordCount;
+      this.values = new long[COLUMN_COUNT * recordCount];
+    }
+
+    void addRecord(long position, long hash, int startOffset, int endOffset) {
+      values[POSITIONS * recordCount + recordIndex] = position;
+      values[BYTE_RANGES * recordCount + recordIndex] = (long) startOffset << 32 | endOffset;
+      values[HASHES * recordCount + recordIndex] = hash;
+      values[SORT_KEYS * recordCount + recordIndex] = computeMinSortKey(hash) | recordIndex;
+      recordIndex++;
+    }
+
+    ChunkIndex build(EventLoop loop) {
+      Arrays.sort(values, SORT_KEYS * recordCount, (SORT_KEYS + 1) * recordCount);
+      ChunkIndex index =
+          new ChunkIndex(loop.allocateBuffer(values.length * Long.BYTES), recordCount);
+      index.values.put(0, values);
+      return index;
+    }
+  }
+
+  private final SharedBuffer buffer;
+  private final LongBuffer values;
+  private final int recordCount;
+
+  private ChunkIndex(SharedBuffer buffer, int recordCount) {
+    this.buffer = buffer;
+    this.values = buffer.createView().order(ByteOrder.nativeOrder()).asLongBuffer();
+    this.recordCount = recordCount;
+  }
+
+  SharedBuffer getBuffer() {
+    return buffer;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  long getPosition(int recordIndex) {
+    return getValue(POSITIONS, recordIndex);
+  }
+
+  int getStartOffset(int recordIndex) {
+    return (int) (getValue(BYTE_RANGES, recordIndex) >>> 32);
+  }
+
+  int getEndOffset(int recordIndex) {
+    return (int) getValue(BYTE_RANGES, recordIndex);
+  }
+
+  int countRecordsThrough(long position) {
+    return countAtMost(POSITIONS, position);
+  }
+
+  /** Returns the indexes of the records whose key hashes lie in {@code intervals}. */
+  BitSet findRecords(IntervalSet intervals) {
+    long candidateCount = 0;
+    for (HashInterval interval : intervals) {
+      candidateCount += findEndRow(interval) - findStartRow(interval);
+    }
+    if (candidateCount <= recordCount / 2) {
+      return collectRecords(intervals);
+    }
+    BitSet records = collectRecords(intervals.getComplement());
+    records.flip(0, recordCount);
+    return records;
+  }
+
+  private BitSet collectRecords(IntervalSet intervals) {
+    BitSet records = new BitSet(recordCount);
+    int row = 0;
+    for (HashInterval interval : intervals) {
+      long firstPrefix = computeMinSortKey(interval.first());
+      long lastPrefix = computeMinSortKey(interval.last());
+      int endRow = findEndRow(interval);
+      for (row = Math.max(row, findStartRow(interval)); row < endRow; row++) {
+        long sortKey = getValue(SORT_KEYS, row);
+        long prefix = sortKey & ~RECORD_INDEX_MASK;
+        int recordIndex = (int) (sortKey & RECORD_INDEX_MASK);
+        if ((prefix != firstPrefix && prefix != lastPrefix)
+            || intervals.contains(getValue(HASHES, recordIndex))) {
+          records.set(recordIndex);
+        }
+      }
+    }
+    return records;
+  }
+
+  private int findStartRow(HashInterval interval) {
+    long minSortKey = computeMinSortKey(interval.first());
+    return minSortKey == Long.MIN_VALUE ? 0 : countAtMost(SORT_KEYS, minSortKey - 1);
+  }
+
+  private int findEndRow(HashInterval interval) {
+    return countAtMost(SORT_KEYS, computeMinSortKey(interval.last()) | RECORD_INDEX_MASK);
+  }
+
+  private int countAtMost(int column, long value) {
+    int low = 0;
+    int high = recordCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getValue(column, middle) <= value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long getValue(int column, int row) {
+    return values.get(column * recordCount + row);
+  }
+
+  /** Flips the sign bit, so that the signed order of sort keys is the unsigned order of hashes. */
+  private static long computeMinSortKey(long hash) {
+    return (hash ^ Long.MIN_VALUE) & ~RECORD_INDEX_MASK;
+  }
+}

@@ -1,0 +1,324 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.StreamReader;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One delivery loop's access to records. It tries the chunk cache, the storage's tail cache, and
+ * then the stream's {@link BlockSource}, which is its data file or a remote copy.
+ */
+final class ChunkReader {
+  /** Each read costs an index search and two wake-ups, which a fast replay cannot hide. */
+  private static final int MAX_CHUNKS_PER_READ = 4;
+
+  /** A cache for fewer reads than this might evict chunks that were read ahead before their use. */
+  private static final int MIN_CACHED_READ_COUNT = 64;
+
+  private static final int MAX_REMOTE_READ_AHEAD_CHUNKS = 64;
+
+  /** Keeps a frame from several streams, each with one further block, within the frame limit. */
+  private static final int MAX_COMBINED_BYTES = 2 << 20;
+
+  private static final long REMOTE_TIMEOUT_NANOS = 30_000_000_000L;
+
+  /**
+   * Asks for the chunk that follows {@code afterPosition}, which is below the readable position.
+   */
+  record Request(long streamId, StreamView view, IntervalSet intervals, long afterPosition) {
+    boolean isRemote() {
+      return view.remoteSource() != null && view.remoteSource().servesIntervals(intervals);
+    }
+
+    ChunkCache.Key createKey() {
+      return new ChunkCache.Key(streamId, isRemote() ? intervals : IntervalSet.ALL);
+    }
+  }
+
+  /** Chunks that hold everything that some requests ask for through a position. */
+  record Chunks(Map<Long, Chunk> chunksByStreamId, long throughPosition) {
+    Chunks limitPosition(long maxPosition) {
+      return new Chunks(chunksByStreamId, Math.min(throughPosition, maxPosition));
+    }
+  }
+
+  private final LocalBlockSource localSource;
+  private final ChunkCache cache;
+  private final DeliveryCounters counters;
+  private final EventLoop loop;
+  private final int chunkBytes;
+  private final int maxReadBytes;
+  private final ReadQueue diskReads;
+  private final ReadQueue remoteReads = new ReadQueue(/* hasCachedWork= */ () -> false);
+
+  ChunkReader(
+      StreamReader storage,
+      ChunkCache cache,
+      DeliveryCounters counters,
+      EventLoop loop,
+      int chunkBytes,
+      BooleanSupplier hasCachedWork) {
+    this.diskReads = new ReadQueue(hasCachedWork);
+    this.localSource = new LocalBlockSource(storage);
+    this.cache = cache;
+    this.counters = counters;
+    this.loop = loop;
+    this.chunkBytes = chunkBytes;
+    this.maxReadBytes =
+        Math.clamp(
+            cache.getCapacityBytes() / MIN_CACHED_READ_COUNT,
+            chunkBytes,
+            MAX_CHUNKS_PER_READ * chunkBytes);
+  }
+
+  int getChunkBytes() {
+    return chunkBytes;
+  }
+
+  /** Returns how long the oldest unfinished disk read has run. Any thread may call this. */
+  long getReadDelayNanos() {
+    return diskReads.getReadDelayNanos();
+  }
+
+  void onTick(long diskTimeoutNanos) {
+    diskReads.onTick(diskTimeoutNanos);
+    remoteReads.onTick(REMOTE_TIMEOUT_NANOS);
+    cache.removeExpiredChunks();
+  }
+
+  /**
+   * Returns an uncached chunk of the records that a flush adds, or null if they are not in memory
+   * or exceed a chunk.
+   */
+  @Nullable Chunk createTailChunk(
+      long streamId, NewBlocks newBlocks, long afterPosition, long throughPosition) {
+    if (newBlocks.matchesPositions(afterPosition, throughPosition)) {
+      return new Chunk(newBlocks.blocks(), afterPosition, throughPosition, loop);
+    }
+    BlockSource.Result result =
+        localSource.readTailCache(
+            new BlockSource.Request(
+                streamId, IntervalSet.ALL, afterPosition, throughPosition, chunkBytes));
+    return result == null || result.throughPosition() < throughPosition
+        ? null
+        : new Chunk(result.blocks(), afterPosition, throughPosition, loop);
+  }
+
+  /** Returns null unless the records are in memory. {@link #releaseChunk} must follow. */
+  @Nullable Chunk acquireChunk(Request request) {
+    ChunkCache.Key key = request.createKey();
+    Chunk chunk = cache.acquireChunk(key, request.afterPosition());
+    if (chunk != null) {
+      counters.cacheHitCount.increment();
+      return chunk;
+    }
+    BlockSource.Result result =
+        request.isRemote()
+            ? null
+            : localSource.readTailCache(createSourceRequest(request, chunkBytes));
+    if (result == null) {
+      return null;
+    }
+    counters.cacheMissCount.increment();
+    chunk = new Chunk(result.blocks(), result.afterPosition(), result.throughPosition(), loop);
+    if (result.blocks().stream().mapToInt(Block::getSizeBytes).sum() < chunkBytes) {
+      cache.addShortChunk(key, chunk);
+    } else {
+      cache.addChunk(key, chunk);
+    }
+    return chunk;
+  }
+
+  void releaseChunk(Chunk chunk) {
+    cache.updateWeight(chunk);
+    chunk.release();
+  }
+
+  /**
+   * Reads one chunk per request, and calls either {@code callback}, inline if all are in memory, or
+   * {@code onTimeout}. Each chunk that ends early or cannot be read lowers {@code endPosition}.
+   *
+   * @param requests of distinct streams, by ascending position
+   * @param creditBytes bounds how much more than a chunk is read
+   * @param callback may use the chunks only during its call
+   */
+  void readChunks(
+      List<Request> requests,
+      long endPosition,
+      long creditBytes,
+      Consumer<Chunks> callback,
+      Runnable onTimeout) {
+    Chunks cached = new Chunks(new LinkedHashMap<>(), endPosition);
+    collectChunks(
+        requests,
+        cached,
+        (_, _) -> submitRead(requests, endPosition, creditBytes, callback, onTimeout),
+        callback);
+    releaseChunks(cached);
+  }
+
+  /** Starts the read that a fast reader will soon need, unless other reads would wait for it. */
+  void readAhead(Request request, long maxPosition) {
+    ReadQueue queue = request.isRemote() ? remoteReads : diskReads;
+    if (maxReadBytes < MAX_CHUNKS_PER_READ * chunkBytes || !queue.hasFreeSlot()) {
+      return;
+    }
+    // A remote read takes as long as the delivery of dozens of chunks.
+    int chunkCount =
+        request.isRemote()
+            ? Math.clamp(
+                cache.getCapacityBytes() / chunkBytes / 32, 1, MAX_REMOTE_READ_AHEAD_CHUNKS)
+            : MAX_CHUNKS_PER_READ;
+    long position =
+        cache.findUnrequestedPosition(request.createKey(), request.afterPosition(), chunkCount);
+    if (position < Math.min(maxPosition, request.view().readablePosition())) {
+      Request next = new Request(request.streamId(), request.view(), request.intervals(), position);
+      queue.submitRead(
+          request.streamId(),
+          position,
+          read ->
+              readSource(
+                  next,
+                  maxReadBytes,
+                  chunk -> {
+                    queue.finishRead(read, () -> {});
+                    if (chunk != null) {
+                      chunk.release();
+                    }
+                  }),
+          () -> {});
+    }
+  }
+
+  private void submitRead(
+      List<Request> requests,
+      long endPosition,
+      long creditBytes,
+      Consumer<Chunks> callback,
+      Runnable onTimeout) {
+    ReadQueue queue = requests.stream().anyMatch(Request::isRemote) ? remoteReads : diskReads;
+    int maxBytes = Math.clamp(creditBytes, chunkBytes, maxReadBytes);
+    queue.submitRead(
+        requests.getFirst().streamId(),
+        requests.getFirst().afterPosition(),
+        read ->
+            loop.execute(
+                () ->
+                    collectChunks(
+                        requests,
+                        new Chunks(new LinkedHashMap<>(), endPosition),
+                        (request, onChunk) -> readSource(request, maxBytes, onChunk),
+                        chunks -> {
+                          queue.finishRead(read, () -> callback.accept(chunks));
+                          releaseChunks(chunks);
+                        })),
+        onTimeout);
+  }
+
+  private void releaseChunks(Chunks chunks) {
+    chunks.chunksByStreamId().values().forEach(this::releaseChunk);
+  }
+
+  /** Adds the chunks to {@code result}. {@code onMiss} gets a request and the way to continue. */
+  private void collectChunks(
+      List<Request> requests,
+      Chunks result,
+      BiConsumer<Request, Consumer<@Nullable Chunk>> onMiss,
+      Consumer<Chunks> callback) {
+    long nextPosition = requests.isEmpty() ? Long.MAX_VALUE : requests.getFirst().afterPosition();
+    int totalBytes =
+        result.chunksByStreamId().values().stream()
+            .mapToInt(chunk -> chunk.getSlices().getSizeBytes())
+            .sum();
+    if (nextPosition >= result.throughPosition() || totalBytes >= MAX_COMBINED_BYTES) {
+      callback.accept(result.limitPosition(nextPosition));
+      return;
+    }
+    Request request = requests.getFirst();
+    Consumer<@Nullable Chunk> onChunk =
+        chunk -> {
+          long lastPosition = request.afterPosition();
+          if (chunk != null) {
+            result.chunksByStreamId().put(request.streamId(), chunk);
+            lastPosition = chunk.getThroughPosition();
+          }
+          boolean endsEarly = lastPosition < request.view().readablePosition();
+          collectChunks(
+              requests.subList(1, requests.size()),
+              endsEarly ? result.limitPosition(lastPosition) : result,
+              onMiss,
+              callback);
+        };
+    Chunk cachedChunk = acquireChunk(request);
+    if (cachedChunk == null) {
+      onMiss.accept(request, onChunk);
+    } else {
+      onChunk.accept(cachedChunk);
+    }
+  }
+
+  /** The callback runs in a later task, with a chunk that it must release, or with null. */
+  private void readSource(Request request, int maxBytes, Consumer<@Nullable Chunk> callback) {
+    ChunkCache.Key key = request.createKey();
+    long position = request.afterPosition();
+    if (cache.joinRead(key, position, chunk -> loop.execute(() -> callback.accept(chunk)))) {
+      (request.isRemote() ? remoteReads : diskReads).countMiss();
+      BlockSource source =
+          request.isRemote() ? Objects.requireNonNull(request.view().remoteSource()) : localSource;
+      source.readBlocks(
+          createSourceRequest(request, maxBytes),
+          result -> createChunks(result, position),
+          loop,
+          chunks -> {
+            counters.cacheMissCount.add(chunks.size());
+            cache.finishRead(key, position, chunks);
+          });
+    }
+  }
+
+  /** The request ignores the subscriber's own end, so that its chunks serve all subscribers. */
+  private BlockSource.Request createSourceRequest(Request request, int maxBytes) {
+    ChunkCache.Key key = request.createKey();
+    long throughPosition =
+        Math.min(request.view().readablePosition(), cache.findGapEnd(key, request.afterPosition()));
+    return new BlockSource.Request(
+        request.streamId(), key.intervals(), request.afterPosition(), throughPosition, maxBytes);
+  }
+
+  /** Runs on the source's thread, so that a replay delays no live subscriber of this loop. */
+  private List<Chunk> createChunks(BlockSource.Result result, long requestedPosition) {
+    List<Chunk> chunks = new ArrayList<>();
+    if (result.throughPosition() <= requestedPosition) {
+      return chunks;
+    }
+    List<Block> blocks = result.blocks();
+    long afterPosition = result.afterPosition();
+    int startIndex = 0;
+    int sizeBytes = 0;
+    for (int i = 0; i < blocks.size() - 1; i++) {
+      sizeBytes += blocks.get(i).getSizeBytes();
+      long position = blocks.get(i).getLastPosition();
+      if (sizeBytes >= chunkBytes
+          && position > requestedPosition
+          && position < result.throughPosition()) {
+        chunks.add(new Chunk(blocks.subList(startIndex, i + 1), afterPosition, position, loop));
+        afterPosition = position;
+        startIndex = i + 1;
+        sizeBytes = 0;
+      }
+    }
+    List<Block> lastBlocks = blocks.subList(startIndex, blocks.size());
+    chunks.add(new Chunk(lastBlocks, afterPosition, result.throughPosition(), loop));
+    return chunks;
+  }
+}

@@ -1,0 +1,252 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.broker.dataplane.common.ClientHeartbeat;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Filter;
+import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.protocol.proto.Subscribe;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The broker's end of one consumer's connection: its requests and its flow control. */
+final class ConsumeConnection implements ConnectionHandler {
+  /** Bounds the broker memory of a consumer that grants credit but does not read. */
+  private static final long MAX_QUEUED_BYTES = 512 << 10;
+
+  private static final int MAX_RECENT_STREAM_COUNT = 8;
+
+  /** Covers a {@link Subscription} of one interval, and its entries in the maps. */
+  private static final int HEAP_BYTES_PER_STEP = 256;
+
+  /** A consumer that gets deliveries must also learn that its requests do not arrive. */
+  private static final long MAX_RECEIPT_INTERVAL_NANOS = 1_500_000_000;
+
+  private final DeliveryWorker worker;
+  private final ConsumeSocket socket;
+  private final Connection connection;
+  private final boolean acceptsCompression;
+  private final ClientHeartbeat heartbeat;
+  private final Set<Subscription> subscriptionsAwaitingCredit = new LinkedHashSet<>();
+  private final IntervalMap<Long> subscriptionNumbers = new IntervalMap<>();
+
+  /** The consumer may read these, and they belong to its topic. The last subscribed one is last. */
+  private final LinkedHashSet<Long> recentStreamIds = new LinkedHashSet<>();
+
+  private long subscriptionCount;
+  private long requestCount;
+  private long nanosSinceReceipt;
+  private long creditBytes;
+  private long quotaPauseNanos;
+  private long lastTaskNumber;
+  private HeaderFilter filter = HeaderFilter.MATCH_ALL;
+
+  /** Never reset: the token may lack the consume right for any stream that it has subscribed. */
+  private boolean positionsOnly;
+
+  ConsumeConnection(
+      DeliveryWorker worker,
+      ConsumeSocket socket,
+      Connection connection,
+      boolean acceptsCompression) {
+    this.acceptsCompression = acceptsCompression;
+    this.worker = worker;
+    this.socket = socket;
+    this.connection = connection;
+    this.heartbeat = new ClientHeartbeat(connection, this::encodeReceipt);
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    requestCount += type == FrameType.HEARTBEAT ? 0 : 1;
+    switch (type) {
+      case SUBSCRIBE ->
+          onSubscribe(
+              Messages.parseRequest(Subscribe.parser(), Subscribe.getDescriptor(), payload));
+      case CREDIT -> onCredit(Messages.parse(Credit.parser(), payload).getSizeBytes());
+      case HEARTBEAT -> {}
+      default -> throw new MalformedDataException("unexpected " + type + " from a consumer");
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    worker.removeConnection(this);
+  }
+
+  ConsumeSocket getSocket() {
+    return socket;
+  }
+
+  /** Returns whether there is credit. If not, {@code subscription} gets a turn once there is. */
+  boolean requestCredit(Subscription subscription) {
+    if (getCreditBytes() <= 0) {
+      subscriptionsAwaitingCredit.add(subscription);
+    }
+    return getCreditBytes() > 0;
+  }
+
+  void cancelTurn(Subscription subscription) {
+    subscriptionsAwaitingCredit.remove(subscription);
+    socket.removeSubscription(subscription);
+  }
+
+  /** Returns whether a tailing subscription may be sent a frame. */
+  boolean hasWindow() {
+    return getCreditBytes() > 0 && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+  }
+
+  /** Returns whether a lagging subscription may be sent a frame. */
+  boolean hasCatchUpWindow() {
+    return getCreditBytes() > 0 && !socket.isFull();
+  }
+
+  Selection createSelection(IntervalSet intervals) {
+    return new Selection(intervals, filter, positionsOnly, acceptsCompression);
+  }
+
+  boolean isPositionsOnly() {
+    return positionsOnly;
+  }
+
+  /** Returns 0 while the quota pauses the session. */
+  long getCreditBytes() {
+    return quotaPauseNanos > 0 ? 0 : creditBytes;
+  }
+
+  /** Returns the count of subscribed intervals, and of the gaps between them. */
+  int getStepCount() {
+    return subscriptionNumbers.getStepCount();
+  }
+
+  /** Returns the current views of the streams to which the consumer has recently subscribed. */
+  Map<Long, StreamView> getRecentViews() {
+    return worker.getViews(recentStreamIds);
+  }
+
+  void clearRecentStreams() {
+    recentStreamIds.clear();
+  }
+
+  /** Takes over the reference to {@code frame}. */
+  void sendDelivery(DeliveryFrame frame) {
+    creditBytes -= frame.uncompressedBytes();
+    quotaPauseNanos = connection.chargeQuota(frame.getSizeBytes());
+    if (nanosSinceReceipt < MAX_RECEIPT_INTERVAL_NANOS) {
+      heartbeat.onFrameSent();
+    }
+    lastTaskNumber = socket.sendFrame(connection, frame, lastTaskNumber);
+    frame.release();
+  }
+
+  void sendRedirect(IntervalSet intervals, Redirect.Builder redirect) {
+    subscriptionNumbers.put(intervals, null);
+    connection.send(FrameType.REDIRECT, redirect.addAllIntervals(intervals.toProto()).build());
+  }
+
+  void onTick() {
+    nanosSinceReceipt += DataPlaneConfig.TICK_NANOS;
+    if (quotaPauseNanos > 0) {
+      quotaPauseNanos -= DataPlaneConfig.TICK_NANOS;
+      resumeSubscriptions();
+    }
+    heartbeat.onTick();
+    reportStateBytes();
+  }
+
+  private byte[] encodeReceipt() {
+    nanosSinceReceipt = 0;
+    return new WireWriter(Long.BYTES).writeVarint(requestCount).toByteArray();
+  }
+
+  private void onSubscribe(Subscribe request) {
+    positionsOnly |= request.getPositionsOnly();
+    setFilter(request.getFilter());
+    Map<Long, List<HashInterval>> intervalsByPosition = new TreeMap<>();
+    for (IntervalPosition entry : request.getPositionsList()) {
+      if (entry.getPosition() < 0 || entry.getPosition() > SpanSet.MAX_VALUE) {
+        throw new MalformedDataException("invalid subscription position " + entry.getPosition());
+      }
+      intervalsByPosition
+          .computeIfAbsent(entry.getPosition(), _ -> new ArrayList<>())
+          .add(HashInterval.fromProto(entry.getInterval()));
+    }
+    recentStreamIds.addLast(request.getStreamId());
+    if (recentStreamIds.size() > MAX_RECENT_STREAM_COUNT) {
+      recentStreamIds.removeFirst();
+    }
+    intervalsByPosition.forEach(
+        (position, intervalList) -> {
+          IntervalSet intervals = IntervalSet.copyOf(intervalList);
+          intervals.forEach(this::registerInterval);
+          worker.subscribe(this, request.getStreamId(), intervals, position);
+        });
+    reportStateBytes();
+  }
+
+  /** The access check sees one request at a time, so no request may inherit another's filter. */
+  private void setFilter(Filter requested) {
+    if (requested.equals(filter.toProto())) {
+      return;
+    }
+    HeaderFilter newFilter = HeaderFilter.fromProto(requested);
+    if (subscriptionCount > 0 && !newFilter.equals(filter)) {
+      throw new MalformedDataException("the subscriptions of a session have different filters");
+    }
+    filter = newFilter;
+  }
+
+  private void reportStateBytes() {
+    connection.setStateBytes(
+        (long) subscriptionNumbers.getStepCount() * HEAP_BYTES_PER_STEP
+            + Selection.estimateHeapBytes(filter));
+  }
+
+  private void registerInterval(HashInterval interval) {
+    if (!subscriptionNumbers.getEntries(interval).isEmpty()) {
+      throw new MalformedDataException("interval " + interval + " is already subscribed");
+    }
+    // Distinct numbers keep adjacent subscriptions from counting as one step.
+    subscriptionNumbers.put(interval, ++subscriptionCount);
+    if (subscriptionNumbers.getStepCount() > Limits.MAX_SUBSCRIPTION_STEP_COUNT) {
+      throw new MalformedDataException(
+          "subscriptions cut the hash space into more than %d intervals"
+              .formatted(Limits.MAX_SUBSCRIPTION_STEP_COUNT));
+    }
+  }
+
+  private void onCredit(long sizeBytes) {
+    if (sizeBytes < 0 || sizeBytes > Limits.MAX_CREDIT_BYTES - creditBytes) {
+      throw new MalformedDataException("invalid credit of " + sizeBytes + " bytes");
+    }
+    creditBytes += sizeBytes;
+    resumeSubscriptions();
+  }
+
+  private void resumeSubscriptions() {
+    if (getCreditBytes() > 0) {
+      // None is urgent, so that they take turns at the credit.
+      subscriptionsAwaitingCredit.forEach(
+          subscription -> socket.addSubscription(subscription, /* isUrgent= */ false));
+      subscriptionsAwaitingCredit.clear();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.runtime.Connection;
+import org.jspecify.annotations.Nullable;
+
+/** The socket that some consumers share. Their lagging subscriptions take turns at it. */
+final class ConsumeSocket {
+  /** With one further frame, this bounds the backlog that a live consumer's frame queues behind. */
+  private static final long MAX_QUEUED_BYTES = 128 << 10;
+
+  private final CatchUpScheduler scheduler;
+  private final TaskMeter meter;
+  private final DeliveryCounters counters;
+  private final TwoLevelQueue<Subscription> subscriptions = new TwoLevelQueue<>();
+
+  /** Its queued bytes include those of all other sessions. */
+  private @Nullable Connection lastSession;
+
+  private long lastTaskNumber;
+
+  /** While the socket is being served or is full, it needs no turn from the scheduler. */
+  private boolean isBusy;
+
+  ConsumeSocket(CatchUpScheduler scheduler, TaskMeter meter, DeliveryCounters counters) {
+    this.scheduler = scheduler;
+    this.meter = meter;
+    this.counters = counters;
+  }
+
+  /** Returns the task number that the session passes with its next frame. */
+  long sendFrame(Connection session, DeliveryFrame frame, long sessionTaskNumber) {
+    lastSession = session;
+    session.sendShared(frame.type(), frame.header(), frame.body());
+    counters.deliveredBytes.add(frame.getSizeBytes());
+    lastTaskNumber = meter.countFrame(frame.getSizeBytes(), lastTaskNumber, sessionTaskNumber);
+    return lastTaskNumber;
+  }
+
+  void addSubscription(Subscription subscription, boolean isUrgent) {
+    subscriptions.addItem(subscription, isUrgent);
+    if (!isBusy) {
+      scheduler.addSocket(this, !subscription.isLagging);
+    }
+  }
+
+  void removeSubscription(Subscription subscription) {
+    subscriptions.removeItem(subscription);
+  }
+
+  void serveSubscriptions() {
+    isBusy = true;
+    while (!subscriptions.isEmpty() && !isFull()) {
+      Subscription subscription = subscriptions.removeNext();
+      subscription.stream.serveTurn(subscription);
+      if (!scheduler.hasTimeLeft()) {
+        break;
+      }
+    }
+    if (lastSession != null && isFull() && !subscriptions.isEmpty()) {
+      lastSession.notifyWhenDrained(MAX_QUEUED_BYTES, this::requestTurn);
+    } else {
+      requestTurn();
+    }
+  }
+
+  boolean isFull() {
+    return lastSession != null && lastSession.getQueuedBytes() > MAX_QUEUED_BYTES;
+  }
+
+  private void requestTurn() {
+    isBusy = false;
+    if (!subscriptions.isEmpty()) {
+      scheduler.addSocket(this, subscriptions.hasUrgentItem());
+    }
+  }
+}

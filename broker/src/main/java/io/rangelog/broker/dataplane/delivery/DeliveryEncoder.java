@@ -1,0 +1,208 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.protocol.CompressedDelivery;
+import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.SharedBuffer;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.agrona.collections.MutableInteger;
+
+/** Encodes the frames of one delivery loop. The caller must release each frame. */
+final class DeliveryEncoder {
+  private static final byte[] NO_BYTES = {};
+
+  /** Only a chunk with an unusually large block exceeds this. */
+  private static final int MAX_SCRATCH_BYTES = 1 << 20;
+
+  /** The records of {@code chunk} in (afterPosition, throughPosition]. */
+  record Part(Chunk chunk, long afterPosition, long throughPosition) {}
+
+  private interface SliceVisitor {
+    /** The records from {@code fromIndex} up to {@code toIndex} are adjacent in one block. */
+    void visitSlice(int fromIndex, int toIndex);
+  }
+
+  private final EventLoop loop;
+  private byte[] scratchArray = NO_BYTES;
+
+  DeliveryEncoder(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  /** As {@link #encodeFrame}, but the chunk keeps the frame for other subscribers. */
+  DeliveryFrame encodeSharedFrame(Selection selection, Part part) {
+    return part.chunk()
+        .acquireFrame(
+            new Chunk.FrameKey(selection, part.afterPosition(), part.throughPosition()),
+            () -> encodeFrame(selection, List.of(part), part.throughPosition()));
+  }
+
+  /** Encodes the selected records of {@code parts}, which are in position order. */
+  DeliveryFrame encodeFrame(Selection selection, List<Part> parts, long throughPosition) {
+    Map<Chunk, BitSet> recordsByChunk = new HashMap<>();
+    for (Part part : parts) {
+      recordsByChunk.computeIfAbsent(part.chunk(), chunk -> selectRecords(selection, chunk));
+    }
+    if (selection.positionsOnly()) {
+      return encodeFirstPosition(selection.intervals(), parts, recordsByChunk, throughPosition);
+    }
+    DeliveryFrame frame =
+        encodeRecords(selection.intervals(), parts, recordsByChunk, throughPosition);
+    return selection.compressed() ? compressFrame(frame) : frame;
+  }
+
+  private BitSet selectRecords(Selection selection, Chunk chunk) {
+    IntervalSet intervals = selection.intervals();
+    if (selection.positionsOnly()) {
+      intervals =
+          IntervalSet.copyOf(
+              intervals.getIntervals().stream().map(Delivery::widenToPrefix).toList());
+    }
+    BitSet records = chunk.getIndex().findRecords(intervals);
+    if (!selection.filter().matchesAll() && !records.isEmpty()) {
+      records.and(chunk.findMatches(selection.filter(), this::getScratchArray));
+    }
+    return records;
+  }
+
+  private DeliveryFrame encodeRecords(
+      IntervalSet intervals,
+      List<Part> parts,
+      Map<Chunk, BitSet> recordsByChunk,
+      long throughPosition) {
+    if (parts.size() == 1 && isWholeChunk(parts.getFirst(), recordsByChunk, throughPosition)) {
+      Chunk chunk = parts.getFirst().chunk();
+      chunk.getSlices().retain();
+      return createFrame(
+          intervals, throughPosition, chunk.getSlices(), chunk.getIndex().getRecordCount());
+    }
+    // A key slice of a block has few records, so a gathering write would cost more than this copy.
+    MutableInteger recordCount = new MutableInteger();
+    MutableInteger sizeBytes = new MutableInteger();
+    for (Part part : parts) {
+      ChunkIndex index = part.chunk().getIndex();
+      visitSlices(
+          part,
+          recordsByChunk,
+          (from, to) -> {
+            recordCount.addAndGet(to - from);
+            sizeBytes.addAndGet(
+                Delivery.computeSliceHeaderBytes(
+                        throughPosition - index.getPosition(from), to - from)
+                    + index.getEndOffset(to - 1)
+                    - index.getStartOffset(from));
+          });
+    }
+    SharedBuffer body = loop.allocateBuffer(sizeBytes.get());
+    ByteBuffer target = body.createView();
+    for (Part part : parts) {
+      ChunkIndex index = part.chunk().getIndex();
+      ByteBuffer source = part.chunk().getSlices().createView();
+      visitSlices(
+          part,
+          recordsByChunk,
+          (from, to) -> {
+            Delivery.writeSliceHeader(target, throughPosition - index.getPosition(from), to - from);
+            int offset = index.getStartOffset(from);
+            int length = index.getEndOffset(to - 1) - offset;
+            target.put(target.position(), source, offset, length);
+            target.position(target.position() + length);
+          });
+    }
+    return createFrame(intervals, throughPosition, body, recordCount.get());
+  }
+
+  private static boolean isWholeChunk(
+      Part part, Map<Chunk, BitSet> recordsByChunk, long throughPosition) {
+    Chunk chunk = part.chunk();
+    return part.afterPosition() <= chunk.getAfterPosition()
+        && part.throughPosition() == chunk.getThroughPosition()
+        && throughPosition == chunk.getThroughPosition()
+        && Objects.requireNonNull(recordsByChunk.get(chunk)).cardinality()
+            == chunk.getIndex().getRecordCount();
+  }
+
+  private static void visitSlices(
+      Part part, Map<Chunk, BitSet> recordsByChunk, SliceVisitor visitor) {
+    ChunkIndex index = part.chunk().getIndex();
+    BitSet records = Objects.requireNonNull(recordsByChunk.get(part.chunk()));
+    int endIndex = index.countRecordsThrough(part.throughPosition());
+    int from = records.nextSetBit(index.countRecordsThrough(part.afterPosition()));
+    while (from >= 0 && from < endIndex) {
+      int to = from + 1;
+      while (to < endIndex
+          && records.get(to)
+          && index.getStartOffset(to) == index.getEndOffset(to - 1)) {
+        to++;
+      }
+      visitor.visitSlice(from, to);
+      from = records.nextSetBit(to);
+    }
+  }
+
+  private DeliveryFrame encodeFirstPosition(
+      IntervalSet intervals,
+      List<Part> parts,
+      Map<Chunk, BitSet> recordsByChunk,
+      long throughPosition) {
+    for (Part part : parts) {
+      ChunkIndex index = part.chunk().getIndex();
+      int firstIndex =
+          Objects.requireNonNull(recordsByChunk.get(part.chunk()))
+              .nextSetBit(index.countRecordsThrough(part.afterPosition()));
+      if (firstIndex >= 0 && index.getPosition(firstIndex) <= part.throughPosition()) {
+        WireWriter slice =
+            Delivery.encodeEmptyRecordSlice(throughPosition - index.getPosition(firstIndex));
+        return createFrame(intervals, throughPosition, copyToBuffer(slice), 1);
+      }
+    }
+    return createFrame(intervals, throughPosition, loop.allocateBuffer(0), 0);
+  }
+
+  /** Takes over the reference to {@code frame}, and returns it if compression gains too little. */
+  private DeliveryFrame compressFrame(DeliveryFrame frame) {
+    byte[] payload = getScratchArray(frame.getSizeBytes());
+    ByteBuffer.wrap(payload).put(frame.header()).put(frame.body().createView());
+    WireWriter compressed = CompressedDelivery.compressPayload(payload, frame.getSizeBytes());
+    if (compressed == null) {
+      return frame;
+    }
+    frame.release();
+    return new DeliveryFrame(
+        FrameType.COMPRESSED_DELIVERY,
+        NO_BYTES,
+        copyToBuffer(compressed),
+        frame.recordCount(),
+        frame.uncompressedBytes());
+  }
+
+  private static DeliveryFrame createFrame(
+      IntervalSet intervals, long throughPosition, SharedBuffer slices, int recordCount) {
+    return new DeliveryFrame(
+        Delivery.encodeHeader(intervals, throughPosition, recordCount), slices, recordCount);
+  }
+
+  private SharedBuffer copyToBuffer(WireWriter writer) {
+    SharedBuffer buffer = loop.allocateBuffer(writer.getSize());
+    buffer.createView().put(writer.getArray(), 0, writer.getSize());
+    return buffer;
+  }
+
+  private byte[] getScratchArray(int minLength) {
+    if (minLength > MAX_SCRATCH_BYTES) {
+      return new byte[minLength];
+    }
+    if (scratchArray.length < minLength) {
+      scratchArray = new byte[Math.min(2 * minLength, MAX_SCRATCH_BYTES)];
+    }
+    return scratchArray;
+  }
+}

@@ -1,0 +1,221 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.FlushPolicy;
+import io.rangelog.runtime.Network;
+import io.rangelog.storage.StreamReader;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
+ * flushes at once, and a flush that wrote to many connections is followed by a pause in which
+ * commits accumulate. The {@link FlushPolicy} sets the pause, above a minimum that bounds the CPU
+ * time of the writes.
+ */
+final class DeliveryWorker {
+  /** About three times the cost of one socket write, which caps their share of the loop. */
+  private static final long FLUSH_DELAY_NANOS_PER_CONNECTION = 50_000;
+
+  /** About four times the cost of delivering one byte (journal/fan-out.md). */
+  private static final long FLUSH_DELAY_NANOS_PER_BYTE = 2;
+
+  /** Blocks pace this many writes well enough, and a second pause would only add latency. */
+  private static final int UNPACED_WRITE_COUNT = 8;
+
+  private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
+
+  /** Fewer, larger frames for tailing subscribers leave more of the loop to lagging ones. */
+  private static final int BACKLOG_FLUSH_DELAY_FACTOR = 4;
+
+  private final DataPlaneConfig config;
+  private final FlushPolicy flushPolicy;
+  private final EventLoop loop;
+  private final ViewFeed viewFeed;
+  private final ChunkReader reader;
+  private final DeliveryEncoder encoder;
+  private final TaskMeter meter;
+  private final CatchUpScheduler catchUpScheduler;
+  private final DeliveryCounters counters;
+  private final Set<ConsumeConnection> connections = new LinkedHashSet<>();
+  private final Map<Long, StreamSubscribers> subscribersByStreamId = new LinkedHashMap<>();
+  private final Queue<StreamSubscribers> waitingStreams = new ArrayDeque<>();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private final SaturationMonitor saturation;
+  private volatile boolean mayRedirect;
+  private volatile long subscribedIntervalCount;
+  private boolean ticking;
+  private boolean applyingUpdates;
+
+  DeliveryWorker(
+      DataPlaneConfig config,
+      FlushPolicy flushPolicy,
+      EventLoop loop,
+      StreamReader storage,
+      ChunkCache cache,
+      DeliveryCounters counters,
+      EventLoop dataLoop,
+      PublishedViews views) {
+    this.config = config;
+    this.flushPolicy = flushPolicy;
+    this.loop = loop;
+    this.viewFeed = new ViewFeed(dataLoop, views, this::requestFlush);
+    this.counters = counters;
+    this.saturation = new SaturationMonitor(loop.getUsage());
+    this.encoder = new DeliveryEncoder(loop);
+    this.meter = new TaskMeter(loop);
+    this.catchUpScheduler = new CatchUpScheduler(loop, meter);
+    this.reader =
+        new ChunkReader(
+            storage, cache, counters, loop, config.maxReadBytes(), catchUpScheduler::hasBacklog);
+  }
+
+  Network.Admission admit(boolean acceptsCompression) {
+    ConsumeSocket socket = new ConsumeSocket(catchUpScheduler, meter, counters);
+    return new Network.Accept(
+        loop,
+        connection -> {
+          ConsumeConnection consumer =
+              new ConsumeConnection(this, socket, connection, acceptsCompression);
+          connections.add(consumer);
+          if (!ticking) {
+            ticking = true;
+            loop.scheduleRepeating(DataPlaneConfig.TICK_NANOS, this::onTick);
+            loop.scheduleRepeating(SaturationMonitor.SAMPLE_INTERVAL_NANOS, this::sampleLoad);
+          }
+          return consumer;
+        });
+  }
+
+  long getReadDelayNanos() {
+    return reader.getReadDelayNanos();
+  }
+
+  SaturationMonitor getSaturation() {
+    return saturation;
+  }
+
+  /** Any thread may call this. */
+  long getSubscribedIntervalCount() {
+    return subscribedIntervalCount;
+  }
+
+  /** Any thread may call this. */
+  void setMayRedirect(boolean value) {
+    mayRedirect = value;
+  }
+
+  void subscribe(ConsumeConnection consumer, long streamId, IntervalSet intervals, long position) {
+    StreamSubscribers subscribers =
+        subscribersByStreamId.computeIfAbsent(streamId, this::createSubscribers);
+    subscribers.add(new Subscription(subscribers, consumer, intervals, position));
+  }
+
+  /** Leaves out the streams whose views this loop no longer receives. */
+  Map<Long, StreamView> getViews(Set<Long> streamIds) {
+    Map<Long, StreamView> views = new LinkedHashMap<>();
+    for (long streamId : streamIds) {
+      StreamSubscribers subscribers = subscribersByStreamId.get(streamId);
+      if (subscribers != null) {
+        views.put(streamId, subscribers.useLatestView());
+      }
+    }
+    return views;
+  }
+
+  void removeConnection(ConsumeConnection consumer) {
+    connections.remove(consumer);
+    subscribersByStreamId.values().forEach(subscribers -> subscribers.remove(consumer));
+  }
+
+  private StreamSubscribers createSubscribers(long streamId) {
+    StreamSubscribers subscribers =
+        new StreamSubscribers(streamId, reader, encoder, meter, this::enqueueStream);
+    viewFeed.addSubscribers(subscribers);
+    return subscribers;
+  }
+
+  private void enqueueStream(StreamSubscribers subscribers) {
+    waitingStreams.add(subscribers);
+    if (!applyingUpdates) {
+      requestFlush();
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushScheduled.get() && flushScheduled.compareAndSet(false, true)) {
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled.set(false);
+    meter.startTask();
+    applyingUpdates = true;
+    viewFeed.applyUpdates(loop);
+    applyingUpdates = false;
+    // A stream that asks again waits for the next flush.
+    int streamCount = waitingStreams.size();
+    for (int count = streamCount; count > 0; count--) {
+      if (meter.estimateDurationNanos() >= StreamSubscribers.MAX_FLUSH_NANOS) {
+        // Unlike a queued task, a timer runs only after the sockets of this pass are written.
+        scheduleFlush(0);
+        return;
+      }
+      waitingStreams.remove().serve();
+    }
+    // Blocks pace one frame per stream. Each further one costs its client as much as a write.
+    int writeCount = Math.max(meter.getSocketCount(), meter.getSessionCount() - streamCount);
+    // A pause for its bytes would only slow a lone consumer.
+    long writtenBytes = meter.getSocketCount() > 1 ? meter.getSentBytes() : 0;
+    long minDelayNanos =
+        Math.min(
+            writeCount * FLUSH_DELAY_NANOS_PER_CONNECTION
+                + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
+            config.maxFlushDelayNanos());
+    if (catchUpScheduler.hasBacklog()) {
+      minDelayNanos *= BACKLOG_FLUSH_DELAY_FACTOR;
+    }
+    int pacedWriteCount = Math.max(0, meter.getSocketCount() - UNPACED_WRITE_COUNT);
+    long delayNanos = Math.max(minDelayNanos, flushPolicy.getIntervalNanos(pacedWriteCount));
+    if (delayNanos >= MIN_FLUSH_DELAY_NANOS) {
+      scheduleFlush(delayNanos);
+    }
+  }
+
+  private void scheduleFlush(long delayNanos) {
+    if (flushScheduled.compareAndSet(false, true)) {
+      loop.schedule(delayNanos, this::flush);
+    }
+  }
+
+  private void sampleLoad() {
+    subscribedIntervalCount = connections.stream().mapToLong(ConsumeConnection::getStepCount).sum();
+    saturation.addSample(
+        loop.getUsage(),
+        subscribersByStreamId.values().stream()
+            .flatMap(StreamSubscribers::streamLaggingSubscriptions)
+            .toList(),
+        mayRedirect);
+  }
+
+  private void onTick() {
+    reader.onTick(config.holdTimeoutNanos());
+    for (StreamSubscribers subscribers : List.copyOf(subscribersByStreamId.values())) {
+      subscribers.onTick(config.holdTimeoutNanos());
+      if (subscribers.isUnused()) {
+        subscribersByStreamId.remove(subscribers.getStreamId());
+        viewFeed.removeSubscribers(subscribers.getStreamId());
+      }
+    }
+    connections.forEach(ConsumeConnection::onTick);
+  }
+}

@@ -1,0 +1,44 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.protocol.Block;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Consecutive blocks that were committed since a stream's last flush. They are still on the heap,
+ * so a caught-up subscriber needs no copy of them from the tail cache.
+ */
+record NewBlocks(List<Block> blocks, long sizeBytes) {
+  static final NewBlocks NONE = new NewBlocks(List.of(), 0);
+
+  static NewBlocks createFrom(List<Block> blocks) {
+    long sizeBytes = 0;
+    for (Block block : blocks) {
+      sizeBytes += block.getSizeBytes();
+    }
+    return new NewBlocks(blocks, sizeBytes);
+  }
+
+  /** Returns {@code later}, preceded by these blocks if they adjoin it within {@code maxBytes}. */
+  NewBlocks appendBlocks(NewBlocks later, long maxBytes) {
+    if (sizeBytes + later.sizeBytes > maxBytes) {
+      return NONE;
+    }
+    if (blocks.isEmpty()
+        || later.blocks.isEmpty()
+        || blocks.getLast().getLastPosition() != later.blocks.getFirst().getPreviousPosition()) {
+      return later;
+    }
+    List<Block> joined = new ArrayList<>(blocks.size() + later.blocks.size());
+    joined.addAll(blocks);
+    joined.addAll(later.blocks);
+    return new NewBlocks(joined, sizeBytes + later.sizeBytes);
+  }
+
+  /** Returns whether these are exactly the blocks in (afterPosition, throughPosition]. */
+  boolean matchesPositions(long afterPosition, long throughPosition) {
+    return !blocks.isEmpty()
+        && blocks.getFirst().getPreviousPosition() == afterPosition
+        && blocks.getLast().getLastPosition() == throughPosition;
+  }
+}

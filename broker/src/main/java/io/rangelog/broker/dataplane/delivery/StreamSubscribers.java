@@ -1,0 +1,428 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.Redirect;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the subscriptions of one delivery loop to one stream. A flush sends the new records to the
+ * <i>tailing</i> subscriptions, which have all earlier ones. Every other subscription queues at its
+ * socket, and gets one chunk per turn until it is tailing.
+ */
+final class StreamSubscribers {
+  /** Tailing subscriptions that a flush has not reached after this time take a turn instead. */
+  static final long MAX_FLUSH_NANOS = 25_000_000;
+
+  /** Keeps the view of a stream without subscriptions for {@link HandoffChains}. */
+  private static final long UNUSED_TIMEOUT_NANOS = 1_000_000_000;
+
+  private record MergeKey(ConsumeConnection consumer, long position) {}
+
+  private final long streamId;
+  private final ChunkReader reader;
+  private final DeliveryEncoder encoder;
+  private final TaskMeter meter;
+  private final Consumer<StreamSubscribers> serviceQueue;
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private StreamView view = StreamView.UNKNOWN;
+  private StreamView latestView = StreamView.UNKNOWN;
+  private NewBlocks newBlocks = NewBlocks.NONE;
+  private boolean serviceRequested;
+  private boolean mergeRequested;
+  private long unusedNanos;
+
+  StreamSubscribers(
+      long streamId,
+      ChunkReader reader,
+      DeliveryEncoder encoder,
+      TaskMeter meter,
+      Consumer<StreamSubscribers> serviceQueue) {
+    this.streamId = streamId;
+    this.reader = reader;
+    this.encoder = encoder;
+    this.meter = meter;
+    this.serviceQueue = serviceQueue;
+  }
+
+  long getStreamId() {
+    return streamId;
+  }
+
+  boolean isUnused() {
+    return unusedNanos >= UNUSED_TIMEOUT_NANOS;
+  }
+
+  StreamView useLatestView() {
+    unusedNanos = 0;
+    return latestView;
+  }
+
+  void add(Subscription subscription) {
+    subscriptions.add(subscription);
+    mergeRequested = true;
+    requestService();
+  }
+
+  void remove(ConsumeConnection consumer) {
+    for (Subscription subscription : subscriptions) {
+      if (subscription.consumer.equals(consumer)) {
+        subscription.markRemoved();
+      }
+    }
+  }
+
+  void requestService() {
+    if (!serviceRequested) {
+      serviceRequested = true;
+      serviceQueue.accept(this);
+    }
+  }
+
+  /** The view takes effect in the next {@link #serve}. */
+  void setView(StreamView newView, NewBlocks addedBlocks) {
+    newBlocks = newBlocks.appendBlocks(addedBlocks, reader.getChunkBytes());
+    latestView = newView;
+    requestService();
+  }
+
+  /** Applies the latest view, and sends each tailing subscription at most one frame of records. */
+  void serve() {
+    boolean becameComplete = latestView.complete() != view.complete();
+    long tailPosition = view.readablePosition();
+    view = latestView;
+    serviceRequested = false;
+    List<Subscription> tailingSubscriptions = new ArrayList<>();
+    // An ownership check may append subscriptions.
+    for (int i = 0; i < subscriptions.size(); i++) {
+      Subscription subscription = subscriptions.get(i);
+      if (becameComplete) {
+        subscription.checkedOwnership = null;
+      }
+      if (!subscription.isIdle() || !prepareRead(subscription, /* hasTurn= */ false)) {
+        continue;
+      }
+      if (subscription.position >= tailPosition) {
+        tailingSubscriptions.add(subscription);
+      } else {
+        subscription.requestTurn();
+      }
+    }
+    if (!tailingSubscriptions.isEmpty()) {
+      serveTail(tailingSubscriptions, tailPosition);
+    }
+    newBlocks = NewBlocks.NONE;
+    if (mergeRequested) {
+      mergeSubscriptions();
+    }
+  }
+
+  /** Sends a queued subscription its next chunk, or starts to read that. */
+  void serveTurn(Subscription subscription) {
+    if (!subscription.consumer.requestCredit(subscription)) {
+      return;
+    }
+    subscription.isQueued = false;
+    if (!prepareRead(subscription, /* hasTurn= */ true)) {
+      return;
+    }
+    Chunk chunk = reader.acquireChunk(createRequest(subscription));
+    if (chunk == null) {
+      readChunk(subscription);
+    } else {
+      sendChunk(subscription, chunk, /* isTail= */ false);
+      reader.releaseChunk(chunk);
+    }
+  }
+
+  Stream<Subscription> streamLaggingSubscriptions() {
+    return subscriptions.stream()
+        .filter(subscription -> !subscription.removed && subscription.isBehind());
+  }
+
+  void redirectSaturated(Subscription subscription) {
+    if (subscription.hasUnsentAdvance) {
+      sendAdvance(subscription);
+    }
+    subscription.markRemoved();
+    subscription.consumer.sendRedirect(
+        subscription.intervals, Redirect.newBuilder().setStreamId(streamId).setSaturated(true));
+  }
+
+  /** Sends postponed advances, and redirects what this replica has been unable to serve. */
+  void onTick(long holdTimeoutNanos) {
+    unusedNanos = subscriptions.isEmpty() ? unusedNanos + DataPlaneConfig.TICK_NANOS : 0;
+    for (Subscription subscription : subscriptions) {
+      if (subscription.removed) {
+        continue;
+      }
+      if (subscription.hasUnsentAdvance && subscription.consumer.hasWindow()) {
+        sendAdvance(subscription);
+      }
+      if (subscription.reading) {
+        continue;
+      }
+      boolean held =
+          subscription.checkedOwnership != null
+              && (!subscription.isOwned()
+                  || (!view.advancing() && getMaxPosition(subscription) <= subscription.position));
+      subscription.heldNanos = held ? subscription.heldNanos + DataPlaneConfig.TICK_NANOS : 0;
+      if (subscription.heldNanos >= holdTimeoutNanos) {
+        redirectUnavailable(subscription);
+      }
+    }
+    mergeSubscriptions();
+  }
+
+  /** Advances the subscription as far as needs no records. Returns whether it then needs some. */
+  private boolean prepareRead(Subscription subscription, boolean hasTurn) {
+    if (!view.ownership().equals(subscription.checkedOwnership)) {
+      checkOwnership(subscription, hasTurn);
+    }
+    if (!subscription.isIdle()) {
+      return false;
+    }
+    long maxPosition = getMaxPosition(subscription);
+    if (maxPosition <= subscription.position) {
+      subscription.isLagging = false;
+      return false;
+    }
+    if (subscription.position < view.readablePosition()) {
+      return true;
+    }
+    subscription.hasUnsentAdvance = true;
+    advanceSubscription(subscription, maxPosition);
+    return false;
+  }
+
+  private void serveTail(List<Subscription> tailingSubscriptions, long tailPosition) {
+    long deadlineNanos = meter.estimateDurationNanos() + MAX_FLUSH_NANOS;
+    Chunk chunk =
+        reader.createTailChunk(streamId, newBlocks, tailPosition, view.readablePosition());
+    if (chunk == null) {
+      tailingSubscriptions.forEach(Subscription::requestTurn);
+      return;
+    }
+    for (Subscription subscription : tailingSubscriptions) {
+      if (subscription.consumer.hasWindow() && meter.estimateDurationNanos() < deadlineNanos) {
+        sendChunk(subscription, chunk, /* isTail= */ true);
+      } else {
+        subscription.requestTurn();
+      }
+    }
+    chunk.release();
+  }
+
+  private void readChunk(Subscription subscription) {
+    // Waiting for a turn again would never end if the cache keeps evicting the chunk meanwhile.
+    boolean sendsAtOnce = subscription.lastReadPosition == subscription.position;
+    subscription.lastReadPosition = subscription.position;
+    subscription.reading = true;
+    Consumer<@Nullable Chunk> callback =
+        chunk -> {
+          subscription.reading = false;
+          if (subscription.removed) {
+            return;
+          }
+          if (chunk == null) {
+            redirectUnavailable(subscription);
+          } else if (!sendsAtOnce && !subscription.consumer.hasCatchUpWindow()) {
+            subscription.requestTurn();
+          } else if (prepareRead(subscription, /* hasTurn= */ false)) {
+            sendChunk(subscription, chunk, /* isTail= */ false);
+          }
+        };
+    reader.readChunks(
+        List.of(createRequest(subscription)),
+        getMaxPosition(subscription),
+        subscription.consumer.getCreditBytes(),
+        chunks -> callback.accept(chunks.chunksByStreamId().get(streamId)),
+        () -> callback.accept(null));
+  }
+
+  private ChunkReader.Request createRequest(Subscription subscription) {
+    return new ChunkReader.Request(streamId, view, subscription.intervals, subscription.position);
+  }
+
+  private long getMaxPosition(Subscription subscription) {
+    return view.limitPosition(subscription.ownedThroughPosition);
+  }
+
+  private void sendChunk(Subscription subscription, Chunk chunk, boolean isTail) {
+    long maxPosition = getMaxPosition(subscription);
+    long readablePosition = Math.min(maxPosition, view.readablePosition());
+    DeliveryEncoder.Part part =
+        new DeliveryEncoder.Part(
+            chunk, subscription.position, Math.min(readablePosition, chunk.getThroughPosition()));
+    subscription.isLagging = part.throughPosition() < readablePosition;
+    long throughPosition = subscription.isLagging ? part.throughPosition() : maxPosition;
+    Selection selection = subscription.createSelection();
+    // Only compression costs enough to spend the cache's memory on a frame.
+    DeliveryFrame frame =
+        (isTail || selection.compressed()) && throughPosition == part.throughPosition()
+            ? encoder.encodeSharedFrame(selection, part)
+            : encoder.encodeFrame(selection, List.of(part), throughPosition);
+    subscription.hasUnsentAdvance = frame.recordCount() == 0;
+    if (frame.recordCount() > 0) {
+      subscription.consumer.sendDelivery(frame);
+    } else {
+      frame.release();
+    }
+    advanceSubscription(subscription, throughPosition);
+    if (subscription.isLagging
+        && !selection.positionsOnly()
+        && subscription.consumer.getCreditBytes() > 0) {
+      reader.readAhead(createRequest(subscription), maxPosition);
+    }
+  }
+
+  private void advanceSubscription(Subscription subscription, long position) {
+    subscription.position = position;
+    if (!subscription.isOwned()) {
+      checkOwnership(subscription, /* hasTurn= */ false);
+    }
+    if (subscription.isIdle() && getMaxPosition(subscription) > position) {
+      subscription.requestTurn();
+    }
+  }
+
+  /** Narrows the subscription to its owned intervals, or to its awaited ones if none is owned. */
+  private void checkOwnership(Subscription subscription, boolean hasTurn) {
+    OwnershipCheck check = new OwnershipCheck(subscription, view);
+    // A reader of positions needs only the first frame.
+    if (!check.redirected.isEmpty()
+        && !subscription.consumer.isPositionsOnly()
+        && tryFollowHandoffs(subscription, check, hasTurn)) {
+      return;
+    }
+    subscription.followedHandoffs = false;
+    if (subscription.hasUnsentAdvance && !(check.redirected.isEmpty() && check.awaited.isEmpty())) {
+      sendAdvance(subscription);
+    }
+    check.redirected.forEach(
+        (redirect, intervals) ->
+            subscription.consumer.sendRedirect(
+                IntervalSet.copyOf(intervals), redirect.toBuilder().setStreamId(streamId)));
+    subscription.checkedOwnership = view.ownership();
+    if (check.owned.isEmpty()) {
+      subscription.intervals = IntervalSet.copyOf(check.awaited);
+      subscription.ownedThroughPosition = 0;
+      subscription.removed = check.awaited.isEmpty();
+      return;
+    }
+    subscription.intervals = IntervalSet.copyOf(check.owned);
+    subscription.ownedThroughPosition = check.ownedThroughPosition;
+    mergeRequested = true;
+    if (!check.awaited.isEmpty()) {
+      IntervalSet awaited = IntervalSet.copyOf(check.awaited);
+      add(new Subscription(this, subscription.consumer, awaited, subscription.position));
+    }
+  }
+
+  /** Returns false unless an interval that would be redirected has been handed off again since. */
+  private boolean tryFollowHandoffs(
+      Subscription subscription, OwnershipCheck check, boolean hasTurn) {
+    Map<Long, StreamView> views = subscription.consumer.getRecentViews();
+    if (check.redirected.values().stream()
+        .noneMatch(
+            intervals -> HandoffChains.hasHandoff(intervals, subscription.position, views))) {
+      return false;
+    }
+    subscription.checkedOwnership = null;
+    subscription.ownedThroughPosition = 0;
+    if (!hasTurn) {
+      subscription.requestTurn();
+      return true;
+    }
+    HandoffChains chains =
+        HandoffChains.followIntervals(subscription.intervals, subscription.position, views);
+    IntervalSet otherIntervals = subscription.intervals.subtract(chains.getIntervals());
+    if (!otherIntervals.isEmpty()) {
+      Subscription other =
+          new Subscription(this, subscription.consumer, otherIntervals, subscription.position);
+      other.hasUnsentAdvance = subscription.hasUnsentAdvance;
+      other.followedHandoffs = subscription.followedHandoffs;
+      add(other);
+      subscription.intervals = chains.getIntervals();
+    }
+    subscription.reading = true;
+    reader.readChunks(
+        chains.listRequests(),
+        chains.getEndPosition(),
+        subscription.consumer.getCreditBytes(),
+        chunks -> deliverChains(subscription, chains, chunks),
+        () ->
+            deliverChains(
+                subscription, chains, new ChunkReader.Chunks(Map.of(), subscription.position)));
+    return true;
+  }
+
+  private void deliverChains(
+      Subscription subscription, HandoffChains chains, ChunkReader.Chunks chunks) {
+    subscription.reading = false;
+    if (subscription.removed) {
+      return;
+    }
+    if (chunks.throughPosition() == subscription.position) {
+      // A block is unreadable. After a redirect, the consumer can try that stream's other replicas.
+      subscription.consumer.clearRecentStreams();
+    } else {
+      subscription.position = chunks.throughPosition();
+      subscription.followedHandoffs = true;
+      subscription.hasUnsentAdvance = false;
+      subscription.isLagging = true;
+      chains
+          .encodeFrames(encoder, subscription.createSelection(), chunks)
+          .forEach(subscription.consumer::sendDelivery);
+    }
+    subscription.requestTurn();
+  }
+
+  private void sendAdvance(Subscription subscription) {
+    subscription.hasUnsentAdvance = false;
+    subscription.consumer.sendDelivery(
+        encoder.encodeFrame(subscription.createSelection(), List.of(), subscription.position));
+  }
+
+  private void redirectUnavailable(Subscription subscription) {
+    subscription.markRemoved();
+    subscription.consumer.sendRedirect(
+        subscription.intervals, Redirect.newBuilder().setStreamId(streamId));
+  }
+
+  /** Joins a consumer's subscriptions that have met, so that it gets one frame per flush. */
+  private void mergeSubscriptions() {
+    mergeRequested = false;
+    Map<MergeKey, Subscription> targets = new HashMap<>();
+    Map<Subscription, List<HashInterval>> mergedIntervals = new LinkedHashMap<>();
+    for (Subscription subscription : subscriptions) {
+      if (subscription.removed || subscription.reading || !subscription.isOwned()) {
+        continue;
+      }
+      Subscription target =
+          targets.putIfAbsent(
+              new MergeKey(subscription.consumer, subscription.position), subscription);
+      if (target != null) {
+        mergedIntervals
+            .computeIfAbsent(target, _ -> new ArrayList<>(target.intervals.getIntervals()))
+            .addAll(subscription.intervals.getIntervals());
+        target.hasUnsentAdvance |= subscription.hasUnsentAdvance;
+        target.checkedOwnership = null;
+        subscription.markRemoved();
+        requestService();
+      }
+    }
+    // One union per target: a union per subscription takes quadratic time.
+    mergedIntervals.forEach(
+        (target, intervals) -> target.intervals = IntervalSet.copyOf(intervals));
+    subscriptions.removeIf(subscription -> subscription.removed);
+  }
+}

@@ -1,0 +1,81 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import io.rangelog.protocol.IntervalSet;
+import org.jspecify.annotations.Nullable;
+
+/** The intervals that one consumer reads from one stream at one position. */
+final class Subscription {
+  final StreamSubscribers stream;
+  final ConsumeConnection consumer;
+  IntervalSet intervals;
+
+  /** Every record of the intervals through this position has been sent. */
+  long position;
+
+  /** The position has advanced over other keys' records, and the consumer was not told yet. */
+  boolean hasUnsentAdvance;
+
+  /** The ownership from which ownedThroughPosition was derived; null forces a new check. */
+  @Nullable Ownership checkedOwnership;
+
+  /** The stream owns all the intervals from position through this position. */
+  long ownedThroughPosition;
+
+  /** A read is in flight, until whose end the intervals and the position must not change. */
+  boolean reading;
+
+  /** The position was reached along {@link HandoffChains}, so other streams may own intervals. */
+  boolean followedHandoffs;
+
+  /** How long the replica has been unable to advance the subscription. */
+  long heldNanos;
+
+  /** It waits for credit or for its turn at the socket, and flushes skip it. */
+  boolean isQueued;
+
+  /** Its latest turn did not reach the readable position. */
+  boolean isLagging;
+
+  /** The position after which the latest read for it began. */
+  long lastReadPosition = -1;
+
+  boolean removed;
+
+  Subscription(
+      StreamSubscribers stream, ConsumeConnection consumer, IntervalSet intervals, long position) {
+    this.stream = stream;
+    this.consumer = consumer;
+    this.intervals = intervals;
+    this.position = position;
+  }
+
+  Selection createSelection() {
+    return consumer.createSelection(intervals);
+  }
+
+  /** Includes a subscription whose consumer has stopped reading at the tail. */
+  boolean isBehind() {
+    return isLagging || reading || (isQueued && consumer.getCreditBytes() <= 0);
+  }
+
+  boolean isIdle() {
+    return !removed && !reading && !isQueued;
+  }
+
+  /** One turn may be all that a live consumer needs, so it bypasses the lagging subscriptions. */
+  void requestTurn() {
+    isQueued = true;
+    consumer.getSocket().addSubscription(this, /* isUrgent= */ !isLagging);
+  }
+
+  void markRemoved() {
+    removed = true;
+    if (isQueued) {
+      consumer.cancelTurn(this);
+    }
+  }
+
+  boolean isOwned() {
+    return position < ownedThroughPosition;
+  }
+}

@@ -1,0 +1,198 @@
+package io.rangelog.broker.dataplane.forwarding;
+
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.FlushPolicy;
+import io.rangelog.runtime.Network;
+import io.rangelog.runtime.channel.Link;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A broker's forwarding links, to clients and to other brokers. It runs on the data loop. */
+public final class ForwardingService {
+  /** There are no ticks without links. */
+  static final long TICK_NANOS = 25_000_000;
+
+  /**
+   * Clients that change their groups close their channels and reopen them with their next records.
+   * The client count decays by this factor per tick, so that this dip does not undo the change.
+   */
+  private static final double CLIENT_COUNT_DECAY = 0.985;
+
+  private final EventLoop loop;
+  private final Network network;
+  private final Hello peerHello;
+  private final Function<Hello, Network.Admission> acceptor;
+  private final FlushPolicy flushPolicy;
+  private final LinkPacer clientPacer;
+  private final LinkPacer peerPacer;
+  private final Set<ClientLink> clientLinks = new LinkedHashSet<>();
+  private final Set<ForwardingPeerLink> peerLinks = new LinkedHashSet<>();
+
+  /** The newest link to each broker, whichever side has connected. New channels use it. */
+  private final Map<Integer, ForwardingPeerLink> peerLinksByBrokerId = new HashMap<>();
+
+  private Map<String, Integer> brokerIdsByAddress = Map.of();
+  private boolean tickScheduled;
+  private double clientCount;
+  private long forwardedFrameCount;
+  private long forwardedBytes;
+
+  /**
+   * Creates the service of one broker.
+   *
+   * @param acceptor answers the handshake of a channel, as it does that of a direct connection
+   */
+  public ForwardingService(
+      EventLoop loop,
+      Network network,
+      FlushPolicy flushPolicy,
+      Hello peerHello,
+      Function<Hello, Network.Admission> acceptor) {
+    this.loop = loop;
+    this.network = network;
+    this.peerHello = peerHello;
+    this.acceptor = acceptor;
+    this.flushPolicy = flushPolicy;
+    this.clientPacer = new LinkPacer(loop, flushPolicy);
+    this.peerPacer = new LinkPacer(loop, flushPolicy);
+  }
+
+  /** Sets the registered brokers, which are the only destinations that a client may name. */
+  public void setBrokers(List<BrokerInfo> brokers) {
+    brokerIdsByAddress = new HashMap<>();
+    for (BrokerInfo broker : brokers) {
+      // A new broker may have the address of one that is gone.
+      if (broker.alive() || !brokerIdsByAddress.containsKey(broker.endpoint().getAddress())) {
+        brokerIdsByAddress.put(broker.endpoint().getAddress(), broker.getBrokerId());
+      }
+    }
+  }
+
+  public ConnectionHandler acceptClient(Hello hello, Connection connection) {
+    ClientLink link = new ClientLink(this, hello, connection);
+    link.attachConnection(connection);
+    clientLinks.add(link);
+    scheduleTick();
+    return link;
+  }
+
+  public ConnectionHandler acceptPeer(Hello hello, Connection connection) {
+    ForwardingPeerLink link = addPeerLink(hello.getSender().getBrokerId());
+    link.attachConnection(connection);
+    return link;
+  }
+
+  public ForwardingStatistics getStatistics() {
+    return new ForwardingStatistics(
+        forwardedFrameCount,
+        forwardedBytes,
+        clientLinks.size(),
+        clientLinks.stream().mapToInt(Link::getChannelCount).sum());
+  }
+
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  void addQueueingDelay(long delayNanos) {
+    flushPolicy.addQueueingDelay(delayNanos, loop.getMonotonicNanos());
+  }
+
+  LinkPacer getClientPacer() {
+    return clientPacer;
+  }
+
+  LinkPacer getPeerPacer() {
+    return peerPacer;
+  }
+
+  /** Returns the channels that have recently ended at this broker, which is one per client. */
+  int getClientCount() {
+    return (int) clientCount;
+  }
+
+  int getBrokerId() {
+    return peerHello.getSender().getBrokerId();
+  }
+
+  @Nullable Integer findBrokerId(String address) {
+    return brokerIdsByAddress.get(address);
+  }
+
+  /** A client has one channel per leader, and a second one while it probes a path. */
+  int getMaxChannelsPerClientLink() {
+    return 2 * brokerIdsByAddress.size();
+  }
+
+  ForwardingPeerLink getOrConnectPeer(int brokerId, String address) {
+    ForwardingPeerLink link = peerLinksByBrokerId.get(brokerId);
+    if (link == null) {
+      link = addPeerLink(brokerId);
+      link.connect(network, address, peerHello);
+    }
+    return link;
+  }
+
+  /** Admits a channel that ends at this broker as a produce connection with {@code hello}. */
+  void admitChannel(Link link, long channelId, Hello hello) {
+    switch (acceptor.apply(hello.toBuilder().setKind(ConnectionKind.CLIENT_PRODUCE).build())) {
+      case Network.Accept accept ->
+          new LeaderChannel(link, channelId, hello.getMaxVersion()).start(accept);
+      case Network.Refuse refuse -> link.refuseChannel(channelId, refuse.failure());
+    }
+  }
+
+  void countForwardedFrame(int payloadBytes) {
+    forwardedFrameCount++;
+    forwardedBytes += payloadBytes;
+  }
+
+  void removeClientLink(ClientLink link) {
+    clientLinks.remove(link);
+  }
+
+  void removePeerLink(int brokerId, ForwardingPeerLink link) {
+    peerLinks.remove(link);
+    peerLinksByBrokerId.remove(brokerId, link);
+  }
+
+  private ForwardingPeerLink addPeerLink(int brokerId) {
+    ForwardingPeerLink link = new ForwardingPeerLink(this, brokerId);
+    peerLinks.add(link);
+    peerLinksByBrokerId.put(brokerId, link);
+    scheduleTick();
+    return link;
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled && !(clientLinks.isEmpty() && peerLinks.isEmpty())) {
+      tickScheduled = true;
+      loop.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  private void onTick() {
+    boolean hasPeerBacklog = peerLinks.stream().anyMatch(link -> link.getQueuedBytes() > 0);
+    List.copyOf(peerLinks).forEach(ForwardingPeerLink::onTick);
+    List.copyOf(clientLinks).forEach(link -> link.onTick(hasPeerBacklog));
+    // A forwarded channel is on both a client link and a peer link.
+    int channelCount =
+        peerLinks.stream().mapToInt(Link::getChannelCount).sum()
+            + clientLinks.stream()
+                .mapToInt(link -> link.getChannelCount() - 2 * link.getForwardedChannelCount())
+                .sum();
+    clientCount = Math.max(channelCount, clientCount * CLIENT_COUNT_DECAY);
+    tickScheduled = false;
+    scheduleTick();
+  }
+}

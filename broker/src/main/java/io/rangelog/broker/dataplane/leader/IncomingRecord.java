@@ -1,0 +1,92 @@
+package io.rangelog.broker.dataplane.leader;
+
+import io.rangelog.protocol.ProducerId;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.RecordView;
+import java.util.Arrays;
+
+/**
+ * A record on its way to a block. It refers to the bytes of its request, which never change. One
+ * instance serves all records of a request section, so a record that is kept must be copied.
+ */
+public final class IncomingRecord {
+  final ProducerSummary producer;
+  final long lossEpoch;
+  final long firstUseSeconds;
+  final byte[] array;
+  boolean established;
+  private boolean lookedUp;
+  long serial;
+  long sequence;
+  long keyHash;
+  int offset;
+  int length;
+
+  public IncomingRecord(
+      ProducerSummary producer,
+      long lossEpoch,
+      long firstUseSeconds,
+      boolean established,
+      byte[] requestPayload) {
+    this.firstUseSeconds = firstUseSeconds;
+    this.established = established;
+    this.lossEpoch = lossEpoch;
+    this.producer = producer;
+    this.array = requestPayload;
+  }
+
+  /** Points this instance at the next record of its section. */
+  public void set(long newSerial, long newSequence, RecordView record) {
+    serial = newSerial;
+    sequence = newSequence;
+    keyHash = record.computeKeyHash();
+    offset = record.getOffset();
+    length = record.getLength();
+  }
+
+  /** Returns a copy that does not keep the rest of the request in memory. */
+  public IncomingRecord copy() {
+    IncomingRecord copy =
+        new IncomingRecord(
+            producer,
+            lossEpoch,
+            firstUseSeconds,
+            established,
+            Arrays.copyOfRange(array, offset, offset + length));
+    copy.serial = serial;
+    copy.sequence = sequence;
+    copy.keyHash = keyHash;
+    copy.length = length;
+    copy.lookedUp = lookedUp;
+    return copy;
+  }
+
+  /** Returns whether only other brokers could show that the record's producer is established. */
+  public boolean mayNeedLookup() {
+    return !established && !lookedUp && !getProducerId().isAutomatic();
+  }
+
+  /** Returns a copy whose producer other brokers have, or have not, reported as {@code known}. */
+  public IncomingRecord copyAfterLookup(boolean known) {
+    IncomingRecord copy = copy();
+    copy.established |= known;
+    copy.lookedUp = true;
+    return copy;
+  }
+
+  public ProducerId getProducerId() {
+    return producer.producerId();
+  }
+
+  public long getSerial() {
+    return serial;
+  }
+
+  public long getKeyHash() {
+    return keyHash;
+  }
+
+  public int getLength() {
+    return length;
+  }
+}

@@ -1,0 +1,403 @@
+package io.rangelog.broker.dataplane.leader;
+
+import static io.rangelog.protocol.Invariants.checkInvariant;
+
+import io.rangelog.broker.dataplane.producerstate.transfer.CoverageFetcher;
+import io.rangelog.broker.dataplane.replica.CommitWatcher;
+import io.rangelog.broker.dataplane.replica.LastRecordTracker;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.broker.proto.Operation;
+import io.rangelog.broker.proto.ProducerScope;
+import io.rangelog.broker.proto.StreamNotice;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.Marker;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the operations of a stream's assignment, each once, and thereby decides which
+ * intervals the leader accepts. An operation that leaves the assignment never returns, because
+ * assignment versions only increase.
+ */
+final class LeaderOperations {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderOperations.class);
+
+  private final StreamLeader leader;
+  private final LeaderListener listener;
+  private final CoverageFetcher coverageFetcher;
+  private final RangeLoadMeter loadMeter;
+  private final CommitWatcher commitWatcher;
+  private final EndSchedule endSchedule;
+  private final EventLoop loop;
+  private final int localBrokerId;
+  private final StateCopies stateCopies;
+  private final ScopeMap scopes = new ScopeMap();
+  private final ReplayWaits replayWaits = new ReplayWaits(scopes);
+  private final LastRecordTracker lastRecords = new LastRecordTracker();
+  private Map<Long, Progress> progressById = new LinkedHashMap<>();
+  private long version = -1;
+
+  /** An open marker is in the log, and no end marker. */
+  private IntervalSet openIntervals = IntervalSet.EMPTY;
+
+  /** An end marker is in the log, but is not committed. */
+  private IntervalSet endingIntervals = IntervalSet.EMPTY;
+
+  /**
+   * What an operation waits for. It passes through these in order, and skips those that its kind
+   * does not have.
+   */
+  private enum Stage {
+    /** Open: the commit of the previous stream's end marker. End: the time for its own marker. */
+    AWAITING_END,
+    /** Open: this broker's producer state through the start position (I5). */
+    AWAITING_PRODUCER_STATE,
+    AWAITING_MARKER_COMMIT,
+    /** Prepare and Open: durable producer state on a majority that includes this broker. */
+    AWAITING_DURABLE_MAJORITY,
+    COMPLETE
+  }
+
+  private static final class Progress {
+    final Operation operation;
+    final HashInterval interval;
+    final Set<Integer> coveredBrokerIds = new HashSet<>(0);
+    final LeaderStatus.Completion.Builder completion;
+    Stage stage = Stage.AWAITING_END;
+
+    Progress(Operation operation) {
+      this.operation = operation;
+      this.interval = HashInterval.fromProto(operation.getInterval());
+      this.completion =
+          LeaderStatus.Completion.newBuilder().setOperationId(operation.getOperationId());
+    }
+
+    boolean isAwaitingCoverage() {
+      return (operation.hasPrepare() || operation.hasOpen())
+          && stage != Stage.AWAITING_END
+          && stage != Stage.COMPLETE;
+    }
+
+    boolean isHoldingRecords() {
+      return operation.hasPrepare()
+          || (operation.hasOpen()
+              && (stage == Stage.AWAITING_END || stage == Stage.AWAITING_PRODUCER_STATE));
+    }
+
+    boolean isReported() {
+      return stage == Stage.COMPLETE || completion.getMarkerPending();
+    }
+  }
+
+  LeaderOperations(
+      LeaderServices services,
+      long topicId,
+      StreamLeader leader,
+      LeaderListener listener,
+      RangeLoadMeter loadMeter,
+      EndSchedule endSchedule,
+      StateCopies stateCopies) {
+    this.stateCopies = stateCopies;
+    this.leader = leader;
+    this.listener = listener;
+    this.coverageFetcher = services.producerStates().openTopic(topicId);
+    this.loadMeter = loadMeter;
+    this.commitWatcher = services.commitWatcher();
+    this.endSchedule = endSchedule;
+    this.loop = services.context().loop();
+    this.localBrokerId = services.context().getBrokerId();
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  ScopeMap getScopes() {
+    return scopes;
+  }
+
+  ReplayWaits getReplayWaits() {
+    return replayWaits;
+  }
+
+  LastRecordTracker getLastRecords() {
+    return lastRecords;
+  }
+
+  IntervalSet getOpenIntervals() {
+    return openIntervals;
+  }
+
+  /** Returns the intervals that may have uncommitted records on this stream. */
+  IntervalSet getClaimedIntervals() {
+    return openIntervals.union(endingIntervals);
+  }
+
+  /** Returns the intervals whose records wait, because they are about to open or to end. */
+  IntervalSet getHeldIntervals() {
+    List<HashInterval> held = new ArrayList<>(endingIntervals.getIntervals());
+    for (Progress progress : progressById.values()) {
+      if (progress.isHoldingRecords()) {
+        held.add(progress.interval);
+      }
+    }
+    return IntervalSet.copyOf(held);
+  }
+
+  void onAssignment(long newVersion, List<Operation> operations) {
+    if (newVersion <= version) {
+      return;
+    }
+    version = newVersion;
+    Map<Long, Progress> previous = progressById;
+    progressById = new LinkedHashMap<>();
+    List<Progress> marked = new ArrayList<>();
+    Map<Long, List<Progress>> endsByDelayNanos = new TreeMap<>();
+    for (Operation operation : operations) {
+      Progress known = previous.get(operation.getOperationId());
+      Progress progress = known == null ? new Progress(operation) : known;
+      progressById.put(operation.getOperationId(), progress);
+      if (known == null && operation.hasOpen()) {
+        stateCopies.addOpen(operation, findPreparedBrokerIds(previous, progress.interval));
+      }
+      if (operation.hasPrepare() || (operation.hasOpen() && !operation.getOpen().hasPendingEnd())) {
+        requestCoverage(progress);
+      }
+      if (known != null || progress.stage != Stage.AWAITING_END) {
+        continue;
+      }
+      if (operation.hasOpen()) {
+        commitWatcher.awaitEnd(operation.getOpen(), () -> requestCoverage(progress));
+      } else if (operation.getEnd().getDelayNanos() > 0) {
+        endsByDelayNanos
+            .computeIfAbsent(operation.getEnd().getDelayNanos(), _ -> new ArrayList<>())
+            .add(progress);
+      } else {
+        marked.add(progress);
+      }
+    }
+    appendMarkers(marked, endSchedule.getClockPosition());
+    endsByDelayNanos.forEach(this::scheduleEnds);
+    listener.onIntervalsChanged(leader);
+  }
+
+  void sendCoverageRequests(FollowerProgress follower) {
+    for (Progress progress : progressById.values()) {
+      if (progress.isAwaitingCoverage()) {
+        follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(progress.operation));
+      }
+    }
+    for (Operation open : stateCopies.listMissingOpens(follower.getBrokerId())) {
+      Progress progress = progressById.get(open.getOperationId());
+      if (progress == null || progress.stage == Stage.COMPLETE) {
+        follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(open));
+      }
+    }
+  }
+
+  /** The broker has the producer state of a Prepare or an Open durably. */
+  void onCovered(long operationId, int brokerId) {
+    stateCopies.onCovered(operationId, brokerId);
+    leader.reportStateCopies();
+    Progress progress = progressById.get(operationId);
+    if (progress != null) {
+      progress.coveredBrokerIds.add(brokerId);
+      completeIfDurable(progress);
+    }
+  }
+
+  List<LeaderStatus.Completion> getCompletions() {
+    return progressById.values().stream()
+        .filter(Progress::isReported)
+        .map(progress -> progress.completion.build())
+        .toList();
+  }
+
+  /** Returns whether the coordinator has yet to act on a promised or committed marker. */
+  boolean hasUnconfirmedMarker() {
+    return progressById.values().stream()
+        .anyMatch(progress -> progress.isReported() && !progress.operation.hasPrepare());
+  }
+
+  private static Set<Integer> findPreparedBrokerIds(
+      Map<Long, Progress> progressById, HashInterval interval) {
+    return progressById.values().stream()
+        .filter(progress -> progress.operation.hasPrepare() && progress.interval.equals(interval))
+        .map(progress -> progress.coveredBrokerIds)
+        .findFirst()
+        .orElse(Set.of());
+  }
+
+  private boolean isAssigned(Progress progress) {
+    return !leader.isStopped() && progressById.containsKey(progress.operation.getOperationId());
+  }
+
+  private void scheduleEnds(long delayNanos, List<Progress> ends) {
+    long position = endSchedule.scheduleMarker(delayNanos, end -> appendMarkers(ends, end));
+    ends.forEach(end -> end.completion.setPosition(position).setMarkerPending(true));
+  }
+
+  private void requestCoverage(Progress progress) {
+    if (progress.stage != Stage.AWAITING_END || !isAssigned(progress)) {
+      return;
+    }
+    Operation operation = progress.operation;
+    progress.stage =
+        operation.hasOpen() ? Stage.AWAITING_PRODUCER_STATE : Stage.AWAITING_DURABLE_MAJORITY;
+    for (FollowerProgress follower : leader.getFollowers()) {
+      follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(operation));
+    }
+    boolean needsReplay =
+        operation.getOpen().getScopesList().stream().anyMatch(ProducerScope::getRebuilding);
+    if (needsReplay) {
+      startReplay(progress);
+    }
+    coverageFetcher.fetchLeaderCoverage(
+        operation,
+        () -> isAssigned(progress),
+        needsReplay
+            ? () -> replayWaits.finishReplay(progress.interval)
+            : () -> openInterval(progress),
+        () -> onCovered(operation.getOperationId(), localBrokerId));
+  }
+
+  /**
+   * Opens an interval before its scope is rebuilt, so that reads and new sequences do not wait. The
+   * Open stays pending until then, which keeps the history and makes a successor repeat the
+   * rebuild.
+   */
+  private void startReplay(Progress progress) {
+    replayWaits.startReplay(progress.interval);
+    loop.execute(() -> openInterval(progress));
+    Operation.Builder unscopedOpen = progress.operation.toBuilder();
+    unscopedOpen.getOpenBuilder().clearScopes();
+    coverageFetcher.fetchLeaderCoverage(
+        unscopedOpen.build(),
+        () -> isAssigned(progress),
+        () -> replayWaits.onEarlierRowsCovered(progress.interval),
+        () -> {});
+  }
+
+  /**
+   * Records need not wait for durable state, since its sources are kept while the Open is pending.
+   */
+  private void openInterval(Progress progress) {
+    if (progress.stage == Stage.AWAITING_PRODUCER_STATE && isAssigned(progress)) {
+      long minPosition = progress.operation.getOpen().getStartPosition() + 1;
+      listener.onOpening(leader, progress.interval);
+      endSchedule.appendMarkersDueAt(minPosition);
+      appendMarkers(List.of(progress), Math.max(minPosition, endSchedule.getClockPosition()));
+    }
+  }
+
+  private void completeIfDurable(Progress progress) {
+    if (progress.stage == Stage.AWAITING_DURABLE_MAJORITY
+        && progress.coveredBrokerIds.contains(localBrokerId)
+        && progress.coveredBrokerIds.size() >= leader.getMajoritySize()) {
+      complete(progress);
+    }
+  }
+
+  private void appendMarkers(List<Progress> marked, long minPosition) {
+    if (marked.isEmpty()) {
+      return;
+    }
+    // Accepted records go first, while their ranges still exist.
+    leader.flushRecords();
+    List<Marker> markers = new ArrayList<>();
+    for (Progress progress : marked) {
+      markers.add(applyOperation(progress));
+      progress.stage = Stage.AWAITING_MARKER_COMMIT;
+    }
+    leader.appendMarkers(markers, minPosition, block -> onMarkersCommitted(marked, block));
+    // An external fault test waits for this line (docs/testing/benchmarking.md).
+    LOG.debug("Appended {} seal markers, first {}", markers.size(), markers.getFirst().getKind());
+    listener.onIntervalsChanged(leader);
+  }
+
+  private Marker applyOperation(Progress progress) {
+    Operation operation = progress.operation;
+    IntervalSet intervals = IntervalSet.of(progress.interval);
+    boolean isValid =
+        operation.hasOpen()
+            ? getClaimedIntervals().intersect(intervals).isEmpty()
+            : openIntervals.containsAll(intervals);
+    if (!isValid) {
+      throw new IllegalStateException(
+          "%s of %s conflicts with open intervals %s and ending intervals %s"
+              .formatted(operation.getKindCase(), intervals, openIntervals, endingIntervals));
+    }
+    Marker.Builder marker = Marker.newBuilder().setInterval(operation.getInterval());
+    switch (operation.getKindCase()) {
+      case OPEN -> {
+        openIntervals = openIntervals.union(intervals);
+        scopes.addScopes(operation.getOpen().getScopesList());
+        loadMeter.setRanges(progress.interval, operation.getOpen().getRangeFirstsList());
+        lastRecords.openInterval(progress.interval);
+        marker.setKind(Marker.Kind.OPEN).setStartPosition(operation.getOpen().getStartPosition());
+      }
+      case END -> {
+        openIntervals = openIntervals.subtract(intervals);
+        endingIntervals = endingIntervals.union(intervals);
+        loadMeter.setRanges(progress.interval, List.of());
+        progress.completion.addAllLastRecords(lastRecords.endInterval(progress.interval));
+        marker.setKind(Marker.Kind.END).setSuccessor(operation.getEnd().getSuccessor());
+      }
+      case SPLIT_OR_MERGE -> {
+        List<Long> rangeFirsts = operation.getSplitOrMerge().getRangeFirstsList();
+        loadMeter.setRanges(progress.interval, rangeFirsts);
+        marker.setKind(rangeFirsts.size() == 1 ? Marker.Kind.MERGE : Marker.Kind.SPLIT);
+      }
+      case PREPARE, KIND_NOT_SET ->
+          throw new IllegalStateException(operation.getKindCase() + " has no marker");
+    }
+    return marker.build();
+  }
+
+  private void onMarkersCommitted(List<Progress> marked, Block block) {
+    boolean anyEnded = false;
+    for (Progress progress : marked) {
+      long promisedPosition = progress.completion.getPosition();
+      checkInvariant(
+          promisedPosition == 0 || promisedPosition == block.getLastPosition(),
+          "I4",
+          () ->
+              "marker at %d was promised at %d"
+                  .formatted(block.getLastPosition(), promisedPosition));
+      progress
+          .completion
+          .setPosition(block.getLastPosition())
+          .setLastRecordPosition(block.getLastRecordPosition())
+          .setMarkerPending(false);
+      if (progress.operation.hasOpen()) {
+        progress.stage = Stage.AWAITING_DURABLE_MAJORITY;
+        completeIfDurable(progress);
+      } else {
+        complete(progress);
+      }
+      if (progress.operation.hasEnd()) {
+        anyEnded = true;
+        endingIntervals = endingIntervals.subtract(IntervalSet.of(progress.interval));
+        listener.onEnded(progress.interval, progress.operation.getEnd().getSuccessor());
+      }
+    }
+    if (anyEnded) {
+      listener.onIntervalsChanged(leader);
+    }
+  }
+
+  private void complete(Progress progress) {
+    progress.stage = Stage.COMPLETE;
+    leader.requestReport();
+  }
+}

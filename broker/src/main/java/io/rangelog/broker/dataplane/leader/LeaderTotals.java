@@ -1,0 +1,34 @@
+package io.rangelog.broker.dataplane.leader;
+
+/** Sums over all leaders of a broker, for backpressure and load reports. */
+public final class LeaderTotals {
+  long uncommittedBytes;
+  long appendedRecordCount;
+  int leaderCount;
+  long catchUpBytesPerSecond;
+  private final CommitDelayMonitor commitDelays = new CommitDelayMonitor();
+
+  public CommitDelayMonitor getCommitDelays() {
+    return commitDelays;
+  }
+
+  /** Returns the bytes of uncommitted blocks, without those of stalled streams. */
+  public long getUncommittedBytes() {
+    return uncommittedBytes;
+  }
+
+  public long getAppendedRecordCount() {
+    return appendedRecordCount;
+  }
+
+  /**
+   * Returns the highest disk bandwidth of the followers whose disks limit their catching up, or 0.
+   */
+  public long getCatchUpBytesPerSecond() {
+    return catchUpBytesPerSecond;
+  }
+
+  public int getLeaderCount() {
+    return leaderCount;
+  }
+}

@@ -1,0 +1,343 @@
+package io.rangelog.broker.dataplane.produce;
+
+import io.rangelog.broker.dataplane.common.ClientHeartbeat;
+import io.rangelog.broker.dataplane.common.DataPlaneConfig;
+import io.rangelog.broker.dataplane.leader.IncomingRecord;
+import io.rangelog.broker.dataplane.leader.RecordSender;
+import io.rangelog.broker.security.TopicAccess;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.BarrierRequest;
+import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** One client's produce connection: its record serial numbers, attempts and acknowledgements. */
+final class ProduceConnection implements ConnectionHandler, RecordSender {
+  /** A client that leaves this many response bytes unread is disconnected. */
+  private static final long MAX_QUEUED_BYTES = 4 << 20;
+
+  private static final int MAX_REJECTED_TOPIC_COUNT = 1 << 16;
+
+  /** Covers the intervals of one rejected topic or refused producer, and their map entry. */
+  private static final int HEAP_BYTES_PER_REJECTION = 256;
+
+  private final ProduceService service;
+  private final Hello hello;
+  private final Connection connection;
+  private final TopicAccess access;
+  private final ClientHeartbeat heartbeat;
+  private final CoalescedTask acknowledgementTask;
+  private final Map<ProduceOutcome, SpanSet> unsentSerials = new EnumMap<>(ProduceOutcome.class);
+
+  // Per topic and interval, the attempt that its latest rejection started. The topic need not be
+  // known here: it may open between two records of one attempt.
+  private final Map<Long, IntervalMap<Long>> minAttemptsByTopicId = new HashMap<>();
+  private final UnconfirmedRefusals refusals = new UnconfirmedRefusals();
+
+  // The requests that wait for admission, in arrival order.
+  private final SequencedSet<PendingRequest> queuedRequests = new LinkedHashSet<>();
+  private boolean hasUnsentRefusal;
+  private long rejectionCount;
+  private long lastAttempt;
+
+  // Per topic, the attempt that its latest send time correction started.
+  private final Map<Long, Long> correctedAttemptsByTopicId = new HashMap<>();
+  private long nextSerial;
+  // No record from this serial number on has been passed to a leader.
+  private long appendedEndSerial;
+  private long partialReadCount;
+  private long quotaPauseNanos;
+  private boolean readEnabled = true;
+  private boolean closed;
+
+  ProduceConnection(
+      ProduceService service,
+      EventLoop loop,
+      Hello hello,
+      Connection connection,
+      TopicAccess access) {
+    this.service = service;
+    this.hello = hello;
+    this.connection = connection;
+    this.access = access;
+    this.heartbeat = new ClientHeartbeat(connection, this::encodeReceipt);
+    this.acknowledgementTask = new CoalescedTask(loop, this::sendAcknowledgements);
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    switch (type) {
+      case PRODUCE -> onProduce(payload);
+      case BARRIER_REQUEST, LEADER_PROBE ->
+          onBarrier(type, Messages.parse(BarrierRequest.parser(), payload));
+      case HEARTBEAT -> {}
+      default -> throw new MalformedDataException("unexpected " + type + " from a producer");
+    }
+  }
+
+  @Override
+  public void onPartialFrame() {
+    partialReadCount++;
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    close();
+  }
+
+  @Override
+  public void acknowledge(ProduceOutcome outcome, long serial) {
+    getUnsentSerials(outcome).add(serial);
+  }
+
+  @Override
+  public void acknowledge(ProduceOutcome outcome, SpanSet serials) {
+    getUnsentSerials(outcome).addAll(serials);
+  }
+
+  long getConnectionNumber() {
+    return hello.getConnectionNumber();
+  }
+
+  void close() {
+    closed = true;
+    connection.close();
+    service.removeConnection(hello.getClientId(), this);
+  }
+
+  /** Returns whether the latest request's attempt has ended for {@code keyHash}. */
+  boolean isRejected(long topicId, long keyHash) {
+    return isRejected(topicId, keyHash, lastAttempt);
+  }
+
+  boolean isRejected(long topicId, long keyHash, long attempt) {
+    if (closed || attempt == rejectionCount) {
+      return closed;
+    }
+    IntervalMap<Long> minAttempts = minAttemptsByTopicId.get(topicId);
+    Long minAttempt = minAttempts == null ? null : minAttempts.get(keyHash);
+    return minAttempt != null && attempt < minAttempt;
+  }
+
+  /** Tracks the refusal of {@code record}, or returns false if too many are unconfirmed. */
+  boolean addRefusal(long topicId, IncomingRecord record, HashInterval interval) {
+    hasUnsentRefusal = true;
+    return refusals.addRefusal(topicId, record.getProducerId(), interval, rejectionCount + 1);
+  }
+
+  /** Returns whether the client may still resend a refused record that precedes {@code record}. */
+  boolean followsUnconfirmedRefusal(long topicId, IncomingRecord record) {
+    return refusals.hasRefusal(topicId, record.getProducerId(), record.getKeyHash());
+  }
+
+  /** Must precede each append, so that no rejection reports {@code record} as dropped. */
+  void markAppended(IncomingRecord record) {
+    appendedEndSerial = Math.max(appendedEndSerial, record.getSerial() + 1);
+  }
+
+  /** Ends the current attempt for {@code intervals}. An empty address names no new leader. */
+  void reject(long topicId, IntervalSet intervals, String leaderAddress) {
+    // The client would otherwise resend records that are about to be acknowledged.
+    sendAcknowledgements();
+    minAttemptsByTopicId
+        .computeIfAbsent(topicId, _ -> new IntervalMap<>())
+        .put(intervals, ++rejectionCount);
+    ProduceRejection.Builder rejection =
+        ProduceRejection.newBuilder()
+            .setTopicId(topicId)
+            .addAllIntervals(intervals.toProto())
+            .setLeaderAddress(leaderAddress);
+    TopicRouter router = service.findRouter(topicId);
+    if (router == null || !router.hasHeldRecord(this, intervals)) {
+      rejection.setFirstDroppedSerial(appendedEndSerial);
+    }
+    connection.send(FrameType.PRODUCE_REJECTION, rejection.build());
+  }
+
+  void onTick() {
+    if (closed) {
+      return;
+    }
+    if (quotaPauseNanos > 0) {
+      setQuotaPause(quotaPauseNanos - DataPlaneConfig.TICK_NANOS);
+    }
+    heartbeat.onTick();
+    connection.setStateBytes(
+        (long) (minAttemptsByTopicId.size() + refusals.getProducerCount())
+            * HEAP_BYTES_PER_REJECTION);
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      close();
+    }
+  }
+
+  void onDequeued(PendingRequest request) {
+    queuedRequests.remove(request);
+    confirmAttempt();
+  }
+
+  private void onProduce(byte[] payload) {
+    PendingRequest request = new PendingRequest(this, payload, nextSerial);
+    startRequest(request.getAttempt());
+    long pauseNanos = connection.chargeQuota(payload.length);
+    if (pauseNanos > 0) {
+      setQuotaPause(pauseNanos);
+    }
+    service.getAdmissionQueue().admitRecords(request);
+    nextSerial = request.computeEndSerial();
+    if (!request.isFinished() && service.canQueueRequest(request.getTopicId())) {
+      queuedRequests.add(request);
+      service.getAdmissionQueue().addRequest(request);
+    } else if (!request.isFinished()) {
+      dropRequest(request);
+    }
+    service.applyBackpressure(this, request.getTopicId());
+  }
+
+  /** The client resends the remaining records, so the backlog stays in its memory. */
+  private void dropRequest(PendingRequest request) {
+    IntervalMap<Long> minAttempts = minAttemptsByTopicId.get(request.getTopicId());
+    if (minAttempts == null
+        || !minAttempts
+            .findIntervals(minAttempt -> request.getAttempt() < minAttempt)
+            .equals(IntervalSet.ALL)) {
+      reject(request.getTopicId(), IntervalSet.ALL, "");
+    }
+  }
+
+  void setReadEnabled(boolean enabled) {
+    readEnabled = enabled;
+    connection.setReadEnabled(isReading());
+  }
+
+  private void setQuotaPause(long pauseNanos) {
+    quotaPauseNanos = pauseNanos;
+    connection.setReadEnabled(isReading());
+  }
+
+  private boolean isReading() {
+    return readEnabled && quotaPauseNanos <= 0;
+  }
+
+  /** Plain heartbeats would keep a client on a connection that delivers none of its requests. */
+  private byte[] encodeReceipt() {
+    return isReading()
+        ? new WireWriter(2 * Long.BYTES)
+            .writeVarint(nextSerial)
+            .writeVarint(partialReadCount)
+            .toByteArray()
+        : new byte[0];
+  }
+
+  boolean precedesCorrection(long topicId, long attempt) {
+    return attempt < rejectionCount
+        && attempt < correctedAttemptsByTopicId.getOrDefault(topicId, 0L);
+  }
+
+  void correctSendTimes(long topicId, long firstDroppedSerial, long sendSeconds) {
+    if (sendSeconds == 0) {
+      return;
+    }
+    // The new attempt confirms all earlier refusals.
+    sendAcknowledgements();
+    correctedAttemptsByTopicId.put(topicId, ++rejectionCount);
+    ProduceRejection.Builder rejection = ProduceRejection.newBuilder().setTopicId(topicId);
+    rejection
+        .getSendTimeCorrectionBuilder()
+        .setFirstDroppedSerial(firstDroppedSerial)
+        .setSendSeconds(sendSeconds);
+    connection.send(FrameType.PRODUCE_REJECTION, rejection.build());
+  }
+
+  private void startRequest(long attempt) {
+    if (attempt < lastAttempt || attempt > rejectionCount) {
+      throw new MalformedDataException(
+          "attempt %d is not between %d and %d".formatted(attempt, lastAttempt, rejectionCount));
+    }
+    lastAttempt = attempt;
+    confirmAttempt();
+    if (minAttemptsByTopicId.size() > MAX_REJECTED_TOPIC_COUNT) {
+      throw new MalformedDataException("client ignores " + rejectionCount + " rejections");
+    }
+  }
+
+  /** Forgets the rejections and refusals that no request, queued or future, was sent before. */
+  private void confirmAttempt() {
+    long attempt = queuedRequests.isEmpty() ? lastAttempt : queuedRequests.getFirst().getAttempt();
+    refusals.confirmRefusals(attempt);
+    if (attempt == rejectionCount) {
+      minAttemptsByTopicId.clear();
+      correctedAttemptsByTopicId.clear();
+    }
+  }
+
+  private void onBarrier(FrameType type, BarrierRequest request) {
+    TopicRouter router = findRouter(type, request.getTopicId());
+    if (router != null) {
+      router.appendBarriers(
+          (intervals, position) ->
+              connection.send(
+                  FrameType.BARRIER_RESPONSE,
+                  BarrierResponse.newBuilder()
+                      .setRequestId(request.getRequestId())
+                      .addAllIntervals(intervals.toProto())
+                      .setPosition(type == FrameType.BARRIER_REQUEST ? position : 0)
+                      .build()));
+      service.applyBackpressure(this, request.getTopicId());
+    }
+  }
+
+  /** A forbidden topic looks absent. The client then asks for routes, and learns the cause. */
+  @Nullable TopicRouter findRouter(FrameType type, long topicId) {
+    TopicRouter router = service.findRouter(topicId);
+    return router != null && access.allowsFrame(type, topicId) ? router : null;
+  }
+
+  ProducerSummary applyNamespace(ProducerSummary section) {
+    return access.applyNamespace(section);
+  }
+
+  private SpanSet getUnsentSerials(ProduceOutcome outcome) {
+    acknowledgementTask.request();
+    return unsentSerials.computeIfAbsent(outcome, _ -> new SpanSet());
+  }
+
+  private void sendAcknowledgements() {
+    unsentSerials.forEach(
+        (outcome, serials) -> {
+          if (!serials.isEmpty()) {
+            WireWriter payload = new WireWriter();
+            outcome.write(payload);
+            serials.write(payload);
+            serials.clear();
+            heartbeat.onFrameSent();
+            connection.send(FrameType.PRODUCE_ACKNOWLEDGEMENT, payload);
+          }
+        });
+    if (hasUnsentRefusal) {
+      // This rejection has no intervals. The client counts it, which confirms the refusals.
+      hasUnsentRefusal = false;
+      rejectionCount++;
+      connection.send(FrameType.PRODUCE_REJECTION, ProduceRejection.getDefaultInstance());
+    }
+  }
+}

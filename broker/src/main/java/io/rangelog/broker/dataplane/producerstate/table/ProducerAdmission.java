@@ -1,0 +1,35 @@
+package io.rangelog.broker.dataplane.producerstate.table;
+
+import io.rangelog.broker.proto.ProducerLimits;
+import java.util.List;
+
+/**
+ * The unknown producer IDs for which a broker has room. It is part of a follower's heartbeat,
+ * because a follower cannot refuse what its leaders have admitted.
+ *
+ * @param fullTopicIds the topics that admit only <i>established</i> producers: those that report
+ *     acknowledged sequences, so that another broker has their ID already
+ * @param exhausted whether no ID is admitted at all
+ * @param spansExhausted whether the producers with the most spans may add no more
+ */
+public record ProducerAdmission(
+    List<Long> fullTopicIds, boolean exhausted, boolean spansExhausted) {
+  public static final ProducerAdmission ALL = new ProducerAdmission(List.of(), false, false);
+
+  public static ProducerAdmission fromProto(ProducerLimits limits) {
+    return new ProducerAdmission(
+        limits.getFullTopicIdsList(), limits.getExhausted(), limits.getSpansExhausted());
+  }
+
+  public ProducerLimits toProto() {
+    return ProducerLimits.newBuilder()
+        .addAllFullTopicIds(fullTopicIds)
+        .setExhausted(exhausted)
+        .setSpansExhausted(spansExhausted)
+        .build();
+  }
+
+  public boolean admitsProducer(long topicId, boolean established) {
+    return !exhausted && (established || !fullTopicIds.contains(topicId));
+  }
+}

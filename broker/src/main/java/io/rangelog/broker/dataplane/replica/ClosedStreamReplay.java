@@ -1,0 +1,107 @@
+package io.rangelog.broker.dataplane.replica;
+
+import io.rangelog.broker.dataplane.common.DataContext;
+import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
+import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.StreamClosure;
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.HashInterval;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Adds to the producer table the blocks of a closed stream that it does not cover: the suffix that
+ * a recovery kept, what a restart lost, or what a repair fetched. Blocks above the end are not
+ * read.
+ */
+public final class ClosedStreamReplay {
+  /** Passes consecutive blocks after a position to a later task, or none after a failure. */
+  public interface Reader {
+    void readBlocks(long afterPosition, Consumer<List<Block>> callback);
+  }
+
+  private final Reader reader;
+  private final StreamClosure closure;
+
+  private final ProducerState producerState;
+  private final Runnable onFinished;
+  private long startPosition = Long.MAX_VALUE;
+
+  ClosedStreamReplay(
+      StreamReplica replica, StreamClosure closure, DataContext context, Runnable onFinished) {
+    this(
+        replica.getProducerState(),
+        closure,
+        (position, callback) ->
+            context
+                .storage()
+                .read(
+                    replica.getStreamId(),
+                    position,
+                    closure.getEndPosition(),
+                    context.config().maxReadBytes(),
+                    context.loop(),
+                    blocks -> callback.accept(replica.isDeleted() ? List.of() : blocks)),
+        onFinished);
+  }
+
+  public ClosedStreamReplay(
+      ProducerState producerState, StreamClosure closure, Reader reader, Runnable onFinished) {
+    this.producerState = producerState;
+    this.closure = closure;
+    this.reader = reader;
+    this.onFinished = onFinished;
+  }
+
+  /** The reader must have all blocks through the closed end. */
+  public void start() {
+    for (SealedRun run : listCoveredRuns()) {
+      long coveredPosition =
+          producerState.getCoveredThrough(
+              HashInterval.fromProto(run.getInterval()), run.getStartPosition());
+      if (coveredPosition < run.getEndPosition()) {
+        startPosition = Math.min(startPosition, coveredPosition);
+      }
+    }
+    if (startPosition != Long.MAX_VALUE) {
+      replayAfter(startPosition);
+    } else {
+      onFinished.run();
+    }
+  }
+
+  /**
+   * A lost run without any block may stand for history that retention had deleted. Its coverage
+   * would hide that the table lacks those records.
+   */
+  private List<SealedRun> listCoveredRuns() {
+    return closure.getRunsList().stream()
+        .filter(run -> !run.getLost() || closure.getEndPosition() > 0)
+        .toList();
+  }
+
+  private void replayAfter(long position) {
+    if (position >= closure.getEndPosition()) {
+      for (SealedRun run : listCoveredRuns()) {
+        // Earlier positions are covered too, but perhaps by an import.
+        producerState.addCoverage(
+            HashInterval.fromProto(run.getInterval()),
+            Math.max(run.getStartPosition(), startPosition),
+            run.getEndPosition());
+      }
+      onFinished.run();
+      return;
+    }
+    reader.readBlocks(position, this::onRead);
+  }
+
+  private void onRead(List<Block> blocks) {
+    // After an unreadable block the coverage stays missing, and is fetched from another broker.
+    if (!blocks.isEmpty()) {
+      blocks.forEach(producerState::addBlock);
+      replayAfter(blocks.getLast().getLastPosition());
+    } else {
+      onFinished.run();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.rangelog.broker.policy;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** Decides whether an open stream should move to a better replica set. */
+public final class ReplicaReplacementPolicy {
+  private record Quality(boolean leaderUsable, int workingCount, int rackCount, int replicaCount) {}
+
+  private static final Comparator<Quality> QUALITY_ORDER =
+      Comparator.comparing(Quality::leaderUsable)
+          .thenComparingInt(Quality::workingCount)
+          .thenComparingInt(Quality::rackCount)
+          .thenComparingInt(Quality::replicaCount);
+
+  private final PlacementView cluster;
+  private final ReplicaSelector selector;
+  private final RandomGenerator random;
+
+  public ReplicaReplacementPolicy(
+      PlacementView cluster, ReplicaSelector selector, RandomGenerator random) {
+    this.cluster = cluster;
+    this.selector = selector;
+    this.random = random;
+  }
+
+  /**
+   * Returns a strictly better replica set, the leader first, that keeps as many members as it can.
+   *
+   * @param failedIds followers that do not take part in the stream
+   * @param mayRetryFailed whether those count as working in a new stream, if their broker is usable
+   */
+  public Optional<List<Integer>> findBetterReplicas(
+      List<Integer> brokerIds, List<Integer> failedIds, boolean mayRetryFailed) {
+    Quality current = computeQuality(brokerIds, failedIds);
+    int replicationFactor = cluster.getReplicationFactor();
+    if (current.leaderUsable
+        && current.workingCount >= replicationFactor
+        && current.rackCount >= Math.min(replicationFactor, cluster.getUsableRacks().size())) {
+      return Optional.empty();
+    }
+    List<Integer> candidate =
+        selector.selectReplicas(List.of(selectLeader(brokerIds, failedIds)), brokerIds, failedIds);
+    Quality improved = computeQuality(candidate, mayRetryFailed ? List.of() : failedIds);
+    return QUALITY_ORDER.compare(improved, current) > 0 ? Optional.of(candidate) : Optional.empty();
+  }
+
+  /** A follower is the best new leader, since it has the producer state. */
+  private int selectLeader(List<Integer> brokerIds, List<Integer> failedIds) {
+    int leaderId = brokerIds.getFirst();
+    if (cluster.mayLead(leaderId)) {
+      return leaderId;
+    }
+    List<Integer> followerIds =
+        brokerIds.stream()
+            .filter(id -> cluster.isLeaderCandidate(id) && !failedIds.contains(id))
+            .toList();
+    if (!followerIds.isEmpty()) {
+      return followerIds.get(random.nextInt(followerIds.size()));
+    }
+    return cluster.selectLeaders(1, failedIds, random).stream().findFirst().orElse(leaderId);
+  }
+
+  private Quality computeQuality(List<Integer> brokerIds, List<Integer> failedIds) {
+    List<Integer> workingIds =
+        brokerIds.stream().filter(id -> cluster.isUsable(id) && !failedIds.contains(id)).toList();
+    return new Quality(
+        cluster.mayLead(brokerIds.getFirst()),
+        workingIds.size(),
+        cluster.countRacks(workingIds),
+        brokerIds.size());
+  }
+}

@@ -1,0 +1,77 @@
+package io.rangelog.broker.cluster.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.DeleteTopic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class IdempotencyTicketsTest {
+  private final List<Consumer<ControlResponse>> startedCalls = new ArrayList<>();
+  private final List<ControlResponse> responses = new ArrayList<>();
+  private boolean isLeader = true;
+  private final IdempotencyTickets gate =
+      new IdempotencyTickets(
+          new SplittableRandom(1),
+          callback -> {
+            if (isLeader) {
+              callback.run();
+            }
+          },
+          (_, responder) -> startedCalls.add(responder));
+
+  @Test
+  void concurrentCopiesShareOneExecution() {
+    long ticket = requestTicket(1);
+    sendRequest(1, ticket);
+    sendRequest(1, ticket);
+    assertThat(requestTicket(1)).isEqualTo(ticket);
+    assertThat(startedCalls).hasSize(1);
+
+    startedCalls.getFirst().accept(ControlResponse.getDefaultInstance());
+
+    assertThat(responses).hasSize(2).allMatch(ControlResponse::getTicketConsumed);
+  }
+
+  @Test
+  void deposedLeaderIssuesNoTicket() {
+    isLeader = false;
+
+    sendRequest(1, 0);
+
+    assertThat(responses).isEmpty();
+  }
+
+  @Test
+  void evictedTicketIsInvalid() {
+    long ticket = requestTicket(1);
+    for (int key = 2; key <= IdempotencyTickets.MAX_UNUSED_TICKET_COUNT + 1; key++) {
+      requestTicket(key);
+    }
+
+    sendRequest(1, ticket);
+
+    assertThat(startedCalls).isEmpty();
+    assertThat(responses.getLast().getNewTicket()).isNotIn(0L, ticket);
+  }
+
+  private long requestTicket(long key) {
+    sendRequest(key, 0);
+    return responses.removeLast().getNewTicket();
+  }
+
+  private void sendRequest(long key, long ticket) {
+    gate.onRequest(
+        ControlRequest.newBuilder()
+            .setIdempotencyKey(key)
+            .setTicket(ticket)
+            .setDeleteTopic(DeleteTopic.getDefaultInstance())
+            .build(),
+        responses::add);
+  }
+}

@@ -1,0 +1,2 @@
+/** Assembles a client from its state machines and threads. */
+package io.rangelog.client.assembly;
