@@ -21,6 +21,7 @@ public record MemoryBudgets(
     long directBytes,
     long storedStateBytes,
     long spanBaseBytes,
+    boolean hasArchive,
     SharedHeapBudget sharedHeap) {
   // The budgets that are the same for every heap.
   public static final long PENDING_REQUEST_BYTES = 32 << 20;
@@ -65,6 +66,7 @@ public record MemoryBudgets(
         directBytes,
         computeBaseBytes(heapBytes),
         computeBaseBytes(heapBytes),
+        /* hasArchive= */ false,
         new SharedHeapBudget());
   }
 
@@ -74,11 +76,17 @@ public record MemoryBudgets(
   }
 
   public MemoryBudgets withStoredStateBytes(long sizeBytes) {
-    return new MemoryBudgets(heapBytes, directBytes, sizeBytes, sizeBytes, sharedHeap);
+    return new MemoryBudgets(heapBytes, directBytes, sizeBytes, sizeBytes, hasArchive, sharedHeap);
   }
 
   public MemoryBudgets withSpanBaseBytes(long sizeBytes) {
-    return new MemoryBudgets(heapBytes, directBytes, storedStateBytes, sizeBytes, sharedHeap);
+    return new MemoryBudgets(
+        heapBytes, directBytes, storedStateBytes, sizeBytes, hasArchive, sharedHeap);
+  }
+
+  public MemoryBudgets withArchive(boolean isEnabled) {
+    return new MemoryBudgets(
+        heapBytes, directBytes, storedStateBytes, spanBaseBytes, isEnabled, sharedHeap);
   }
 
   public long getBaseBytes() {
@@ -103,17 +111,23 @@ public record MemoryBudgets(
     return getBaseBytes() / 8 * 3;
   }
 
+  /** The archive takes its memory from this budget, which is the largest. */
   public long getGatewayBytes() {
-    return getBaseBytes() / 2 * 3;
+    return getBaseBytes() / 2 * 3 - getArchiveBytes();
   }
 
-  /** Returns the size of the archive's row groups. Each of its loops holds about five of them. */
+  /** The upload and each read loop hold five row groups, and the backup holds three. */
+  public long getArchiveBytes() {
+    return hasArchive ? getRowGroupBytes() * (5L * (1 + getMaxArchiveReadLoopCount()) + 3) : 0;
+  }
+
+  /** Returns the size of the archive's row groups. */
   public int getRowGroupBytes() {
-    return (int) Math.min(16 << 20, heapBytes / 64);
+    return (int) Math.min(16 << 20, heapBytes / 128);
   }
 
   public int getMaxArchiveReadLoopCount() {
-    return (int) Math.max(1, Math.min(4, heapBytes >> 30));
+    return (int) Math.max(1, Math.min(4, heapBytes >> 31));
   }
 
   /** Returns what the caches and the clients share. The rest is for replication and disk I/O. */
@@ -147,11 +161,14 @@ public record MemoryBudgets(
 
   /**
    * Keeps other state out of the heap that spans and consumer groups may need. Followers and
-   * imports add both without a check of the free heap. Groups get at most an eighth of it.
+   * imports add both without a check of the free heap. Groups get at most an eighth of it. The
+   * archive checks no free heap either.
    */
   public void reserveUncheckedState(int maxSpanCount, int shardCount) {
     sharedHeap.setReservedBytes(
-        computeSpanBytes(maxSpanCount) + Math.min(computeGroupBytes(shardCount), heapBytes / 8));
+        computeSpanBytes(maxSpanCount)
+            + Math.min(computeGroupBytes(shardCount), heapBytes / 8)
+            + getArchiveBytes());
   }
 
   /** Lists the default budgets. {@code raftLogBytes} is the limit of all Raft logs together. */
@@ -186,6 +203,7 @@ public record MemoryBudgets(
         new Row("client buffers", clientBytes / 2 * 3, clientBytes),
         new Row("subscriptions and rejections", getConnectionStateBytes(), 0),
         new Row("queues to peers", 0, TRANSFER_QUEUE_BYTES + STALLED_PEER_COUNT * peerBytes),
+        new Row("archive and backup", getArchiveBytes(), 0),
         // Bodies, responses and half of the produce requests are also in socket buffers.
         new Row("HTTP API", getGatewayBytes(), getGatewayBytes() / 16 * 5));
   }

@@ -25,12 +25,13 @@ class MemoryBudgetsTest {
   private static final int MAX_BUDGET_PERCENT = 80;
 
   @ParameterizedTest
-  @ValueSource(longs = {4096, 32_768})
-  void allBudgetsFitAtOnceFromTheDefaultHeapUpward(long heapMebibytes) {
+  @CsvSource({"4096, false", "4096, true", "8192, true", "32768, false", "32768, true"})
+  void allBudgetsFitAtOnceFromTheDefaultHeapUpward(long heapMebibytes, boolean hasArchive) {
     assertThat(Path.of("../packaging/broker-jvm.options"))
         .content()
         .contains("-XX:ErgoHeapSizeLimit=4g");
-    List<Row> rows = listRows(createLimits(heapMebibytes).createMemoryBudgets());
+    List<Row> rows =
+        listRows(createLimits(heapMebibytes).createMemoryBudgets().withArchive(hasArchive));
     long maxBytes = (heapMebibytes << 20) / 100 * MAX_BUDGET_PERCENT;
 
     assertThat(rows.stream().mapToLong(Row::heapBytes).sum()).as("%s", rows).isLessThan(maxBytes);
@@ -90,6 +91,21 @@ class MemoryBudgetsTest {
 
     assertThat(memory.heapBytes() + tailBytes + config.dataPlane().chunkCacheBytes() + clientBytes)
         .isLessThan((memoryMebibytes - 200) << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {256, 1024, 4096})
+  void otherStateLeavesRoomForTheArchive(long heapMebibytes) {
+    MemoryBudgets memory = createLimits(heapMebibytes).createMemoryBudgets();
+    memory.reserveUncheckedState(memory.getMaxSpanCount(), SHARD_COUNT);
+    memory.sharedHeap().setMeasurement(memory.heapBytes(), 0);
+    long freeBytesWithoutArchive = memory.sharedHeap().getFreeBytes();
+
+    memory.withArchive(true).reserveUncheckedState(memory.getMaxSpanCount(), SHARD_COUNT);
+    memory.sharedHeap().setMeasurement(memory.heapBytes(), 0);
+
+    assertThat(freeBytesWithoutArchive - memory.sharedHeap().getFreeBytes())
+        .isBetween(10L * memory.getRowGroupBytes(), memory.heapBytes() / 8);
   }
 
   @Test
