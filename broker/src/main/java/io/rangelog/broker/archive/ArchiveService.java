@@ -127,7 +127,20 @@ public final class ArchiveService implements ArchivedBlockReader {
     }
   }
 
+  /** No result counts if the store has been exchanged since the last probe. */
   private CompletableFuture<?> startTransfer(JobQueue.Job job) {
+    CompletableFuture<?> transfer = runTransfer(job);
+    return transfer
+        .handle((_, _) -> true)
+        .thenCompose(
+            _ ->
+                runOnLoop(
+                    context.loop(),
+                    () -> store.requireMarkers(context.loop(), List.of(context.getBrokerId()))))
+        .thenCompose(_ -> transfer);
+  }
+
+  private CompletableFuture<?> runTransfer(JobQueue.Job job) {
     StreamCommand.Archive command = job.getCommand().getArchive();
     ArchiveRef archive =
         new ArchiveRef(job.getCommand().getStream().getStreamId(), command.getArchiveId());

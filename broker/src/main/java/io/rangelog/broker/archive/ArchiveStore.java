@@ -10,6 +10,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MissingObjectException;
+import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.ObjectStoreQueue;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -94,6 +95,24 @@ public final class ArchiveStore {
             });
   }
 
+  /**
+   * Fails unless the store has the marker of each of {@code brokerIds}. Only then does a missing
+   * object prove anything.
+   */
+  public CompletableFuture<Boolean> requireMarkers(EventLoop loop, List<Integer> brokerIds) {
+    return createClient(loop)
+        .submit(
+            store -> {
+              List<String> keys = listMarkerKeys(store);
+              for (int brokerId : brokerIds) {
+                if (!keys.contains(getMarkerKey(brokerId))) {
+                  throw new IOException(describeMissingMarker(brokerId));
+                }
+              }
+              return true;
+            });
+  }
+
   public long getRequestCount() {
     return requestCount.sum();
   }
@@ -146,6 +165,20 @@ public final class ArchiveStore {
   String getObjectPrefix(String topicName, long topicId, ArchiveRef archive) {
     return "%s%08x/topics/%s/%016x/%s/"
         .formatted(getClusterPrefix(), archive.getGeneration(), topicName, topicId, archive);
+  }
+
+  String getMarkerKey(int brokerId) {
+    return getClusterPrefix() + "brokers/" + brokerId;
+  }
+
+  /** Blocks. */
+  List<String> listMarkerKeys(ObjectStore store) throws IOException {
+    return store.listKeys(getClusterPrefix() + "brokers/");
+  }
+
+  String describeMissingMarker(int brokerId) {
+    return "the archive lacks the object %s; mount its shared storage, or correct --archive. If the archive is lost for good, create that object"
+        .formatted(getMarkerKey(brokerId));
   }
 
   String getClusterPrefix() {

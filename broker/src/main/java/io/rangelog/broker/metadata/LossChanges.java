@@ -90,7 +90,9 @@ final class LossChanges {
     ClosedStream stream = metadata.findClosedStream(change.getStreamId());
     if (stream != null && stream.replicaListVersion() == change.getExpectedReplicaListVersion()) {
       ClosedStream moved =
-          stream.withReplicas(ReplicaId.fromProtos(change.getReplicasList()), List.of());
+          stream
+              .withReplicas(ReplicaId.fromProtos(change.getReplicasList()), List.of())
+              .withArchive(change.getKeepsObjects() ? 0 : stream.archiveId());
       if (change.getResumePosition() == 0) {
         markLostAbove(moved, change.getEndPosition());
       } else {

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Losses and restores after records have left the brokers. */
@@ -106,6 +107,37 @@ class ArchiveLossTest {
   }
 
   @SeededTest
+  void restoreWaitsWhileTheArchiveIsNotMounted(long seed) throws IOException {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    releaseRecord(cluster, 0);
+    Map<BrokerHost, SimulatedDisk.Snapshot> backup =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    Runnable mountArchive = unmountArchive(cluster);
+
+    UncheckedCluster.startOnNewMachines(backup);
+    assertThatThrownBy(cluster::declareRestore).hasMessageContaining("TIMEOUT");
+    assertThat(cluster.getArchive().getStore().listKeys("")).isEmpty();
+    mountArchive.run();
+    cluster.declareRestore();
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void noStreamIsReleasedIntoAnEmptyMountPoint(long seed) throws IOException {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    releaseRecord(cluster, 0);
+    Runnable mountArchive = unmountArchive(cluster);
+
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.runForSeconds(30);
+    mountArchive.run();
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1");
+  }
+
+  @SeededTest
   void producerStateThatNoBrokerHasIsReadFromTheArchive(long seed) {
     UncheckedCluster cluster = startCluster(seed, 3);
     releaseRecord(cluster, 0);
@@ -116,6 +148,20 @@ class ArchiveLossTest {
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1");
+  }
+
+  /** Empties the store, and returns the action that replaces its objects with the present ones. */
+  private static Runnable unmountArchive(UncheckedCluster cluster) throws IOException {
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    Map<String, byte[]> contentsByKey = new TreeMap<>();
+    for (String key : store.listKeys("")) {
+      contentsByKey.put(key, store.getObject(key));
+      store.deleteObject(key);
+    }
+    return () -> {
+      store.listKeys("").forEach(store::deleteObject);
+      contentsByKey.forEach(store::putObject);
+    };
   }
 
   private static void deleteProducerState(UncheckedCluster cluster, BrokerHost broker) {

@@ -124,7 +124,9 @@ public final class ArchiveDriver {
       LOG.warn("Giving up the records of the damaged archive {}, as accepted", stream.getArchive());
       services
           .proposer()
-          .propose(ArchiveProposals.createLoss(services, stream, brokers.selectRandomId(aliveIds)));
+          .propose(
+              ArchiveProposals.createLoss(
+                  services, stream, brokers.selectRandomId(aliveIds), /* keepsObjects= */ false));
     }
   }
 }

@@ -85,14 +85,16 @@ public final class ArchiveInventory {
 
   /**
    * Returns the losses of the released streams whose manifests are gone, which lost log entries may
-   * have expired. They precede the rebuild of the topics.
+   * have expired. They precede the rebuild of the topics. Their objects, if any, are kept.
    */
   public List<Change.Builder> planLosses(int brokerId) {
     Set<Long> presentIds = new HashSet<>(confirmedStreamIds);
     copiesByArchive.keySet().forEach(archive -> presentIds.add(archive.streamId()));
     return listArchivedStreams()
         .filter(stream -> stream.isReleased() && !presentIds.contains(stream.streamId()))
-        .map(stream -> ArchiveProposals.createLoss(services, stream, brokerId))
+        .map(
+            stream ->
+                ArchiveProposals.createLoss(services, stream, brokerId, /* keepsObjects= */ true))
         .toList();
   }
 
@@ -168,7 +170,12 @@ public final class ArchiveInventory {
       int generation = unlistedGenerations.remove();
       trackRequest(
           archiveStore,
-          archiveStore.listArchives(services.loop(), services.metadata().getShard(), generation),
+          archiveStore
+              .requireMarkers(services.loop(), new ArchiveBrokers(services).listAliveIds())
+              .thenCompose(
+                  _ ->
+                      archiveStore.listArchives(
+                          services.loop(), services.metadata().getShard(), generation)),
           this::addListing,
           () -> unlistedGenerations.add(generation));
     }

@@ -19,7 +19,8 @@ final class ArchiveProposals {
   }
 
   /** Gives up all records of a stream without copies. Its lost runs get new, empty copies. */
-  static Change.Builder createLoss(CoordinatorContext services, ClosedStream stream, int brokerId) {
+  static Change.Builder createLoss(
+      CoordinatorContext services, ClosedStream stream, int brokerId, boolean keepsObjects) {
     BrokerTracker brokers = services.brokers();
     NewStream members =
         brokers.createMembers(
@@ -28,6 +29,7 @@ final class ArchiveProposals {
         .setTruncateStream(
             Change.TruncateStream.newBuilder()
                 .setStreamId(stream.streamId())
+                .setKeepsObjects(keepsObjects)
                 .setExpectedReplicaListVersion(stream.replicaListVersion())
                 .addAllReplicas(members.getReplicasList()));
   }
