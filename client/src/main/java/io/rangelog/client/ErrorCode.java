@@ -6,9 +6,9 @@ public enum ErrorCode {
   CURSOR_EXPIRED,
   /** The text or bytes are not an intact cursor of a supported version. */
   CURSOR_DAMAGED,
-  /** The cursor belongs to a topic of another name. */
+  /** The cursor belongs to another topic, which is not known to be a deleted one of this name. */
   CURSOR_WRONG_TOPIC,
-  /** The cursor belongs to a deleted topic of the same name, or to that name in another cluster. */
+  /** The cursor belongs to a deleted topic of the same name. */
   CURSOR_TOPIC_DELETED,
   /** The cursor belongs to a history of the topic that a later restore or data loss has erased. */
   CURSOR_DIVERGED,

@@ -89,6 +89,16 @@ public interface RangelogClient extends AutoCloseable {
 
   CompletableFuture<Cursor> resolveCursorAsync(String topic, StartPosition start);
 
+  /**
+   * Fails unless {@code topic} is still the name of the topic of {@code cursor}. Unlike {@link
+   * #resolveCursor}, it needs no metadata quorum once this client has read that topic.
+   */
+  default void confirmTopic(String topic, Cursor cursor) {
+    awaitResult(confirmTopicAsync(topic, cursor));
+  }
+
+  CompletableFuture<Void> confirmTopicAsync(String topic, Cursor cursor);
+
   default GroupConsumer joinGroup(String topic, String group) {
     return joinGroup(topic, group, GroupOptions.createDefault());
   }

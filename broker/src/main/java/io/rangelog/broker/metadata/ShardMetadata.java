@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -267,17 +266,12 @@ public final class ShardMetadata {
     return topicsById.get(topicId);
   }
 
-  /** Returns the IDs of the deleted topics of {@code name}, unless some may be forgotten. */
-  public Optional<List<Long>> findPredecessorIds(String name) {
-    return lossFloor != 0
-            || restoreStreamNumber != 0
-            || deletedTopics.size() == TopicChanges.MAX_DELETED_TOPIC_COUNT
-        ? Optional.empty()
-        : Optional.of(
-            deletedTopics.stream()
-                .filter(topic -> topic.getName().equals(name))
-                .map(DeletedTopic::getTopicId)
-                .toList());
+  /** Returns the IDs of the deleted topics of {@code name} that this shard remembers. */
+  public List<Long> listPredecessorIds(String name) {
+    return deletedTopics.stream()
+        .filter(topic -> topic.getName().equals(name))
+        .map(DeletedTopic::getTopicId)
+        .toList();
   }
 
   /** Returns the latest deleted topics, the oldest first. */

@@ -172,8 +172,18 @@ public final class DefaultClient implements RangelogClient {
         topic,
         start,
         ConsumerOptions.createDefault(),
-        StartResolver::confirmStart,
+        StartResolver::resolveStart,
         (resolved, future) -> future.complete(resolved.toCursor()));
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmTopicAsync(String topic, Cursor cursor) {
+    return submitResolution(
+        topic,
+        StartPosition.after(cursor),
+        ConsumerOptions.createDefault(),
+        StartResolver::confirmTopic,
+        (resolved, future) -> future.complete(null));
   }
 
   @Override

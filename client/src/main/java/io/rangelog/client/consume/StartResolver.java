@@ -51,11 +51,6 @@ public final class StartResolver {
   private final long startNanos;
   private boolean isFutureStartRefused;
 
-  /**
-   * Cached routes may predate the history ID of a cursor, so only the {@link Locator} checks it.
-   */
-  private boolean mayUseCachedRoutes;
-
   public StartResolver(
       ControlClient control,
       BarrierRequester barriers,
@@ -89,17 +84,20 @@ public final class StartResolver {
   }
 
   /**
-   * As {@link #resolveStart(NameResolver)}, but a cursor of the topic that {@code names} has last
-   * found needs no coordinator. Only for a start without an end, which needs no other metadata.
+   * Checks only the topic of the start, which must be a cursor, and returns that unchanged. A
+   * cursor of the topic that {@code names} has last found needs no coordinator.
    */
-  public void confirmStart(NameResolver names) {
-    if (start instanceof StartPosition.AfterCursor after) {
-      mayUseCachedRoutes = true;
-      names.confirmName(
-          topicName, decodeCursor(after.cursor()).topicId(), this::resolveCursor, onFailure);
-    } else {
-      resolveStart(names);
-    }
+  public void confirmTopic(NameResolver names) {
+    TopicCursor cursor = decodeCursor(((StartPosition.AfterCursor) start).cursor());
+    names.confirmName(
+        topicName,
+        cursor.topicId(),
+        routes -> {
+          if (checkTopic(routes, "cursor", cursor)) {
+            onResolved.accept(new ResolvedStart(topicName, cursor, null));
+          }
+        },
+        onFailure);
   }
 
   /** Also refuses a start in the future, with which a group would skip records unnoticed. */
@@ -117,12 +115,12 @@ public final class StartResolver {
   }
 
   private void resolveCursor(Routes routes) {
-    if (options.end() != null && !checkTopic(routes, "end cursor", decodeCursor(options.end()))) {
+    if (options.end() != null && !checkCursor(routes, "end cursor", decodeCursor(options.end()))) {
       return;
     }
     if (start instanceof StartPosition.AfterCursor after) {
       TopicCursor cursor = decodeCursor(after.cursor());
-      if (checkTopic(routes, "cursor", cursor)) {
+      if (checkCursor(routes, "cursor", cursor)) {
         restrictCursor(routes, cursor.rebaseOnto(Timeline.fromBytes(routes.getTimeline())));
       }
     } else if (start instanceof StartPosition.AtTime at) {
@@ -150,16 +148,22 @@ public final class StartResolver {
     }
   }
 
+  /** As {@link #checkTopic}, and also checks the history ID of {@code cursor}. */
+  private boolean checkCursor(Routes routes, String role, TopicCursor cursor) {
+    if (!checkTopic(routes, role, cursor)) {
+      return false;
+    }
+    boolean diverges = cursor.timeline().divergesFrom(Timeline.fromBytes(routes.getTimeline()));
+    if (diverges) {
+      onFailure.accept(createDivergedError(topicName));
+    }
+    return !diverges;
+  }
+
   /** Returns whether {@code cursor} belongs to the topic, and otherwise fails the resolution. */
   private boolean checkTopic(Routes routes, String role, TopicCursor cursor) {
     if (cursor.topicId() == routes.getTopicId()) {
-      boolean diverges =
-          !mayUseCachedRoutes
-              && cursor.timeline().divergesFrom(Timeline.fromBytes(routes.getTimeline()));
-      if (diverges) {
-        onFailure.accept(createDivergedError(topicName));
-      }
-      return !diverges;
+      return true;
     }
     TopicOrigins origins = TopicOrigins.fromRoutes(routes);
     onFailure.accept(

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells from which topic a cursor is, if its topic ID is not the expected one.
  *
- * @param predecessorIds the deleted topics of the same name, or null if some may be unknown
+ * @param predecessorIds the topics of the same name that are known to be deleted. Null for an
+ *     answer of release 0.2, which counts every other topic of that name as deleted.
  */
 public record TopicOrigins(@Nullable List<Long> predecessorIds) {
   public static final TopicOrigins UNKNOWN = new TopicOrigins(null);
@@ -31,11 +32,13 @@ public record TopicOrigins(@Nullable List<Long> predecessorIds) {
     if (!hasName(cursor, topicName)) {
       return "a topic other than '%s'".formatted(topicName);
     }
-    String origin =
-        predecessorIds == null
-            ? "another cluster's or an earlier"
-            : predecessorIds.contains(cursor.topicId()) ? "an earlier" : "another cluster's";
-    return "%s topic named '%s', whose ID is %016x".formatted(origin, topicName, cursor.topicId());
+    boolean isDeleted = predecessorIds != null && predecessorIds.contains(cursor.topicId());
+    return "%s topic named '%s', whose ID is %016x%s"
+        .formatted(
+            isDeleted ? "an earlier" : "another cluster's",
+            topicName,
+            cursor.topicId(),
+            isDeleted ? "" : ", or to a deleted one that this cluster has no record of");
   }
 
   private static boolean hasName(TopicCursor cursor, String topicName) {

@@ -11,6 +11,7 @@ import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.TopicOrigins;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -35,17 +36,6 @@ public final class GroupJoiner {
 
   public void joinGroup(
       String topic, String name, GroupOptions options, CompletableFuture<GroupConsumer> future) {
-    if (options.consumerOptions().stopAtEnd()) {
-      context.resolveStart(
-          topic,
-          StartPosition.latest(),
-          end -> {
-            GroupId group = new GroupId(topic, end.cursor().topicId(), name);
-            startWorker(group, options, end.cursor(), future);
-          },
-          future::completeExceptionally);
-      return;
-    }
     context
         .control()
         .sendRequest(
@@ -59,7 +49,11 @@ public final class GroupJoiner {
                       response.getRoutes().getTopicId(),
                       name,
                       TopicOrigins.fromRoutes(response.getRoutes()));
-              startWorker(group, options, null, future);
+              if (options.consumerOptions().stopAtEnd()) {
+                startWorkerWithEnd(group, options, future);
+              } else {
+                startWorker(group, options, null, future);
+              }
             },
             future::completeExceptionally);
   }
@@ -78,6 +72,15 @@ public final class GroupJoiner {
   public void stopWorkers(RangelogException reason) {
     List.copyOf(sessions).forEach(session -> session.stop(reason));
     controlClients.closeClients();
+  }
+
+  private void startWorkerWithEnd(
+      GroupId group, GroupOptions options, CompletableFuture<GroupConsumer> future) {
+    context.resolveCursor(
+        group,
+        StartPosition.latest(),
+        end -> startWorker(group, options, CursorCodec.decode(end.toByteArray()), future),
+        future::completeExceptionally);
   }
 
   private void startWorker(

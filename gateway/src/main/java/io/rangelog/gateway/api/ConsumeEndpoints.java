@@ -79,8 +79,8 @@ final class ConsumeEndpoints {
     RecordEncoder encoder = RecordEncoder.createEncoder(request, settings);
     try {
       if (idleLease != null) {
-        // The name may belong to another topic by now, and only its coordinator knows that.
-        session.getClient().resolveCursor(topic, start);
+        // The name may belong to another topic by now.
+        session.getClient().confirmTopic(topic, lease.consumer().getCursor());
       }
       new BatchWriter(encodingBudget, encoder, settings, request)
           .writeBatch(lease.consumer(), options.hasEnd());

@@ -105,7 +105,11 @@ final class TopicRecreator implements Application {
           throw new Violation(Property.P3, "%s accepted a cursor of a deleted topic", getName());
         },
         failure -> {
-          ClientSession.requireCode(failure, ErrorCode.CURSOR_TOPIC_DELETED, ErrorCode.TIMEOUT);
+          // An accepted loss may erase the deletion from the shard's log.
+          if (!history.isLossAccepted()
+              || !ClientSession.hasCode(failure, ErrorCode.CURSOR_WRONG_TOPIC)) {
+            ClientSession.requireCode(failure, ErrorCode.CURSOR_TOPIC_DELETED, ErrorCode.TIMEOUT);
+          }
           writeRecords(session);
         });
   }

@@ -1,6 +1,7 @@
 package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Consumer;
@@ -125,9 +126,13 @@ class StartInOutageTest {
     memberIds.forEach(brokerId -> run.getBroker(brokerId).crash());
 
     for (int pollIndex = 0; pollIndex < 3; pollIndex++) {
-      assertThat(run.await(client.resolveCursorAsync(topic, StartPosition.after(cursor))))
-          .isEqualTo(cursor);
+      assertThatCode(() -> run.await(client.confirmTopicAsync(topic, cursor)))
+          .doesNotThrowAnyException();
     }
+    // Only the coordinator knows whether the cursor's history is the present one.
+    assertThatThrownBy(
+            () -> run.await(client.resolveCursorAsync(topic, StartPosition.after(cursor))))
+        .hasMessageContaining("TIMEOUT");
   }
 
   @Test
@@ -141,7 +146,7 @@ class StartInOutageTest {
     List<Integer> majorityIds = memberIds.subList(0, 3);
     majorityIds.forEach(brokerId -> run.getBroker(brokerId).crash());
 
-    CompletableFuture<Cursor> call = client.resolveCursorAsync(name, StartPosition.after(cursor));
+    CompletableFuture<Void> call = client.confirmTopicAsync(name, cursor);
     run.runFor(Duration.ofSeconds(3));
     assertThat(call).isNotDone();
     majorityIds.forEach(brokerId -> run.getBroker(brokerId).start());

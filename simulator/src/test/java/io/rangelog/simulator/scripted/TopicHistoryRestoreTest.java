@@ -6,16 +6,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.client.Admin;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.workload.MemoryCheckpointStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -46,6 +50,29 @@ class TopicHistoryRestoreTest {
     assertThatThrownBy(() -> cluster.readToEnd(StartPosition.after(cursor)))
         .hasMessageContaining("CURSOR_DIVERGED");
     assertThatThrownBy(running::pollValues).hasMessageContaining("CURSOR_DIVERGED");
+    CompletableFuture<Cursor> resolution =
+        cluster.createClient().resolveCursorAsync(TOPIC, StartPosition.after(cursor));
+    assertThatThrownBy(() -> cluster.await(resolution)).hasMessageContaining("CURSOR_DIVERGED");
+  }
+
+  @Test
+  void restoredClusterReportsOnlyKnownDeletions() {
+    RangelogClient client = cluster.createClient();
+    Admin admin = client.getAdmin();
+    cluster.await(admin.createTopicAsync("reused", 1, TopicSettings.getDefaultInstance()));
+    Cursor deleted = cluster.await(client.resolveCursorAsync("reused", StartPosition.earliest()));
+    cluster.await(admin.deleteTopicAsync("reused"));
+    cluster.await(admin.createTopicAsync("reused", 1, TopicSettings.getDefaultInstance()));
+    Cursor foreign = new UncheckedCluster(2, 3).resolveEndCursor();
+
+    takeBackup().run();
+
+    CompletableFuture<Cursor> deletedResolution =
+        client.resolveCursorAsync("reused", StartPosition.after(deleted));
+    assertThatThrownBy(() -> cluster.await(deletedResolution))
+        .hasMessageContaining("CURSOR_TOPIC_DELETED");
+    assertThatThrownBy(() -> cluster.readToEnd(StartPosition.after(foreign)))
+        .hasMessageContaining("CURSOR_WRONG_TOPIC");
   }
 
   @Test

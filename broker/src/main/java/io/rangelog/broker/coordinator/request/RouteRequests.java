@@ -103,11 +103,10 @@ public final class RouteRequests {
     ControlResponse.Builder response = cached.response.toBuilder();
     response.getRoutesBuilder().setClockNanos(services.loop().getWallClockNanos());
     if (isLookupByName) {
-      services
-          .metadata()
-          .findPredecessorIds(topic.getName())
-          .ifPresent(
-              ids -> response.getRoutesBuilder().getPredecessorsBuilder().addAllTopicIds(ids));
+      response
+          .getRoutesBuilder()
+          .getPredecessorsBuilder()
+          .addAllTopicIds(services.metadata().listPredecessorIds(topic.getName()));
     }
     return response.build();
   }
