@@ -231,7 +231,7 @@ class Broker:
         return max(match for match in matches if match[2] >= 0)[1:]
 
     def find_group(self, distance_from_end):
-        """Returns the path and offset of a frame of the write-ahead log (docs/reference/disk-format.md)."""
+        """Returns the path and offset of a frame of the write-ahead log."""
         self.kill_process()
         frames = []
         for path in self.data_directory.glob("wal-*"):

@@ -26,6 +26,11 @@ import rangelog
 CLIENTS_DIRECTORY = Path(__file__).resolve().parents[1]
 LAUNCHER = CLIENTS_DIRECTORY.parent / "bin/rangelog"
 WAIT_TIMEOUT = 60
+SMALL_CLUSTER_OPTIONS = [
+    "--set=warm-up=0s",
+    "--set=cluster.shardCount=2",
+    "--jvm-option=-XX:TieredStopAtLevel=1",
+]
 
 
 def wait_until(description: str, condition: Callable[[], object]) -> None:
@@ -45,6 +50,7 @@ def create_temporary_directory() -> Path:
 class Cluster:
     def __init__(self, *options: str) -> None:
         self.directory = create_temporary_directory() / "cluster"
+        self.state_directory = create_temporary_directory()
         atexit.register(self.kill_brokers)
         self.start_brokers("--secure", *options)
         self.urls = (self.directory / "http-urls").read_text().split()
@@ -61,9 +67,29 @@ class Cluster:
 
     def start_brokers(self, *options: str) -> None:
         """Starts the brokers that are not running."""
-        command = [str(LAUNCHER), "cluster", "up", f"--dir={self.directory}", "--brokers=3"]
-        result = subprocess.run([*command, *options], capture_output=True, text=True)
-        assert result.returncode == 0, result.stderr
+        self.run_cluster_command("up", "--brokers=3", *options)
+
+    def restore_on_new_machines(self) -> None:
+        """Starts the brokers on a backup of their data directories, without their former state."""
+        self.run_cluster_command("down")
+        backup_directory = shutil.copytree(self.directory, create_temporary_directory() / "backup")
+        self.start_brokers()
+        self.run_cluster_command("down")
+        shutil.rmtree(self.directory)
+        backup_directory.rename(self.directory)
+        self.state_directory = create_temporary_directory()
+        self.run_cluster_command("up", expected_exit_code=1)
+        self.run_cluster_command("restore")
+        self.start_brokers()
+
+    def run_cluster_command(self, *arguments: str, expected_exit_code: int = 0) -> None:
+        result = subprocess.run(
+            [str(LAUNCHER), "cluster", *arguments, f"--dir={self.directory}"],
+            env={**os.environ, "XDG_STATE_HOME": str(self.state_directory)},
+            capture_output=True,
+            text=True,
+        )
+        assert result.returncode == expected_exit_code, result.stderr
 
     def read_process_id(self, broker_id: int) -> int:
         return int((self.directory / f"broker-{broker_id}/pid").read_text())
@@ -101,9 +127,7 @@ class Cluster:
 
 @functools.cache
 def get_cluster() -> Cluster:
-    return Cluster(
-        "--set=warm-up=0s", "--set=cluster.shardCount=2", "--jvm-option=-XX:TieredStopAtLevel=1"
-    )
+    return Cluster(*SMALL_CLUSTER_OPTIONS)
 
 
 @functools.cache

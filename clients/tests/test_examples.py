@@ -15,7 +15,15 @@ from contextlib import suppress
 from typing import NamedTuple
 
 import httpx
-from servers import CLIENTS_DIRECTORY, create_schema, execute_statement, get_cluster, wait_until
+from servers import (
+    CLIENTS_DIRECTORY,
+    SMALL_CLUSTER_OPTIONS,
+    Cluster,
+    create_schema,
+    execute_statement,
+    get_cluster,
+    wait_until,
+)
 
 ROUND_COUNT = int(os.getenv("FAULT_ROUND_COUNT", "1"))
 WORKER_COMMANDS = 3 * [
@@ -31,8 +39,8 @@ class Claim(NamedTuple):
 
 
 class ExamplesTest(unittest.TestCase):
-    def setUp(self) -> None:
-        self.cluster = get_cluster()
+    def prepare_servers(self, cluster: Cluster) -> None:
+        self.cluster = cluster
         self.cluster.create_topic("claims")
         self.conninfo = create_schema()
         for table in ["suspicious_claims", "alerts"]:
@@ -41,6 +49,7 @@ class ExamplesTest(unittest.TestCase):
         self.stop_event = threading.Event()
 
     def test_output_is_exact_with_killed_workers_killed_brokers_and_continual_splits(self) -> None:
+        self.prepare_servers(get_cluster())
         workers = list(map(self.start_worker, WORKER_COMMANDS))
         with ThreadPoolExecutor() as executor:
             production = executor.submit(self.produce_claims)
@@ -57,6 +66,26 @@ class ExamplesTest(unittest.TestCase):
         self.assert_output("alerts", "alerts", [c for c in claims if c.priority == "high"])
         self.assertGreater(splitting.result(), 10)
         self.assertEqual([worker.poll() for worker in workers], [None] * len(workers))
+
+    def test_examples_continue_after_a_restore(self) -> None:
+        self.prepare_servers(Cluster(*SMALL_CLUSTER_OPTIONS))
+        self.addCleanup(self.cluster.kill_brokers)
+        workers = list(map(self.start_worker, WORKER_COMMANDS[:2]))
+        self.send_claim_and_wait_for_rows(expected_row_count=1)
+
+        self.cluster.restore_on_new_machines()
+
+        self.send_claim_and_wait_for_rows(expected_row_count=2)
+        self.assertEqual([worker.poll() for worker in workers], [None, None])
+
+    def send_claim_and_wait_for_rows(self, expected_row_count: int) -> None:
+        with self.cluster.create_client() as client:
+            client.create_producer("claims").send("a", '{"cents": 60000}', {"priority": "high"})
+        statement = "SELECT (SELECT count(*) FROM suspicious_claims), (SELECT count(*) FROM alerts)"
+        wait_until(
+            f"both tables have {expected_row_count} rows",
+            lambda: execute_statement(self.conninfo, statement) == [(expected_row_count,) * 2],
+        )
 
     def assert_output(self, group: str, table: str, claims: list[Claim]) -> None:
         path = f"/topics/claims/groups/{group}"
@@ -128,7 +157,3 @@ class ExamplesTest(unittest.TestCase):
         wait_until("a worker commits output", lambda: count_rows() != row_count)
         # The next fault then hits any step of a transaction.
         time.sleep(random.uniform(0, 0.5))
-
-    def has_caught_up(self) -> bool:
-        group = self.cluster.send_request("GET", "/topics/claims/groups/fraud")
-        return bool(group["lagSeconds"] == 0)

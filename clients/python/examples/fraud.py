@@ -7,6 +7,7 @@ A copy exits if the database fails, and can be started again at any time.
 """
 
 import json
+import logging
 import os
 import sys
 from collections.abc import Sequence
@@ -30,6 +31,6 @@ client = rangelog.Client(
 )
 with client, PostgresStore(conninfo) as store:
     store.create_tables()
-    worker = client.join_group("claims", "fraud", store=store)
+    worker = client.join_group("claims", "fraud", store=store, on_data_lost=logging.error)
     for batch in worker:
         worker.commit(batch, store_suspicious_claims)

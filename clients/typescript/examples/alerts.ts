@@ -25,7 +25,11 @@ function queueAlerts(connection: pg.PoolClient, records: ConsumerRecord[]) {
 const store = new PostgresStore<pg.PoolClient>(new pg.Pool({ connectionString }));
 await store.createTables();
 const client = new Client(urls, { token, ca: caFile && readFileSync(caFile) });
-const worker = await client.joinGroup("claims", "alerts", { store, filters: ["priority=high"] });
+const worker = await client.joinGroup("claims", "alerts", {
+  store,
+  filters: ["priority=high"],
+  onDataLost: console.error,
+});
 for await (const batch of worker) {
   await worker.commit(batch, queueAlerts);
 }

@@ -1,6 +1,6 @@
 import { hostname } from "node:os";
 import type { CheckpointStore, GroupId } from "./checkpoints.js";
-import { hasCode, RangelogError, UnavailableError } from "./errors.js";
+import { DataLostError, hasCode, RangelogError, UnavailableError } from "./errors.js";
 import {
   type ConsumerRecord,
   createRecord,
@@ -24,6 +24,11 @@ export interface GroupOptions {
   sessionTimeoutMillis?: number;
   /** The longest time between a poll and the next poll or commit; by default, 60,000. */
   processingTimeoutMillis?: number;
+  /**
+   * Receives each DataLostError of the worker's iteration, which then continues after the loss.
+   * Without it, the iteration throws the error.
+   */
+  onDataLost?: (error: DataLostError) => unknown;
 }
 
 export interface GroupBatch {
@@ -92,9 +97,11 @@ abstract class BaseWorker {
   /** Yields the batches that have records, and waits through any outage of the cluster. */
   async *[Symbol.asyncIterator](): AsyncIterator<GroupBatch> {
     while (!this.#isClosed) {
-      const batch = await this.poll().catch((error) => {
+      const batch = await this.poll().catch(async (error) => {
         if (error instanceof UnavailableError) {
           this.transport.onRetry(error);
+        } else if (error instanceof DataLostError && this.options.onDataLost) {
+          await this.options.onDataLost(error);
         } else if (!this.#isClosed) {
           throw error;
         }

@@ -13,7 +13,7 @@ from rangelog.checkpoints import CheckpointStore, GroupId
 from rangelog.consumer import Consumer
 from rangelog.producer import Producer
 from rangelog.records import Start, format_start
-from rangelog.worker import Transaction, TransactionalWorker, Worker
+from rangelog.worker import DataLostHandler, Transaction, TransactionalWorker, Worker
 
 _Resource: TypeAlias = Producer | Worker | TransactionalWorker[Any]
 
@@ -87,6 +87,7 @@ class Client:
         name: str | None = ...,
         session_timeout: float = ...,
         processing_timeout: float = ...,
+        on_data_lost: DataLostHandler | None = ...,
     ) -> Worker:
         ...
 
@@ -102,6 +103,7 @@ class Client:
         name: str | None = ...,
         session_timeout: float = ...,
         processing_timeout: float = ...,
+        on_data_lost: DataLostHandler | None = ...,
     ) -> TransactionalWorker[Transaction]:
         ...
 
@@ -116,6 +118,7 @@ class Client:
         name: str | None = None,
         session_timeout: float = 3.0,
         processing_timeout: float = 60.0,
+        on_data_lost: DataLostHandler | None = None,
     ) -> Worker | TransactionalWorker[Transaction]:
         """Adds a worker to `group`, and creates the group at `start` if it does not exist.
 
@@ -126,6 +129,8 @@ class Client:
                 gets its keys back.
             session_timeout: After how many seconds without a heartbeat the worker's keys move.
             processing_timeout: The longest time between a poll and the next poll or commit.
+            on_data_lost: Receives each DataLostError of the worker's iteration, which then
+                continues after the loss. Without it, the iteration raises the error.
         """
         join_fields = {
             "name": name or f"{os.getpid()}@{socket.gethostname()}",
@@ -133,7 +138,13 @@ class Client:
             "filter": _list_filters(filters),
             "processingTimeout": format_duration(processing_timeout),
         }
-        arguments = (self._transport, GroupId(topic, group), session_timeout, join_fields)
+        arguments = (
+            self._transport,
+            GroupId(topic, group),
+            session_timeout,
+            join_fields,
+            on_data_lost,
+        )
         worker: Worker | TransactionalWorker[Transaction]
         worker = Worker(*arguments) if store is None else TransactionalWorker(*arguments, store)
         self._add_resource(worker)

@@ -17,6 +17,7 @@ from rangelog.errors import DataLostError, RangelogError, UnavailableError
 from rangelog.records import Record, RecordList
 
 Transaction = TypeVar("Transaction")
+DataLostHandler = Callable[[DataLostError], object]
 
 
 class _Session:
@@ -95,11 +96,13 @@ class _BaseWorker:
         group: GroupId,
         session_timeout: float,
         join_fields: Mapping[str, Any],
+        on_data_lost: DataLostHandler | None,
     ) -> None:
         self._transport = transport
         self._group = group
         self._session_timeout = session_timeout
         self._join_fields = {**join_fields, "sessionTimeout": format_duration(session_timeout)}
+        self._on_data_lost = on_data_lost
         self._is_closed = False
         self._session = transport.run_with_failover(self._join_group)
 
@@ -136,6 +139,12 @@ class _BaseWorker:
                 batch = self.poll()
             except UnavailableError as error:
                 LOGGER.warning("The worker polls again after %s", error)
+                continue
+            except DataLostError as error:
+                if self._on_data_lost is None:
+                    error.add_note("To continue after the loss, pass on_data_lost to join_group.")
+                    raise
+                self._on_data_lost(error)
                 continue
             if batch.records:
                 yield batch
@@ -195,11 +204,16 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
         group: GroupId,
         session_timeout: float,
         join_fields: Mapping[str, Any],
+        on_data_lost: DataLostHandler | None,
         store: CheckpointStore[Transaction],
     ) -> None:
         self._store = store
         super().__init__(
-            transport, group, session_timeout, {**join_fields, "checkpointStore": True}
+            transport,
+            group,
+            session_timeout,
+            {**join_fields, "checkpointStore": True},
+            on_data_lost,
         )
 
     def commit(

@@ -33,7 +33,9 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("/proto/"))
           .importPackages("io.rangelog");
 
-  /** The code that the simulator replays. The client's public package only adapts it to threads. */
+  /**
+   * The code that the simulator replays. The client's API and assembly only adapt it to threads.
+   */
   private static final DescribedPredicate<JavaClass> STATE_MACHINES =
       resideInAnyPackage(
               "io.rangelog.protocol..",
@@ -42,7 +44,7 @@ class ArchitectureTest {
               "io.rangelog.storage..",
               "io.rangelog.broker..",
               "io.rangelog.client..")
-          .and(not(resideInAPackage("io.rangelog.client")));
+          .and(not(resideInAnyPackage("io.rangelog.client", "io.rangelog.client.assembly")));
 
   private static final Pattern NONDETERMINISTIC_CALL =
       Pattern.compile(
