@@ -9,13 +9,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /** A file with one duration, which a test changes while the broker runs. */
-public final class DurationFile {
+final class DurationFile {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private DurationFile() {}
 
   /** Passes the file's duration to {@code listener} repeatedly, until the process ends. */
-  public static void startPolling(Path file, Consumer<Duration> listener) {
+  static void startPolling(Path file, Consumer<Duration> listener) {
     Thread.ofPlatform().name("duration-file").daemon().start(() -> pollFile(file, listener));
   }
 

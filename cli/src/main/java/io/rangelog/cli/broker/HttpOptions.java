@@ -1,16 +1,15 @@
 package io.rangelog.cli.broker;
 
 import io.rangelog.broker.cluster.ClusterConfig;
-import io.rangelog.client.ClientConfig;
-import io.rangelog.client.ClientSecurity;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.gateway.GatewayLimits;
 import io.rangelog.gateway.http.OriginPolicy;
-import io.rangelog.protocol.ClusterIds;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.netty.SocketBudget;
 import io.rangelog.runtime.netty.TlsContext;
+import io.rangelog.server.HttpListener;
+import io.rangelog.server.LocalClients;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -19,8 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
@@ -61,26 +59,23 @@ final class HttpOptions {
       description = "Origins, such as https://app.example, whose web pages may call the HTTP API.")
   private List<String> allowedOrigins = List.of();
 
-  private @Nullable String url;
-  private volatile LongSupplier clusterIdSupplier = () -> ClusterIds.NONE;
-  private volatile LongSupplier maxTimeNanos = () -> Long.MAX_VALUE;
-
   private interface Binder {
     Gateway bindPort(int port) throws IOException;
   }
 
-  /** Binds the HTTP address, and returns null if HTTP is off. */
-  @Nullable Gateway openGateway(
+  /** Binds the HTTP address, and returns empty if HTTP is off. */
+  Optional<HttpListener> openListener(
       ClusterConfig cluster,
       SecurityOptions security,
       @Nullable TlsContext tls,
-      MemoryBudgets memory)
+      MemoryBudgets memory,
+      LocalClients clients)
       throws IOException {
     if ("off".equals(listenAddress)) {
       if (urlFile != null) {
         Files.deleteIfExists(urlFile);
       }
-      return null;
+      return Optional.empty();
     }
     HostAndPort nativeAddress = HostAndPort.parse(cluster.listenAddress());
     boolean usesAnyPort = listenAddress != null && listenAddress.endsWith(ANY_PORT_SUFFIX);
@@ -102,7 +97,7 @@ final class HttpOptions {
                 tls,
                 originPolicy,
                 GatewayLimits.createWithin(memory, SocketBudget.PROCESS.getMaxSocketCount()),
-                token -> createClientConfig(cluster, security, token));
+                clients::createConfig);
     Gateway gateway;
     if (listenAddress == null) {
       gateway = bindPreferredPort(binder, nativeAddress.port() + DEFAULT_PORT_OFFSET);
@@ -113,28 +108,13 @@ final class HttpOptions {
               : binder.bindPort(address.port());
     }
     boolean isWildcard = new InetSocketAddress(address.host(), 0).getAddress().isAnyLocalAddress();
-    url =
+    String url =
         (tls == null ? "http://" : "https://")
             + new HostAndPort(isWildcard ? advertisedHost : address.host(), gateway.getPort());
     if (urlFile != null) {
       Files.writeString(urlFile, url + "\n");
     }
-    return gateway;
-  }
-
-  /** Restricts the gateway's clients to the broker's cluster. Must precede the gateway's start. */
-  void setClusterIdSupplier(LongSupplier supplier) {
-    clusterIdSupplier = supplier;
-  }
-
-  /** Lets the peers outvote the clock of the gateway's clients. Must precede its start. */
-  void setMaxTimeNanos(LongSupplier supplier) {
-    maxTimeNanos = supplier;
-  }
-
-  /** Returns null before {@link #openGateway}, and if HTTP is off. */
-  @Nullable String getUrl() {
-    return url;
+    return Optional.of(new HttpListener(gateway, url));
   }
 
   /** A port that the operator did not choose must not keep the broker from starting. */
@@ -147,26 +127,6 @@ final class HttpOptions {
           .warn("HTTP uses port {} instead of {}: {}", gateway.getPort(), port, e.getMessage());
       return gateway;
     }
-  }
-
-  /** The client presents only the caller's token, never the broker's certificate. */
-  ClientConfig.Builder createClientConfig(
-      ClusterConfig cluster, SecurityOptions security, String token) {
-    long clusterId = clusterIdSupplier.getAsLong();
-    boolean hasCluster = clusterId != ClusterIds.NONE;
-    // A seed may belong to another cluster, which only a client with a cluster ID can tell.
-    List<String> seeds = hasCluster ? cluster.seeds() : List.of();
-    List<String> bootstrap =
-        Stream.concat(Stream.of(cluster.advertisedAddress()), seeds.stream()).distinct().toList();
-    Path caFile = security.getCaFile();
-    return ClientConfig.createBuilder(bootstrap)
-        .setClusterId(hasCluster ? ClusterIds.formatId(clusterId) : "")
-        .setRack(cluster.rack())
-        .setMaxTimeNanos(maxTimeNanos)
-        .setSecurity(
-            caFile == null
-                ? ClientSecurity.PLAINTEXT
-                : ClientSecurity.createTls(caFile).withToken(token));
   }
 
   private int readPreviousPort() throws IOException {

@@ -1,6 +1,5 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.runtime.HostAndPort;
@@ -8,8 +7,6 @@ import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.TlsContext;
 import io.rangelog.server.FileWatcher;
-import io.rangelog.server.TokensFile;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -18,10 +15,8 @@ import java.nio.file.Path;
 import java.security.cert.CertificateNotYetValidException;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 
 /** The TLS, token and client limit options of {@code broker run}. */
@@ -148,24 +143,8 @@ final class SecurityOptions {
     return tls;
   }
 
-  /** Returns null without a tokens file. */
-  @Nullable TokenTable loadTokens() throws IOException {
-    return tokensFile == null ? null : TokensFile.readTokens(tokensFile);
-  }
-
-  /** Passes each later version of the tokens file, if there is one, to {@code listener}. */
-  void startWatchingTokens(Consumer<TokenTable> listener) {
-    Path file = tokensFile;
-    if (file != null) {
-      FileWatcher.startWatching(
-          List.of(file),
-          () -> {
-            TokenTable tokens = TokensFile.readTokens(file);
-            listener.accept(tokens);
-            LoggerFactory.getLogger(SecurityOptions.class)
-                .info("Loaded {} tokens from {}", tokens.getTokenCount(), file);
-          });
-    }
+  @Nullable Path getTokensFile() {
+    return tokensFile;
   }
 
   private static Path requireTlsOption(String name, @Nullable Path file) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.gateway.Gateway;
 import io.rangelog.runtime.MemoryBudgets;
+import io.rangelog.server.HttpListener;
+import io.rangelog.server.LocalClients;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,6 +71,13 @@ class HttpOptionsTest {
     String address = "127.0.0.1:" + nativePort;
     ClusterConfig cluster = ClusterConfig.createDefault(0, "rack", address, List.of(address));
     return CommandLine.populateCommand(new HttpOptions(), arguments)
-        .openGateway(cluster, new SecurityOptions(), null, MemoryBudgets.createDefault());
+        .openListener(
+            cluster,
+            new SecurityOptions(),
+            null,
+            MemoryBudgets.createDefault(),
+            new LocalClients(cluster, null))
+        .map(HttpListener::gateway)
+        .orElse(null);
   }
 }

@@ -40,7 +40,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** The metrics of one scrape. Only those of tokens grow with the topics and clients. */
-final class BrokerMetrics {
+public final class BrokerMetrics {
   private static final String PREFIX = "rangelog_";
 
   private final MetricSnapshots jvmSnapshots;
@@ -82,13 +82,6 @@ final class BrokerMetrics {
     addGauge("delay_seconds", help, delays.getDiskMillis() / 1e3, "cause", "disk");
     addGauge("delay_seconds", help, delays.getNetworkMillis() / 1e3, "cause", "network");
     addCounter("paused_seconds", "Time for which the whole process was paused.", pausedSeconds);
-  }
-
-  void addHttpResponses(Map<Integer, Long> countsByStatus) {
-    countsByStatus.forEach(
-        (status, count) ->
-            addCounter(
-                "http_requests", "Answered HTTP requests.", count, "status", status.toString()));
   }
 
   void addArchive(ArchiveStore store) {
@@ -364,7 +357,7 @@ final class BrokerMetrics {
                 .build());
   }
 
-  private void addCounter(String name, String help, Number value, String... labels) {
+  public void addCounter(String name, String help, Number value, String... labels) {
     counters
         .computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(help))
         .dataPoint(

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * logs the result. It runs on its own threads, so the data path does no work for it. See
  * journal/delay-diagnosis.md.
  */
-public final class DelayMonitor {
+public final class DelayMonitor implements MetricSource {
   private static final Logger LOG = LoggerFactory.getLogger(DelayMonitor.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(25);
   private static final int SAMPLES_PER_REPORT = 20;
@@ -132,5 +132,10 @@ public final class DelayMonitor {
       // Only Linux has the file. Elsewhere, a wait for a core counts as a pause.
     }
     return totalRunQueueNanos - previousNanos;
+  }
+
+  @Override
+  public void addMetrics(BrokerMetrics metrics) {
+    metrics.addDelays(getDelays(), getPausedSeconds());
   }
 }

@@ -22,7 +22,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -30,7 +29,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** /healthz, /readyz and /metrics. They need no token, so they name no topic. */
@@ -42,9 +40,8 @@ public final class MonitoringRoutes {
 
   private final BrokerProbe probe;
   private final CatchUpCheck catchUpCheck;
-  private final DelayMonitor delayMonitor;
   private final Path dataDirectory;
-  private final Supplier<Map<Integer, Long>> getResponseCounts;
+  private final List<MetricSource> metricSources;
 
   /** One scrape runs at a time, so that callers cannot fill the loops' queues. */
   private final Lock scrapeLock = new ReentrantLock();
@@ -54,13 +51,8 @@ public final class MonitoringRoutes {
    */
   private @Nullable PrometheusRegistry jvmRegistry;
 
-  public MonitoringRoutes(
-      BrokerProbe probe,
-      DelayMonitor delayMonitor,
-      Path dataDirectory,
-      Supplier<Map<Integer, Long>> getResponseCounts) {
-    this.getResponseCounts = getResponseCounts;
-    this.delayMonitor = delayMonitor;
+  public MonitoringRoutes(BrokerProbe probe, Path dataDirectory, List<MetricSource> metricSources) {
+    this.metricSources = metricSources;
     this.probe = probe;
     this.catchUpCheck = probe.startCatchUpCheck();
     this.dataDirectory = dataDirectory;
@@ -129,8 +121,7 @@ public final class MonitoringRoutes {
       Optional<DataStatistics> data = readValue(probe.readDataStatistics());
       BrokerMetrics metrics = new BrokerMetrics(jvmRegistry.scrape());
       metrics.addProcess(findObstacle(member, data).isEmpty(), Files.getFileStore(dataDirectory));
-      metrics.addDelays(delayMonitor.getDelays(), delayMonitor.getPausedSeconds());
-      metrics.addHttpResponses(getResponseCounts.get());
+      metricSources.forEach(source -> source.addMetrics(metrics));
       data.ifPresent(metrics::addDataPlane);
       probe.sumClientBytes(token).forEach(metrics::addClientBytes);
       probe.findArchiveStore().ifPresent(metrics::addArchive);

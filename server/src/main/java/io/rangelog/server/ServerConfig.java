@@ -1,0 +1,36 @@
+package io.rangelog.server;
+
+import io.rangelog.broker.BrokerConfig;
+import io.rangelog.runtime.MemoryBudgets;
+import io.rangelog.runtime.ObjectStore;
+import io.rangelog.runtime.netty.ClientLimits;
+import io.rangelog.runtime.netty.TlsContext;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The validated settings of a broker process. */
+public record ServerConfig(
+    BrokerConfig broker,
+    MemoryBudgets memory,
+    Path dataDirectory,
+    DiskDelays diskDelays,
+    Security security,
+    Optional<ObjectStore> objectStore,
+    int deliveryThreadCount,
+    Duration warmUpDuration) {
+  /**
+   * Delays that benchmarks and tests add to the disk. {@code fsyncDelayFile} changes one at run
+   * time.
+   */
+  public record DiskDelays(
+      Duration fsyncDelay, Optional<Path> fsyncDelayFile, Duration writeDelayPerMebibyte) {}
+
+  /** {@code tls} and {@code caFile} are null without TLS, and {@code tokensFile} without tokens. */
+  public record Security(
+      @Nullable TlsContext tls,
+      @Nullable Path caFile,
+      @Nullable Path tokensFile,
+      ClientLimits clientLimits) {}
+}
