@@ -30,5 +30,5 @@ so groups get at most an eighth of the heap. By calculation, a heap of 512 MiB n
 | 1,024 | 649 MiB |
 
 **What remains.** The JVM's 192 MiB is an estimate from these runs. The queues to peers and the gateway's socket buffers do not shrink with the container, so many stalled peers can still exceed a small one.
-Groups can exhaust a full heap below 1.3 GiB; a coordinator could refuse growth beyond its share. The table's rows for topics, seals and the HTTP API restate ratios that their owners define.
+The table's rows for topics, seals and the HTTP API restate ratios that their owners define.
 The archive has no row yet, and simulations still do not measure a heap.

@@ -95,7 +95,11 @@ public final class Broker {
             storage,
             features,
             new DataLoopAdapter(),
-            shard -> new GroupShard<>(shardFactory.apply(shard), this::routeRequest));
+            shard ->
+                new GroupShard<>(
+                    shardFactory.apply(shard),
+                    this::routeRequest,
+                    memory.computeGroupBytesPerShard(config.cluster().shardCount())));
     accessControl =
         tokens == null
             ? null

@@ -19,5 +19,14 @@ public final class GroupLimits {
 
   public static final int MAX_CURSOR_STEPS_PER_SHARD = 1 << 18;
 
+  // Upper estimates of the heap per item.
+  private static final long BYTES_PER_CURSOR_STEP = 24;
+  private static final long BYTES_PER_WORKER_OR_GROUP = 512;
+
   private GroupLimits() {}
+
+  public static long estimateHeapBytes(int groupCount, int workerCount, int cursorStepCount) {
+    return (groupCount + workerCount) * BYTES_PER_WORKER_OR_GROUP
+        + cursorStepCount * BYTES_PER_CURSOR_STEP;
+  }
 }

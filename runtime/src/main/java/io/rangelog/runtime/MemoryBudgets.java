@@ -51,8 +51,6 @@ public record MemoryBudgets(
   // Upper estimates of the heap per item.
   private static final int BYTES_PER_PRODUCER = 80;
   private static final int BYTES_PER_SPAN = 40;
-  private static final long BYTES_PER_CURSOR_STEP = 24;
-  private static final long BYTES_PER_WORKER_OR_GROUP = 512;
 
   /** A rack of a cluster of 90 brokers. The queues to a broker that reads are nearly empty. */
   private static final int STALLED_PEER_COUNT = 30;
@@ -161,14 +159,23 @@ public record MemoryBudgets(
 
   /**
    * Keeps other state out of the heap that spans and consumer groups may need. Followers and
-   * imports add both without a check of the free heap. Groups get at most an eighth of it. The
-   * archive checks no free heap either.
+   * imports add both without a check of the free heap. The archive checks no free heap either.
    */
   public void reserveUncheckedState(int maxSpanCount, int shardCount) {
     sharedHeap.setReservedBytes(
         computeSpanBytes(maxSpanCount)
-            + Math.min(computeGroupBytes(shardCount), heapBytes / 8)
+            + shardCount * computeGroupBytesPerShard(shardCount)
             + getArchiveBytes());
+  }
+
+  /** The consumer groups of all shards get at most an eighth of the heap. */
+  public long computeGroupBytesPerShard(int shardCount) {
+    return Math.min(
+        heapBytes / 8 / shardCount,
+        GroupLimits.estimateHeapBytes(
+            GroupLimits.MAX_GROUPS_PER_SHARD,
+            GroupLimits.MAX_WORKERS_PER_SHARD,
+            GroupLimits.MAX_CURSOR_STEPS_PER_SHARD));
   }
 
   /** Lists the default budgets. {@code raftLogBytes} is the limit of all Raft logs together. */
@@ -185,7 +192,7 @@ public record MemoryBudgets(
         new Row("topics, streams and ranges", storedStateBytes / 4 * 5, 0),
         // 90 bytes per 2 KiB for seals, and 64 KiB of requests per stream of 224 KiB.
         new Row("seals and forced requests", storedStateBytes / 3, 0),
-        new Row("consumer groups", computeGroupBytes(shardCount), 0),
+        new Row("consumer groups", shardCount * computeGroupBytesPerShard(shardCount), 0),
         new Row("Raft logs", raftLogBytes + shardCount * UNAPPLIED_GROUP_BYTES_PER_SHARD, 0),
         new Row(
             "metadata requests and responses",
@@ -221,12 +228,5 @@ public record MemoryBudgets(
 
   private static long computeSpanBytes(int maxSpanCount) {
     return (long) (maxSpanCount * SPAN_HARD_LIMIT_FACTOR * BYTES_PER_SPAN);
-  }
-
-  private static long computeGroupBytes(int shardCount) {
-    return shardCount
-        * (GroupLimits.MAX_CURSOR_STEPS_PER_SHARD * BYTES_PER_CURSOR_STEP
-            + (GroupLimits.MAX_WORKERS_PER_SHARD + GroupLimits.MAX_GROUPS_PER_SHARD)
-                * BYTES_PER_WORKER_OR_GROUP);
   }
 }

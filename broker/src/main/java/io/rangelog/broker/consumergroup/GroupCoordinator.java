@@ -37,13 +37,17 @@ final class GroupCoordinator {
   /** Null while the shard has no groups. */
   private EventLoop.@Nullable Timer tickTimer;
 
-  GroupCoordinator(ShardContext<List<Outcome>> context, GroupTable table, RequestSender sender) {
+  GroupCoordinator(
+      ShardContext<List<Outcome>> context,
+      GroupTable table,
+      RequestSender sender,
+      long maxStateBytes) {
     this.context = context;
     this.loop = context.getLoop();
     this.table = table;
     this.featureVersion = context::getFeatureVersion;
     this.watches = new AssignmentWatches(loop, table);
-    this.proposer = new GroupProposer(context, watches::answerChangedWatches);
+    this.proposer = new GroupProposer(context, maxStateBytes, watches::answerChangedWatches);
     this.sessions = new SessionTracker(loop, proposer, TICK_INTERVAL_NANOS);
     this.topics = new TopicWatcher(loop, sender);
     this.planner = new SlicePlanner(loop, table, proposer, topics);

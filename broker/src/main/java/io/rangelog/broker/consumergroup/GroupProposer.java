@@ -3,6 +3,7 @@ package io.rangelog.broker.consumergroup;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.broker.consumergroup.proto.GroupCommand;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MemoryBudgets;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ final class GroupProposer {
 
   private final ShardContext<List<Outcome>> context;
   private final EventLoop loop;
+  private final long maxStateBytes;
   private final Consumer<GroupKey> onKeysMoved;
   private GroupCommand.Builder command = GroupCommand.newBuilder();
   private List<Consumer<Outcome>> changeCallbacks = new ArrayList<>();
@@ -31,7 +33,9 @@ final class GroupProposer {
   private long nextFlushNanos;
   private long unappliedBytes;
 
-  GroupProposer(ShardContext<List<Outcome>> context, Consumer<GroupKey> onKeysMoved) {
+  GroupProposer(
+      ShardContext<List<Outcome>> context, long maxStateBytes, Consumer<GroupKey> onKeysMoved) {
+    this.maxStateBytes = maxStateBytes;
     this.onKeysMoved = onKeysMoved;
     this.context = context;
     this.loop = context.getLoop();
@@ -108,6 +112,9 @@ final class GroupProposer {
   }
 
   private byte[] encodeCommand(GroupCommand.Builder builder) {
+    if (context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+      builder.setMaxStateBytes(maxStateBytes);
+    }
     return builder.setWallClockMillis(loop.getWallClockNanos() / 1_000_000).build().toByteArray();
   }
 }

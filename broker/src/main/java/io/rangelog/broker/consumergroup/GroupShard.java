@@ -58,12 +58,15 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
 
   private final ShardStateMachine<R> topics;
   private final RequestSender sender;
+  private final long maxStateBytes;
   private GroupTable table = new GroupTable(GroupSnapshot.getDefaultInstance());
 
   /** The newest version of any group command so far. */
   private FeatureVersion groupVersion = FeatureVersion.OLDEST;
 
-  public GroupShard(ShardStateMachine<R> topics, RequestSender sender) {
+  /** {@code maxStateBytes} limits the heap of the groups while this member is the coordinator. */
+  public GroupShard(ShardStateMachine<R> topics, RequestSender sender, long maxStateBytes) {
+    this.maxStateBytes = maxStateBytes;
     this.topics = topics;
     this.sender = sender;
   }
@@ -148,7 +151,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
             context,
             command -> createEnvelope(context.getFeatureVersion(), command, new byte[0]),
             result -> result.groupOutcomes);
-    GroupCoordinator groups = new GroupCoordinator(groupContext, table, sender);
+    GroupCoordinator groups = new GroupCoordinator(groupContext, table, sender, maxStateBytes);
     groups.start();
     return new Coordinators(topics.startCoordinator(topicContext), groups);
   }

@@ -39,9 +39,7 @@ final class GroupTable {
   private final GenerationCounter generations;
   private final GroupLoss loss;
 
-  // Sums over the groups.
-  private int workerCount;
-  private int cursorStepCount;
+  private final GroupUsage usage = new GroupUsage();
 
   GroupTable(GroupSnapshot snapshot) {
     generations = new GenerationCounter(snapshot);
@@ -78,6 +76,7 @@ final class GroupTable {
   }
 
   List<Outcome> applyCommand(GroupCommand command) {
+    usage.setMaxStateBytes(command.getMaxStateBytes());
     loss.observeClock(command.getWallClockMillis());
     generations.observeClock(command.getWallClockMillis());
     return command.getChangesList().stream().map(this::applyChange).toList();
@@ -130,14 +129,15 @@ final class GroupTable {
     if (existing == null && join.getStartCursor().isEmpty()) {
       return Outcome.NOT_FOUND;
     }
-    if (workerCount >= GroupLimits.MAX_WORKERS_PER_SHARD) {
-      return Outcome.createLimitExceeded(GroupLimits.MAX_WORKERS_PER_SHARD, "workers per shard");
+    Outcome capacity = usage.checkNewWorker();
+    if (!capacity.isOk()) {
+      return capacity;
     }
     Group group =
         existing != null
             ? existing
             : new Group(key, decodeCursor(join.getStartCursor()), generations::createGeneration);
-    Outcome admission = existing == null ? checkNewGroup(group) : checkNewWorker(group, join);
+    Outcome admission = existing == null ? usage.checkNewGroup(group) : checkNewWorker(group, join);
     if (!admission.isOk()) {
       return admission;
     }
@@ -146,7 +146,7 @@ final class GroupTable {
     }
     group.usesCheckpointStore = join.getUsesCheckpointStore();
     group.filter = HeaderFilter.fromProto(join.getFilter());
-    workerCount++;
+    usage.addWorkers(1);
     return Outcome.createJoined(
         group.addWorker(joinKey, join.getWorkerName(), join.getSessionTimeoutMillis()));
   }
@@ -155,16 +155,10 @@ final class GroupTable {
    * The group's start then counts as progress, so a claim refuses the keys that its store lacks.
    */
   private void clearStartPositions(Group group) {
-    cursorStepCount -= group.getStepCount();
+    usage.addSteps(-group.getStepCount());
     group.startPositions = new IntervalMap<>();
     group.startPositions.put(HashInterval.ALL, 0L);
-    cursorStepCount += group.getStepCount();
-  }
-
-  private Outcome checkNewGroup(Group group) {
-    return groups.size() >= GroupLimits.MAX_GROUPS_PER_SHARD
-        ? Outcome.createLimitExceeded(GroupLimits.MAX_GROUPS_PER_SHARD, "groups per shard")
-        : checkStepCount(0, group.positionMap.getStepCount());
+    usage.addSteps(group.getStepCount());
   }
 
   private static Outcome checkNewWorker(Group group, GroupRequest.Join join) {
@@ -223,7 +217,7 @@ final class GroupTable {
     }
     if (heartbeat.getLeave()) {
       group.removeWorker(worker.workerId());
-      workerCount--;
+      usage.addWorkers(-1);
     } else if (needsNewGeneration(heartbeat, worker)) {
       group.renewGeneration(worker.workerId());
     } else if (heartbeat.getRelease() && heartbeat.getGeneration() == worker.generation()) {
@@ -322,7 +316,7 @@ final class GroupTable {
   private Outcome createResetGroup(GroupKey key, GroupChange change) {
     GroupRequest.Reset reset = change.getReset();
     Group group = new Group(key, decodeCursor(reset.getCursor()), generations::createGeneration);
-    Outcome admission = checkNewGroup(group);
+    Outcome admission = usage.checkNewGroup(group);
     if (!admission.isOk()) {
       return admission;
     }
@@ -338,8 +332,7 @@ final class GroupTable {
   private Outcome dropGroup(@Nullable Group group) {
     if (group != null) {
       groups.remove(group.getKey());
-      workerCount -= group.getWorkers().size();
-      cursorStepCount -= group.getStepCount();
+      usage.removeGroup(group);
     }
     return Outcome.OK;
   }
@@ -366,8 +359,7 @@ final class GroupTable {
 
   private void addGroup(Group group) {
     groups.put(group.getKey(), group);
-    workerCount += group.getWorkers().size();
-    cursorStepCount += group.getStepCount();
+    usage.addGroup(group);
   }
 
   private Outcome setPositions(
@@ -376,26 +368,14 @@ final class GroupTable {
       IntervalMap<Long> positionMap,
       @Nullable IntervalMap<Long> startPositions) {
     int stepCount = Group.countSteps(positionMap, startPositions);
-    Outcome outcome = checkStepCount(group.getStepCount(), stepCount);
+    Outcome outcome = usage.checkStepCount(group.getStepCount(), stepCount);
     if (outcome.isOk()) {
-      cursorStepCount += stepCount - group.getStepCount();
+      usage.addSteps(stepCount - group.getStepCount());
       group.timeline = timeline;
       group.positionMap = positionMap;
       group.startPositions = startPositions;
     }
     return outcome;
-  }
-
-  private Outcome checkStepCount(int oldStepCount, int newStepCount) {
-    if (newStepCount > GroupLimits.MAX_CURSOR_STEPS_PER_GROUP) {
-      return Outcome.createLimitExceeded(
-          GroupLimits.MAX_CURSOR_STEPS_PER_GROUP, "cursor steps per group");
-    }
-    if (cursorStepCount + newStepCount - oldStepCount > GroupLimits.MAX_CURSOR_STEPS_PER_SHARD) {
-      return Outcome.createLimitExceeded(
-          GroupLimits.MAX_CURSOR_STEPS_PER_SHARD, "cursor steps per shard");
-    }
-    return Outcome.OK;
   }
 
   private static TopicCursor decodeCursor(ByteString cursor) {

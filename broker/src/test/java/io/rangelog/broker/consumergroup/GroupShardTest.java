@@ -34,6 +34,7 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedProcess;
 import java.nio.ByteBuffer;
@@ -51,6 +52,8 @@ import org.junit.jupiter.api.Test;
 class GroupShardTest {
   private static final String TOPIC = "topic";
   private static final long TOPIC_ID = 7;
+  private static final long MAX_STATE_BYTES =
+      MemoryBudgets.createForSizes(256 << 20, 0).computeGroupBytesPerShard(16);
   private static final HashInterval UPPER_HALF = HashInterval.ALL.getUpperHalf();
 
   private final Scheduler scheduler = new Scheduler(1);
@@ -285,6 +288,32 @@ class GroupShardTest {
   }
 
   @Test
+  void groupsStayWithinTheirShareOfASmallHeap() {
+    int stepCount = 10_000;
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    for (long hash = 0; hash < stepCount; hash++) {
+      positionMap.put(new HashInterval(hash, hash), 2 + hash % 2);
+    }
+    List<ControlRequest> commits = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      GroupRequest.Heartbeat.Builder heartbeat =
+          createHeartbeat(joinGroup("group" + i).getAssignment())
+              .setCursor(encodePositions(positionMap));
+      commits.add(createRequest("group" + i, GroupRequest.newBuilder().setHeartbeat(heartbeat)));
+    }
+
+    long storedCount =
+        commits.stream().filter(commit -> sendRequest(commit).hasAssignment()).count();
+
+    assertThat(storedCount)
+        .isEqualTo(MAX_STATE_BYTES / GroupLimits.estimateHeapBytes(1, 1, stepCount));
+    assertThat(joinGroup("excess").getMessage())
+        .isEqualTo(
+            "the limit is 1572864 bytes of groups per shard; give the brokers a larger heap");
+    assertThat(sendRequest(commits.getFirst()).hasAssignment()).isTrue();
+  }
+
+  @Test
   void invalidRequestsChangeNothing() {
     IntervalMap<Long> slice = new IntervalMap<>();
     slice.put(UPPER_HALF, 1L);
@@ -335,7 +364,8 @@ class GroupShardTest {
             responder.accept(
                 routes.getTopicId() == 0
                     ? Failures.createResponse(routesStatus, "")
-                    : ControlResponse.newBuilder().setRoutes(routes).build()));
+                    : ControlResponse.newBuilder().setRoutes(routes).build()),
+        MAX_STATE_BYTES);
   }
 
   private GroupResponse joinGroup(String group) {

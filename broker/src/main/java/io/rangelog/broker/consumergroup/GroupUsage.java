@@ -1,0 +1,79 @@
+package io.rangelog.broker.consumergroup;
+
+import io.rangelog.protocol.GroupLimits;
+
+/** Sums the state of one shard's groups, and checks its growth against their limits. */
+final class GroupUsage {
+  /** The rest of the heap budget is left for the cursors of running workers. */
+  private static final double ADMISSION_FRACTION = 0.75;
+
+  private int groupCount;
+  private int workerCount;
+  private int stepCount;
+  private long maxStateBytes;
+
+  /** The budget comes with each command, so that members with different heaps agree. 0 is none. */
+  void setMaxStateBytes(long sizeBytes) {
+    maxStateBytes = sizeBytes;
+  }
+
+  void addGroup(Group group) {
+    groupCount++;
+    workerCount += group.getWorkers().size();
+    stepCount += group.getStepCount();
+  }
+
+  void removeGroup(Group group) {
+    groupCount--;
+    workerCount -= group.getWorkers().size();
+    stepCount -= group.getStepCount();
+  }
+
+  void addWorkers(int count) {
+    workerCount += count;
+  }
+
+  void addSteps(int count) {
+    stepCount += count;
+  }
+
+  Outcome checkNewGroup(Group group) {
+    if (groupCount >= GroupLimits.MAX_GROUPS_PER_SHARD) {
+      return Outcome.createLimitExceeded(GroupLimits.MAX_GROUPS_PER_SHARD, "groups per shard");
+    }
+    Outcome outcome = checkStepCount(0, group.getStepCount());
+    return outcome.isOk()
+        ? checkHeap(GroupLimits.estimateHeapBytes(1, 1, group.getStepCount()), ADMISSION_FRACTION)
+        : outcome;
+  }
+
+  Outcome checkNewWorker() {
+    return workerCount >= GroupLimits.MAX_WORKERS_PER_SHARD
+        ? Outcome.createLimitExceeded(GroupLimits.MAX_WORKERS_PER_SHARD, "workers per shard")
+        : checkHeap(GroupLimits.estimateHeapBytes(0, 1, 0), ADMISSION_FRACTION);
+  }
+
+  Outcome checkStepCount(int oldStepCount, int newStepCount) {
+    int addedCount = newStepCount - oldStepCount;
+    if (newStepCount > GroupLimits.MAX_CURSOR_STEPS_PER_GROUP) {
+      return Outcome.createLimitExceeded(
+          GroupLimits.MAX_CURSOR_STEPS_PER_GROUP, "cursor steps per group");
+    }
+    if (stepCount + addedCount > GroupLimits.MAX_CURSOR_STEPS_PER_SHARD) {
+      return Outcome.createLimitExceeded(
+          GroupLimits.MAX_CURSOR_STEPS_PER_SHARD, "cursor steps per shard");
+    }
+    return addedCount > 0
+        ? checkHeap(GroupLimits.estimateHeapBytes(0, 0, addedCount), 1)
+        : Outcome.OK;
+  }
+
+  private Outcome checkHeap(long addedBytes, double budgetFraction) {
+    int limitBytes = (int) (maxStateBytes * budgetFraction);
+    long usedBytes = GroupLimits.estimateHeapBytes(groupCount, workerCount, stepCount);
+    return maxStateBytes == 0 || usedBytes + addedBytes <= limitBytes
+        ? Outcome.OK
+        : Outcome.createLimitExceeded(
+            limitBytes, "bytes of groups per shard; give the brokers a larger heap");
+  }
+}
