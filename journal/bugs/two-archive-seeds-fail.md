@@ -1,11 +1,25 @@
-# Two seeds with an archive fail (open)
+# Two seeds with an archive failed because of their checkers
 
-Of 63 seeds from 28,000,100, these two failed. The build was commit `145e5bd5` with an uncommitted change to the sorting of archived rows, which alters no result.
-Neither cause is established, no test covers them, and no checker was changed. Replay them with `bin/simulate --seeds N --trace` at that commit.
+Of 63 seeds from 28,000,100, these two failed at commit `145e5bd5`. Neither is a defect of the product, and both pass there with the corrected checker.
 
-| Seed | Violation | What the trace shows |
-|---|---|---|
-| 28000107 | P5: an unresolved send is refused with `STALE_SEQUENCE`. | The refusal comes 1.8 s after an accepted loss of two of three disks, in a topic whose retention and producer timeout are 120 s. No leader reported missing producer state. A coarse watermark, or a wrong expired position after the rebuild, would explain it. |
-| 28000119 | A group is said to skip record 8094 before 8100. | Both are in one block of an open stream, which was read from a local copy. The subscription's filter excludes 8094, so that delivery was right. `GroupChecker` nevertheless has the record in its log. Either the checker uses another filter, or some worker of the group polled a record that the filter excludes. |
+## 28000119: a group was said to skip a record
 
-28000119 was later traced to the test's model: `GroupHistory.changeStartToEarliest` forgot the group's filter. With that fixed, the seed passes at `145e5bd5`. 28000107 is open.
+The group's filter excludes that record. `GroupHistory.changeStartToEarliest` forgot the filter.
+
+## 28000107: an unresolved send got `STALE_SEQUENCE`
+
+The first guesses, a coarse watermark or a wrong expired position, were wrong. The trace shows the outcome `PRODUCER_STATE_LOST`, which clients report with the same error code.
+
+| Time | Event |
+|---|---|
+| 18 s | The only disk that will survive stores its last block. |
+| 176 s | An automatic producer first transmits the record, and gets no answer. |
+| 224 s | The loss of the other two disks is accepted. The retention is 120 s, so records through 105 s may have been stored and deleted, and no producer state covers them. |
+| 226 s | The retry is refused, with an unknown outcome. |
+
+That commit had [changed the rule](../declared-restore.md): such a retry is refused if its first transmission preceded the loss, whatever the wall clocks say.
+`AnswerChecker` still applied the earlier rule, and allowed the refusal only for a record that was older than the retention.
+
+`LostStateChecker` now checks the documented rule on the wire. The refused record must be a retransmission, and its first transmission must precede the completion of an Open
+that applied a loss to its key, with 2 s for the leader's rounding. Unlike the earlier check, this also covers records that are older than the retention.
+With a `LostStateRule` that refuses every automatic record, the seed fails in the new checker. `InvariantCheckerTest#allowsLostStateOutcomeOnlyForAutomaticRetryFromBeforeTheLoss` covers each condition.

@@ -20,6 +20,7 @@ public final class Checkers {
     model.addListener(new CommitChecker(model));
     model.addListener(new SealChecker(model));
     model.addListener(producerStateChecker);
+    model.addListener(new LostStateChecker(model));
     model.addListener(new SubscriptionChecker(model));
     model.addListener(diskChecker);
   }

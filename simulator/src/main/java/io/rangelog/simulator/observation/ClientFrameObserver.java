@@ -1,7 +1,9 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
@@ -91,7 +93,13 @@ public final class ClientFrameObserver implements FrameObserver {
   @Override
   public void onSend(Frame frame) {
     switch (frame.type()) {
-      case CHANNEL_BATCH -> channels.unpackResponses(frame).forEach(this::onSend);
+      case CHANNEL_BATCH -> {
+        channels.unpackResponses(frame).forEach(this::onSend);
+        if (!Hosts.isBrokerHost(frame.getSourceHost())) {
+          publishTransmissions(new ChannelBatch(frame.payload()));
+        }
+      }
+      case PRODUCE -> publishTransmissions(new ProduceRequest(frame.payload()));
       case PRODUCE_ACKNOWLEDGEMENT -> publishOutcomes(frame);
       case SESSION_SELECT -> {
         if (!frame.fromClient()) {
@@ -153,6 +161,26 @@ public final class ClientFrameObserver implements FrameObserver {
       request.readSection();
       while (request.readRecord()) {
         records.add(model.resolveRecord(request.getRecord()));
+      }
+    }
+  }
+
+  private void publishTransmissions(ChannelBatch batch) {
+    while (batch.readFrame()) {
+      if (batch.getType() == FrameType.PRODUCE) {
+        publishTransmissions(new ProduceRequest(batch.copyPayload()));
+      }
+    }
+  }
+
+  private void publishTransmissions(ProduceRequest request) {
+    while (request.hasNextSection()) {
+      boolean isAutomatic = request.readSection().producerId().isAutomatic();
+      while (request.readRecord()) {
+        if (isAutomatic) {
+          SentRecord record = model.resolveRecord(request.getRecord());
+          model.publish(listener -> listener.onAutomaticTransmission(request.getTopicId(), record));
+        }
       }
     }
   }

@@ -59,6 +59,9 @@ public interface ClusterListener {
 
   default void onControlResponse(ControlRequest request, ControlResponse response) {}
 
+  /** A client sent a frame with a record of an automatic producer. */
+  default void onAutomaticTransmission(long topicId, SentRecord record) {}
+
   /** A broker sent the outcome of a record to its producer. */
   default void onOutcome(int brokerId, SentRecord record, ProduceOutcome outcome) {}
 

@@ -39,10 +39,8 @@ public final class WorkloadSender {
         future.whenComplete(
             (result, failure) -> {
               pendingCount--;
-              // Only a named producer gets this advice. An automatic one has its send times.
-              String message = String.valueOf(failure);
-              if (message.contains("producer state of this key was lost")
-                  && message.contains("with a new producer ID")) {
+              // LostStateChecker has the further conditions for an automatic producer.
+              if (String.valueOf(failure).contains("producer state of this key was lost")) {
                 record.markRefusedForLostState();
               }
               record.finishSend(sendIndex, session.getNowNanos(), convertOutcome(result, failure));

@@ -4,6 +4,8 @@ import static io.rangelog.simulator.checker.Violations.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.HashInterval;
@@ -44,6 +46,7 @@ class InvariantCheckerTest {
   private long nowNanos;
   private final ClusterModel model = new ClusterModel(history, () -> nowNanos);
   private final Checkers checkers = new Checkers(model);
+  private final LostStateChecker lostStateChecker = new LostStateChecker(model);
 
   InvariantCheckerTest() {
     commitStreams(createStream(1, 0, OPEN, OPEN));
@@ -100,6 +103,43 @@ class InvariantCheckerTest {
 
   private void acknowledgeRecord(SentRecord record) {
     model.publish(listener -> listener.onOutcome(0, record, ProduceOutcome.APPENDED));
+  }
+
+  /** Completes, at the current time, an Open that applies an accepted loss to all keys. */
+  private void applyLoss() {
+    StreamCommand.Builder command = StreamCommand.newBuilder();
+    command.getStreamBuilder().setStreamId(1).setTopicId(TOPIC_ID);
+    command
+        .getAssignBuilder()
+        .addOperationsBuilder()
+        .setInterval(HashInterval.ALL.toProto())
+        .getOpenBuilder()
+        .addScopesBuilder()
+        .setRebuilding(true);
+    StreamReports.Builder reports = StreamReports.newBuilder();
+    reports.addLeaderStatusesBuilder().setStreamId(1).addCompletionsBuilder();
+    lostStateChecker.onCommand(0, 0, command.build());
+    lostStateChecker.onReports(0, reports.build());
+  }
+
+  private void refuseForLostState(long firstTransmissionNanos, int transmissionCount) {
+    nowNanos = firstTransmissionNanos;
+    SentRecord record = sendRecord();
+    for (int index = 0; index < transmissionCount; index++) {
+      lostStateChecker.onAutomaticTransmission(TOPIC_ID, record);
+    }
+    lostStateChecker.onOutcome(0, record, ProduceOutcome.PRODUCER_STATE_LOST);
+  }
+
+  @Test
+  void allowsLostStateOutcomeOnlyForAutomaticRetryFromBeforeTheLoss() {
+    assertViolation(Property.P5, () -> refuseForLostState(0, 2));
+    nowNanos = 10 * SECOND;
+    applyLoss();
+
+    refuseForLostState(9 * SECOND, 2);
+    assertViolation(Property.P5, () -> refuseForLostState(9 * SECOND, 1));
+    assertViolation(Property.P5, () -> refuseForLostState(12 * SECOND, 2));
   }
 
   private void deliverThrough(int brokerId, long position, DeliveredRecord... records) {
