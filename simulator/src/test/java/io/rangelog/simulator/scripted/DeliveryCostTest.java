@@ -1,13 +1,24 @@
 package io.rangelog.simulator.scripted;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.dataplane.delivery.DeliveryService;
+import io.rangelog.broker.dataplane.delivery.DeliveryStatistics;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations.Kind;
+import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts the frames that consumers need. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -28,5 +39,39 @@ class DeliveryCostTest {
 
     assertThat(redirects.getMatches().size()).isLessThan(40);
     run.finish();
+  }
+
+  /** Sixteen consumers share a socket, and a flush to 400 takes more than one task. */
+  @ParameterizedTest
+  @CsvSource({"16, 60000, 4", "400, 500000, 1"})
+  void largeFlushSendsNoLiveConsumerToTheChunkCache(
+      int consumerCount, int valueBytes, int recordCount) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(1 << 20).start();
+    ClientHost host = run.createClient(config -> config.setRack(run.getScenario().getRack(0)));
+    List<TestConsumer> consumers =
+        Stream.generate(
+                () ->
+                    new TestConsumer(
+                        run, host, StartPosition.earliest(), ConsumerOptions.createDefault()))
+            .limit(consumerCount)
+            .toList();
+    TestProducer producer = run.startProducer("producer");
+    DeliveryService delivery =
+        requireNonNull(run.getBroker(0).getRunningBroker()).broker().getDelivery();
+    waitForRecord(run, consumers, producer.sendAndWait(Keys.LOWER));
+    DeliveryStatistics before = delivery.getStatistics();
+    run.getNetwork().setIncomingBandwidth(host.getHost(), consumerCount * 2_000_000L);
+
+    producer.setValueBytes(valueBytes);
+    IntStream.range(0, recordCount).forEach(_ -> producer.sendAndWait(Keys.LOWER));
+    waitForRecord(run, consumers, producer.getRecords().getLast());
+
+    assertThat(delivery.getStatistics().cacheHitCount()).isEqualTo(before.cacheHitCount());
+  }
+
+  private static void waitForRecord(
+      ScriptedRun run, List<TestConsumer> consumers, SentRecord record) {
+    run.pollUntil(
+        "the record", () -> consumers.stream().allMatch(each -> each.hasReceived(record)));
   }
 }

@@ -87,7 +87,7 @@ class LaggingConsumersTest {
                 .map(cursor -> startConsumer(createClient(), StartPosition.after(cursor)))));
 
     // With reads in the order of their arrival, the factor exceeds 20.
-    assertThat((getDiskReadBytes() - startBytes) / (2.0 * BACKLOG_BYTES)).isLessThan(5);
+    assertThat((getDiskReadBytes() - startBytes) / (2.0 * BACKLOG_BYTES)).isLessThan(2.5);
   }
 
   @Test

@@ -8,13 +8,19 @@ import io.rangelog.runtime.EventLoop;
  */
 final class CatchUpScheduler {
   private static final long MAX_TASK_NANOS = 1_000_000;
+  private static final int MIN_SUSTAINED_TASK_COUNT = 10;
 
   private final EventLoop loop;
   private final TaskMeter meter;
   private final TwoLevelQueue<ConsumeSocket> sockets = new TwoLevelQueue<>();
+  private final Runnable onIdle;
   private boolean isScheduled;
 
-  CatchUpScheduler(EventLoop loop, TaskMeter meter) {
+  /** The tasks that have ended with a backlog since the last one that did not. */
+  private long busyTaskCount;
+
+  CatchUpScheduler(EventLoop loop, TaskMeter meter, Runnable onIdle) {
+    this.onIdle = onIdle;
     this.loop = loop;
     this.meter = meter;
   }
@@ -27,6 +33,11 @@ final class CatchUpScheduler {
   /** Returns whether a lagging subscription waits for nothing but this loop. */
   boolean hasBacklog() {
     return !sockets.isEmpty();
+  }
+
+  /** Returns whether the backlog exceeds what a few live consumers miss in one flush. */
+  boolean hasSustainedBacklog() {
+    return busyTaskCount >= MIN_SUSTAINED_TASK_COUNT;
   }
 
   boolean hasTimeLeft() {
@@ -47,6 +58,12 @@ final class CatchUpScheduler {
       sockets.removeNext().serveSubscriptions();
     }
     isScheduled = false;
-    scheduleTask();
+    if (hasBacklog()) {
+      busyTaskCount++;
+      scheduleTask();
+    } else {
+      busyTaskCount = 0;
+      onIdle.run();
+    }
   }
 }

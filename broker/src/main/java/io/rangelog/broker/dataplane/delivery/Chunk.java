@@ -15,8 +15,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one stream in (afterPosition, throughPosition], encoded as the slices of a {@link
@@ -44,6 +45,7 @@ final class Chunk extends ReferenceCounted {
   private final Map<ByteString, BitSet> matchesByFilter = new HashMap<>();
 
   private final Map<FrameKey, DeliveryFrame> frames = new HashMap<>();
+  private final AtomicBoolean isReadAheadClaimed = new AtomicBoolean();
   private long directBytes;
   private long heapBytes;
   private volatile long weightBytes;
@@ -114,21 +116,32 @@ final class Chunk extends ReferenceCounted {
     return matches;
   }
 
-  /** Calls {@code encoder} once per key. The caller must release the frame. */
-  synchronized DeliveryFrame acquireFrame(FrameKey key, Supplier<DeliveryFrame> encoder) {
+  /** The caller must release the frame. */
+  synchronized @Nullable DeliveryFrame acquireFrame(FrameKey key) {
     DeliveryFrame frame = frames.get(key);
-    if (frame == null) {
-      frame = encoder.get();
-      frames.put(key, frame);
-      long intervalCount = key.selection().intervals().getIntervals().size();
-      long filterBytes = Selection.estimateHeapBytes(key.selection().filter());
-      addWeight(0, OBJECT_HEAP_BYTES + intervalCount * INTERVAL_HEAP_BYTES + filterBytes);
-      if (!frame.body().equals(slices)) {
-        addWeight(frame.body());
-      }
+    if (frame != null) {
+      frame.body().retain();
+    }
+    return frame;
+  }
+
+  /** The caller keeps its reference to {@code frame}. */
+  synchronized void addFrame(FrameKey key, DeliveryFrame frame) {
+    if (frames.putIfAbsent(key, frame) != null) {
+      return;
     }
     frame.body().retain();
-    return frame;
+    long intervalCount = key.selection().intervals().getIntervals().size();
+    long filterBytes = Selection.estimateHeapBytes(key.selection().filter());
+    addWeight(0, OBJECT_HEAP_BYTES + intervalCount * INTERVAL_HEAP_BYTES + filterBytes);
+    if (!frame.body().equals(slices)) {
+      addWeight(frame.body());
+    }
+  }
+
+  /** Returns true once, so that only one of the chunk's readers looks for a chunk to read ahead. */
+  boolean claimReadAhead() {
+    return !isReadAheadClaimed.getAndSet(true);
   }
 
   @Override

@@ -84,6 +84,10 @@ final class ChunkCache {
     return entry.chunk;
   }
 
+  synchronized boolean hasChunk(Key key, long position) {
+    return findEntry(key, position) != null;
+  }
+
   /** Returns where a read after {@code position} must stop, so that it repeats no chunk. */
   synchronized long findGapEnd(Key key, long position) {
     return Objects.requireNonNullElse(getEntries(key).higherKey(position), Long.MAX_VALUE);

@@ -45,6 +45,15 @@ final class ChunkReader {
     }
   }
 
+  /**
+   * What a subscription expects of a read.
+   *
+   * @param creditBytes bounds how much more than a chunk is read
+   * @param isFirstRead one chunk is read without waiting for others, since a probe needs no more
+   * @param isCancelled if it is true when the read would start, the callback gets no chunk
+   */
+  record Demand(long creditBytes, boolean isFirstRead, BooleanSupplier isCancelled) {}
+
   /** Chunks that hold everything that some requests ask for through a position. */
   record Chunks(Map<Long, Chunk> chunksByStreamId, long throughPosition) {
     Chunks limitPosition(long maxPosition) {
@@ -59,7 +68,8 @@ final class ChunkReader {
   private final int chunkBytes;
   private final int maxReadBytes;
   private final ReadQueue diskReads;
-  private final ReadQueue remoteReads = new ReadQueue(/* hasCachedWork= */ () -> false);
+  private final ReadQueue remoteReads =
+      new ReadQueue(ReadQueue.MAX_ACTIVE_READ_COUNT, /* hasCachedWork= */ () -> false);
 
   ChunkReader(
       StreamReader storage,
@@ -68,7 +78,7 @@ final class ChunkReader {
       EventLoop loop,
       int chunkBytes,
       BooleanSupplier hasCachedWork) {
-    this.diskReads = new ReadQueue(hasCachedWork);
+    this.diskReads = new ReadQueue(/* maxReadCountPerStream= */ 1, hasCachedWork);
     this.localSource = new LocalBlockSource(storage);
     this.cache = cache;
     this.counters = counters;
@@ -88,6 +98,11 @@ final class ChunkReader {
   /** Returns how long the oldest unfinished disk read has run. Any thread may call this. */
   long getReadDelayNanos() {
     return diskReads.getReadDelayNanos();
+  }
+
+  /** Starts the reads that have waited for the loop's cached work to end. */
+  void startReads() {
+    diskReads.startReads();
   }
 
   void onTick(long diskTimeoutNanos) {
@@ -149,28 +164,29 @@ final class ChunkReader {
    * {@code onTimeout}. Each chunk that ends early or cannot be read lowers {@code endPosition}.
    *
    * @param requests of distinct streams, by ascending position
-   * @param creditBytes bounds how much more than a chunk is read
    * @param callback may use the chunks only during its call
    */
   void readChunks(
       List<Request> requests,
       long endPosition,
-      long creditBytes,
+      Demand demand,
       Consumer<Chunks> callback,
       Runnable onTimeout) {
     Chunks cached = new Chunks(new LinkedHashMap<>(), endPosition);
     collectChunks(
         requests,
         cached,
-        (_, _) -> submitRead(requests, endPosition, creditBytes, callback, onTimeout),
+        (_, _) -> submitRead(requests, endPosition, demand, callback, onTimeout),
         callback);
     releaseChunks(cached);
   }
 
   /** Starts the read that a fast reader will soon need, unless other reads would wait for it. */
-  void readAhead(Request request, long maxPosition) {
+  void readAhead(Chunk sentChunk, Request request, long maxPosition) {
     ReadQueue queue = request.isRemote() ? remoteReads : diskReads;
-    if (maxReadBytes < MAX_CHUNKS_PER_READ * chunkBytes || !queue.hasFreeSlot()) {
+    if (maxReadBytes < MAX_CHUNKS_PER_READ * chunkBytes
+        || !queue.canReadAhead(request.streamId(), request.afterPosition())
+        || !sentChunk.claimReadAhead()) {
       return;
     }
     // A remote read takes as long as the delivery of dozens of chunks.
@@ -186,6 +202,7 @@ final class ChunkReader {
       queue.submitRead(
           request.streamId(),
           position,
+          /* isReady= */ () -> false,
           read ->
               readSource(
                   next,
@@ -203,19 +220,27 @@ final class ChunkReader {
   private void submitRead(
       List<Request> requests,
       long endPosition,
-      long creditBytes,
+      Demand demand,
       Consumer<Chunks> callback,
       Runnable onTimeout) {
     ReadQueue queue = requests.stream().anyMatch(Request::isRemote) ? remoteReads : diskReads;
-    int maxBytes = Math.clamp(creditBytes, chunkBytes, maxReadBytes);
+    int maxBytes =
+        demand.isFirstRead()
+            ? chunkBytes
+            : Math.clamp(demand.creditBytes(), chunkBytes, maxReadBytes);
+    Request first = requests.getFirst();
     queue.submitRead(
-        requests.getFirst().streamId(),
-        requests.getFirst().afterPosition(),
+        first.streamId(),
+        first.afterPosition(),
+        () ->
+            demand.isFirstRead()
+                || demand.isCancelled().getAsBoolean()
+                || cache.hasChunk(first.createKey(), first.afterPosition()),
         read ->
             loop.execute(
                 () ->
                     collectChunks(
-                        requests,
+                        demand.isCancelled().getAsBoolean() ? List.of() : requests,
                         new Chunks(new LinkedHashMap<>(), endPosition),
                         (request, onChunk) -> readSource(request, maxBytes, onChunk),
                         chunks -> {

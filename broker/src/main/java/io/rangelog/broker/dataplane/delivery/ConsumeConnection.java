@@ -34,8 +34,11 @@ final class ConsumeConnection implements ConnectionHandler {
 
   private static final int MAX_RECENT_STREAM_COUNT = 8;
 
-  /** Covers a {@link Subscription} of one interval, and its entries in the maps. */
-  private static final int HEAP_BYTES_PER_STEP = 256;
+  /** An interval, and its entry in {@link #subscriptionNumbers}. */
+  private static final int HEAP_BYTES_PER_STEP = 72;
+
+  /** A {@link Subscription}, and its entries in the lists and queues. */
+  private static final int HEAP_BYTES_PER_SUBSCRIPTION = 184;
 
   /** A consumer that gets deliveries must also learn that its requests do not arrive. */
   private static final long MAX_RECEIPT_INTERVAL_NANOS = 1_500_000_000;
@@ -47,6 +50,9 @@ final class ConsumeConnection implements ConnectionHandler {
   private final ClientHeartbeat heartbeat;
   private final Set<Subscription> subscriptionsAwaitingCredit = new LinkedHashSet<>();
   private final IntervalMap<Long> subscriptionNumbers = new IntervalMap<>();
+
+  /** Removed ones stay until the next tick. */
+  private final List<Subscription> subscriptions = new ArrayList<>();
 
   /** The consumer may read these, and they belong to its topic. The last subscribed one is last. */
   private final LinkedHashSet<Long> recentStreamIds = new LinkedHashSet<>();
@@ -72,6 +78,7 @@ final class ConsumeConnection implements ConnectionHandler {
     this.socket = socket;
     this.connection = connection;
     this.heartbeat = new ClientHeartbeat(connection, this::encodeReceipt);
+    socket.addSessions(1);
   }
 
   @Override
@@ -90,6 +97,12 @@ final class ConsumeConnection implements ConnectionHandler {
   @Override
   public void onClose(Failure failure) {
     worker.removeConnection(this);
+    socket.addSessions(-1);
+    subscriptions.forEach(Subscription::markRemoved);
+  }
+
+  void addSubscription(Subscription subscription) {
+    subscriptions.add(subscription);
   }
 
   ConsumeSocket getSocket() {
@@ -111,7 +124,8 @@ final class ConsumeConnection implements ConnectionHandler {
 
   /** Returns whether a tailing subscription may be sent a frame. */
   boolean hasWindow() {
-    return getCreditBytes() > 0 && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return getCreditBytes() > 0
+        && (connection.getQueuedBytes() < MAX_QUEUED_BYTES || socket.hasTailWindow());
   }
 
   /** Returns whether a lagging subscription may be sent a frame. */
@@ -169,6 +183,7 @@ final class ConsumeConnection implements ConnectionHandler {
       resumeSubscriptions();
     }
     heartbeat.onTick();
+    subscriptions.removeIf(subscription -> subscription.removed);
     reportStateBytes();
   }
 
@@ -217,6 +232,7 @@ final class ConsumeConnection implements ConnectionHandler {
   private void reportStateBytes() {
     connection.setStateBytes(
         (long) subscriptionNumbers.getStepCount() * HEAP_BYTES_PER_STEP
+            + (long) subscriptions.size() * HEAP_BYTES_PER_SUBSCRIPTION
             + Selection.estimateHeapBytes(filter));
   }
 

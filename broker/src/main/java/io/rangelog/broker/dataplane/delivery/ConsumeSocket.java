@@ -8,6 +8,9 @@ final class ConsumeSocket {
   /** With one further frame, this bounds the backlog that a live consumer's frame queues behind. */
   private static final long MAX_QUEUED_BYTES = 128 << 10;
 
+  /** A socket is written only after a flush, which queues a frame for each session. */
+  private static final long TAIL_BYTES_PER_SESSION = 256 << 10;
+
   private final CatchUpScheduler scheduler;
   private final TaskMeter meter;
   private final DeliveryCounters counters;
@@ -17,6 +20,7 @@ final class ConsumeSocket {
   private @Nullable Connection lastSession;
 
   private long lastTaskNumber;
+  private int sessionCount;
 
   /** While the socket is being served or is full, it needs no turn from the scheduler. */
   private boolean isBusy;
@@ -63,8 +67,20 @@ final class ConsumeSocket {
     }
   }
 
+  void addSessions(int count) {
+    sessionCount += count;
+  }
+
+  boolean hasTailWindow() {
+    return getQueuedBytes() < sessionCount * TAIL_BYTES_PER_SESSION;
+  }
+
   boolean isFull() {
-    return lastSession != null && lastSession.getQueuedBytes() > MAX_QUEUED_BYTES;
+    return getQueuedBytes() > MAX_QUEUED_BYTES;
+  }
+
+  private long getQueuedBytes() {
+    return lastSession == null ? 0 : lastSession.getQueuedBytes();
   }
 
   private void requestTurn() {

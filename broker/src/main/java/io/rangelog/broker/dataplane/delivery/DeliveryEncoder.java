@@ -37,12 +37,23 @@ final class DeliveryEncoder {
     this.loop = loop;
   }
 
-  /** As {@link #encodeFrame}, but the chunk keeps the frame for other subscribers. */
-  DeliveryFrame encodeSharedFrame(Selection selection, Part part) {
-    return part.chunk()
-        .acquireFrame(
-            new Chunk.FrameKey(selection, part.afterPosition(), part.throughPosition()),
-            () -> encodeFrame(selection, List.of(part), part.throughPosition()));
+  /**
+   * As {@link #encodeFrame}, but the chunk keeps the frame for other subscribers.
+   *
+   * @param sharesCopies false spares the cache's memory a frame that only copies some records
+   */
+  DeliveryFrame encodeSharedFrame(Selection selection, Part part, boolean sharesCopies) {
+    Chunk chunk = part.chunk();
+    Chunk.FrameKey key =
+        new Chunk.FrameKey(selection, part.afterPosition(), part.throughPosition());
+    DeliveryFrame frame = chunk.acquireFrame(key);
+    if (frame == null) {
+      frame = encodeFrame(selection, List.of(part), part.throughPosition());
+      if (sharesCopies || selection.compressed() || frame.body().equals(chunk.getSlices())) {
+        chunk.addFrame(key, frame);
+      }
+    }
+    return frame;
   }
 
   /** Encodes the selected records of {@code parts}, which are in position order. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
@@ -34,7 +35,10 @@ final class DeliveryWorker {
   private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
 
   /** Fewer, larger frames for tailing subscribers leave more of the loop to lagging ones. */
-  private static final int BACKLOG_FLUSH_DELAY_FACTOR = 4;
+  private static final int BACKLOG_FLUSH_DELAY_FACTOR = 8;
+
+  /** Bounds the pause of a loop with a backlog or with very many sockets. */
+  private static final long MAX_EXTENDED_FLUSH_DELAY_NANOS = 40_000_000;
 
   private final DataPlaneConfig config;
   private final FlushPolicy flushPolicy;
@@ -55,6 +59,10 @@ final class DeliveryWorker {
   private boolean ticking;
   private boolean applyingUpdates;
 
+  // The state of a flush, which may take several tasks.
+  private @Nullable StreamSubscribers flushingStream;
+  private int unflushedStreamCount;
+
   DeliveryWorker(
       DataPlaneConfig config,
       FlushPolicy flushPolicy,
@@ -72,7 +80,7 @@ final class DeliveryWorker {
     this.saturation = new SaturationMonitor(loop.getUsage());
     this.encoder = new DeliveryEncoder(loop);
     this.meter = new TaskMeter(loop);
-    this.catchUpScheduler = new CatchUpScheduler(loop, meter);
+    this.catchUpScheduler = new CatchUpScheduler(loop, meter, this::startReads);
     this.reader =
         new ChunkReader(
             storage, cache, counters, loop, config.maxReadBytes(), catchUpScheduler::hasBacklog);
@@ -133,7 +141,6 @@ final class DeliveryWorker {
 
   void removeConnection(ConsumeConnection consumer) {
     connections.remove(consumer);
-    subscribersByStreamId.values().forEach(subscribers -> subscribers.remove(consumer));
   }
 
   private StreamSubscribers createSubscribers(long streamId) {
@@ -141,6 +148,10 @@ final class DeliveryWorker {
         new StreamSubscribers(streamId, reader, encoder, meter, this::enqueueStream);
     viewFeed.addSubscribers(subscribers);
     return subscribers;
+  }
+
+  private void startReads() {
+    reader.startReads();
   }
 
   private void enqueueStream(StreamSubscribers subscribers) {
@@ -162,16 +173,41 @@ final class DeliveryWorker {
     applyingUpdates = true;
     viewFeed.applyUpdates(loop);
     applyingUpdates = false;
-    // A stream that asks again waits for the next flush.
-    int streamCount = waitingStreams.size();
-    for (int count = streamCount; count > 0; count--) {
-      if (meter.estimateDurationNanos() >= StreamSubscribers.MAX_FLUSH_NANOS) {
-        // Unlike a queued task, a timer runs only after the sockets of this pass are written.
-        scheduleFlush(0);
-        return;
-      }
-      waitingStreams.remove().serve();
+    boolean isContinued = flushingStream != null;
+    if (!isContinued) {
+      // A stream that asks again waits for the next flush.
+      unflushedStreamCount = waitingStreams.size();
     }
+    int streamCount = unflushedStreamCount;
+    if (!flushStreams()) {
+      // Unlike a queued task, a timer runs only after the sockets of this pass are written.
+      scheduleFlush(0);
+      return;
+    }
+    long delayNanos =
+        isContinued && catchUpScheduler.hasBacklog()
+            ? MAX_EXTENDED_FLUSH_DELAY_NANOS
+            : computeFlushDelayNanos(streamCount);
+    if (delayNanos >= MIN_FLUSH_DELAY_NANOS || !waitingStreams.isEmpty()) {
+      scheduleFlush(delayNanos);
+    }
+  }
+
+  /** Returns false if the task's time has ended first. */
+  private boolean flushStreams() {
+    while (flushingStream == null || flushingStream.continueFlush()) {
+      flushingStream = null;
+      if (unflushedStreamCount == 0) {
+        return true;
+      }
+      unflushedStreamCount--;
+      flushingStream = waitingStreams.remove();
+      flushingStream.startFlush();
+    }
+    return false;
+  }
+
+  private long computeFlushDelayNanos(int streamCount) {
     // Blocks pace one frame per stream. Each further one costs its client as much as a write.
     int writeCount = Math.max(meter.getSocketCount(), meter.getSessionCount() - streamCount);
     // A pause for its bytes would only slow a lone consumer.
@@ -181,14 +217,13 @@ final class DeliveryWorker {
             writeCount * FLUSH_DELAY_NANOS_PER_CONNECTION
                 + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
             config.maxFlushDelayNanos());
-    if (catchUpScheduler.hasBacklog()) {
-      minDelayNanos *= BACKLOG_FLUSH_DELAY_FACTOR;
-    }
+    long extendedDelayNanos =
+        Math.max(minDelayNanos, meter.getSocketCount() * FLUSH_DELAY_NANOS_PER_CONNECTION)
+            * (catchUpScheduler.hasSustainedBacklog() ? BACKLOG_FLUSH_DELAY_FACTOR : 1);
     int pacedWriteCount = Math.max(0, meter.getSocketCount() - UNPACED_WRITE_COUNT);
-    long delayNanos = Math.max(minDelayNanos, flushPolicy.getIntervalNanos(pacedWriteCount));
-    if (delayNanos >= MIN_FLUSH_DELAY_NANOS) {
-      scheduleFlush(delayNanos);
-    }
+    return Math.max(
+        Math.min(extendedDelayNanos, MAX_EXTENDED_FLUSH_DELAY_NANOS),
+        flushPolicy.getIntervalNanos(pacedWriteCount));
   }
 
   private void scheduleFlush(long delayNanos) {

@@ -1,26 +1,36 @@
 package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the concurrent reads of one delivery loop, which bounds their memory. Each read ends in
  * either its callback or its timeout handler.
  *
- * <p>A cache miss more than doubles the cost of a delivery, so readers that are too far apart for
- * the cache might never catch up. Waiting reads therefore start by ascending position: the reader
- * furthest behind reaches the next one, and they continue together (journal/chunk-cache.md).
+ * <p>A cache miss more than triples the cost of a delivery, so readers that are too far apart for
+ * the cache might never catch up. A read therefore waits until the loop has nothing cached to send,
+ * and the reads of a stream start by ascending position. The reader furthest behind thus reaches
+ * the next one, and they continue together (journal/chunk-cache.md).
  */
 final class ReadQueue {
-  private static final int MAX_ACTIVE_READ_COUNT = 8;
+  static final int MAX_ACTIVE_READ_COUNT = 8;
 
-  /** One in this many reads is the one that has waited longest, so that none starves. */
+  /**
+   * After this many cache misses, the read that has waited longest starts, so that none starves.
+   */
   private static final int OLDEST_READ_INTERVAL = 4;
 
   private static final double TIMEOUT_EXTENSION_DECAY = 0.99;
@@ -28,10 +38,19 @@ final class ReadQueue {
   /** One read may have met a hang, so a higher extension takes a series of slow reads. */
   private static final long MAX_INITIAL_EXTENSION_NANOS = 20_000_000_000L;
 
+  /** Sorts the waiting reads of a stream. */
+  private record Order(long position, long number) implements Comparable<Order> {
+    @Override
+    public int compareTo(Order other) {
+      int result = Long.compare(position, other.position);
+      return result != 0 ? result : Long.compare(number, other.number);
+    }
+  }
+
   static final class PendingRead {
     final long streamId;
-    final long position;
-    final long number;
+    private final Order order;
+    final BooleanSupplier isReady;
     final Consumer<PendingRead> starter;
     final Runnable onTimeout;
     long activeNanos;
@@ -41,26 +60,32 @@ final class ReadQueue {
 
     boolean timedOut;
 
-    PendingRead(
+    private PendingRead(
         long streamId,
-        long position,
-        long number,
+        Order order,
+        BooleanSupplier isReady,
         Consumer<PendingRead> starter,
         Runnable onTimeout) {
-      this.position = position;
-      this.number = number;
+      this.order = order;
+      this.isReady = isReady;
       this.streamId = streamId;
       this.starter = starter;
       this.onTimeout = onTimeout;
     }
   }
 
+  private final int maxReadCountPerStream;
   private final BooleanSupplier hasCachedWork;
+
+  /** These wait for nothing but {@link #MAX_ACTIVE_READ_COUNT}. */
+  private final Queue<PendingRead> readyReads = new ArrayDeque<>();
+
+  /** Oldest first. */
   private final LinkedHashSet<PendingRead> waitingReads = new LinkedHashSet<>();
-  private final TreeSet<PendingRead> waitingReadsByPosition =
-      new TreeSet<>(
-          Comparator.<PendingRead>comparingLong(read -> read.position)
-              .thenComparingLong(read -> read.number));
+
+  /** The streams take turns in this order. */
+  private final LinkedHashMap<Long, NavigableMap<Order, PendingRead>> waitingReadsByStreamId =
+      new LinkedHashMap<>();
 
   /** Reads of a stream with an overdue read. They would only pile up, and time out unstarted. */
   private final List<PendingRead> refusedReads = new ArrayList<>();
@@ -78,20 +103,28 @@ final class ReadQueue {
   private long submittedCount;
   private int missCountSinceOldest;
 
-  /** While {@code hasCachedWork} is true, further reads would only take CPU time from the loop. */
-  ReadQueue(BooleanSupplier hasCachedWork) {
+  private boolean hasMissSinceTick;
+
+  ReadQueue(int maxReadCountPerStream, BooleanSupplier hasCachedWork) {
+    this.maxReadCountPerStream = maxReadCountPerStream;
     this.hasCachedWork = hasCachedWork;
   }
 
-  boolean hasFreeSlot() {
-    return activeReads.isEmpty()
-        || (activeReads.size() < MAX_ACTIVE_READ_COUNT
-            && (!hasCachedWork.getAsBoolean() || activeReads.getLast().activeNanos > 0));
+  /** Returns whether a read for a reader at {@code position} would start at once. */
+  boolean canReadAhead(long streamId, long position) {
+    if (hasCachedWork.getAsBoolean()
+        || activeReads.size() >= MAX_ACTIVE_READ_COUNT
+        || !hasFreeSlot(streamId)) {
+      return false;
+    }
+    NavigableMap<Order, PendingRead> reads = getWaitingReads(streamId);
+    return reads.isEmpty() || reads.firstKey().position() >= position;
   }
 
   /** Tells that a started read has to go to the source. */
   void countMiss() {
     missCountSinceOldest++;
+    hasMissSinceTick = true;
   }
 
   /** Returns how long the oldest unfinished read has run. Any thread may call this. */
@@ -110,28 +143,51 @@ final class ReadQueue {
       if (!read.timedOut && read.activeNanos > minTimeoutNanos + read.timeoutExtensionNanos) {
         read.timedOut = true;
         overdueReads.add(read);
+        for (PendingRead waiting : List.copyOf(getWaitingReads(read.streamId).values())) {
+          overdueReads.add(removeWaitingRead(waiting));
+        }
       }
     }
-    if (activeReads.stream().allMatch(read -> read.timedOut)) {
+    if (activeReads.stream().filter(read -> read.timedOut).count() == MAX_ACTIVE_READ_COUNT) {
+      overdueReads.addAll(readyReads);
       overdueReads.addAll(waitingReads);
+      readyReads.clear();
       waitingReads.clear();
-      waitingReadsByPosition.clear();
+      waitingReadsByStreamId.clear();
     }
+    if (!hasMissSinceTick && !waitingReads.isEmpty()) {
+      missCountSinceOldest = OLDEST_READ_INTERVAL;
+    }
+    hasMissSinceTick = false;
     startReads();
     readDelayNanos = activeReads.isEmpty() ? 0 : activeReads.getFirst().activeNanos;
     overdueReads.forEach(read -> read.onTimeout.run());
   }
 
-  /** {@code starter} must cause a call of {@link #finishRead} in a later task. */
-  void submitRead(long streamId, long position, Consumer<PendingRead> starter, Runnable onTimeout) {
-    PendingRead read = new PendingRead(streamId, position, submittedCount++, starter, onTimeout);
+  /**
+   * Queues a read after {@code position}.
+   *
+   * @param isReady returns true if the read need not wait for its turn, as when it hits the cache
+   * @param starter must cause a call of {@link #finishRead} in a later task
+   */
+  void submitRead(
+      long streamId,
+      long position,
+      BooleanSupplier isReady,
+      Consumer<PendingRead> starter,
+      Runnable onTimeout) {
+    PendingRead read =
+        new PendingRead(
+            streamId, new Order(position, submittedCount++), isReady, starter, onTimeout);
     if (activeReads.stream().anyMatch(active -> active.timedOut && active.streamId == streamId)) {
       refusedReads.add(read);
+    } else if (isReady.getAsBoolean()) {
+      readyReads.add(read);
     } else {
       waitingReads.add(read);
-      waitingReadsByPosition.add(read);
-      startReads();
+      waitingReadsByStreamId.computeIfAbsent(streamId, _ -> new TreeMap<>()).put(read.order, read);
     }
+    startReads();
   }
 
   void finishRead(PendingRead read, Runnable callback) {
@@ -139,23 +195,75 @@ final class ReadQueue {
     long maxExtensionNanos = Math.max(MAX_INITIAL_EXTENSION_NANOS, 2 * read.timeoutExtensionNanos);
     timeoutExtensionNanos =
         Math.max(Math.min(2 * read.activeNanos, maxExtensionNanos), timeoutExtensionNanos);
+    promoteReadyReads(read);
     if (!read.timedOut) {
       callback.run();
     }
     startReads();
   }
 
-  private void startReads() {
-    while (hasFreeSlot() && !waitingReads.isEmpty()) {
-      PendingRead read = waitingReadsByPosition.getFirst();
-      if (missCountSinceOldest >= OLDEST_READ_INTERVAL) {
-        missCountSinceOldest = 0;
-        read = waitingReads.getFirst();
+  void startReads() {
+    while (activeReads.size() < MAX_ACTIVE_READ_COUNT) {
+      PendingRead read = readyReads.isEmpty() ? pollWaitingRead() : readyReads.remove();
+      if (read == null) {
+        return;
       }
-      waitingReads.remove(read);
-      waitingReadsByPosition.remove(read);
       activeReads.add(read);
       read.starter.accept(read);
     }
+  }
+
+  /** Finds the waiting reads whose chunks {@code finishedRead} has cached. */
+  private void promoteReadyReads(PendingRead finishedRead) {
+    Order start = new Order(finishedRead.order.position(), 0);
+    Map.Entry<Order, PendingRead> next;
+    while ((next = getWaitingReads(finishedRead.streamId).ceilingEntry(start)) != null
+        && next.getValue().isReady.getAsBoolean()) {
+      readyReads.add(removeWaitingRead(next.getValue()));
+    }
+  }
+
+  private @Nullable PendingRead pollWaitingRead() {
+    if (waitingReads.isEmpty()) {
+      return null;
+    }
+    if (missCountSinceOldest >= OLDEST_READ_INTERVAL) {
+      missCountSinceOldest = 0;
+      return removeWaitingRead(waitingReads.getFirst());
+    }
+    if (!hasCachedWork.getAsBoolean()) {
+      for (NavigableMap<Order, PendingRead> reads : waitingReadsByStreamId.values()) {
+        PendingRead read = reads.firstEntry().getValue();
+        if (hasFreeSlot(read.streamId)) {
+          return removeWaitingRead(read);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A read that has outlasted a whole tick may hang, so it does not count. */
+  private boolean hasFreeSlot(long streamId) {
+    int count = 0;
+    for (PendingRead read : activeReads) {
+      count += read.streamId == streamId && read.activeNanos <= DataPlaneConfig.TICK_NANOS ? 1 : 0;
+    }
+    return count < maxReadCountPerStream;
+  }
+
+  private NavigableMap<Order, PendingRead> getWaitingReads(long streamId) {
+    return waitingReadsByStreamId.getOrDefault(streamId, Collections.emptyNavigableMap());
+  }
+
+  /** Also ends the turn of the read's stream. Returns {@code read}. */
+  private PendingRead removeWaitingRead(PendingRead read) {
+    waitingReads.remove(read);
+    NavigableMap<Order, PendingRead> reads =
+        Objects.requireNonNull(waitingReadsByStreamId.remove(read.streamId));
+    reads.remove(read.order);
+    if (!reads.isEmpty()) {
+      waitingReadsByStreamId.put(read.streamId, reads);
+    }
+    return read;
   }
 }

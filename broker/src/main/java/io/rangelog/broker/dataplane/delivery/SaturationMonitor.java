@@ -22,6 +22,9 @@ final class SaturationMonitor {
 
   private static final int MIN_SAMPLE_COUNT = 2;
 
+  /** Peers that became saturated at the same time have reported that by then. */
+  private static final int MIN_REDIRECT_SAMPLE_COUNT = 5;
+
   /** Few enough that the receiving brokers report their own saturation before most have moved. */
   private static final int REDIRECTED_SHARE_DIVISOR = 8;
 
@@ -49,19 +52,19 @@ final class SaturationMonitor {
         isBusy ? groupByWaitingConsumer(laggingSubscriptions) : List.of();
     int previousCount = saturatedSampleCount;
     saturatedSampleCount = consumers.size() < MIN_WAITING_CONSUMER_COUNT ? 0 : previousCount + 1;
-    if (isSaturated() && mayRedirect) {
+    if (saturatedSampleCount >= MIN_REDIRECT_SAMPLE_COUNT && mayRedirect) {
       consumers.subList(0, Math.ceilDiv(consumers.size(), REDIRECTED_SHARE_DIVISOR)).stream()
           .flatMap(List::stream)
           .forEach(subscription -> subscription.stream.redirectSaturated(subscription));
     }
   }
 
-  /** Those furthest behind come first, so that the redirected ones share chunks again. */
+  /** Those nearest to the tail come first, since another replica must read their backlog again. */
   private static List<List<Subscription>> groupByWaitingConsumer(List<Subscription> subscriptions) {
     Map<ConsumeConnection, List<Subscription>> subscriptionsByConsumer = new LinkedHashMap<>();
     subscriptions.stream()
         .filter(subscription -> subscription.consumer.getCreditBytes() > 0)
-        .sorted(Comparator.comparingLong(subscription -> subscription.position))
+        .sorted(Comparator.comparingLong(subscription -> -subscription.position))
         .forEach(
             subscription ->
                 subscriptionsByConsumer

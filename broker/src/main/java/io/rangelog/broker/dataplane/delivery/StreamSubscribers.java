@@ -4,11 +4,13 @@ import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Redirect;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  * socket, and gets one chunk per turn until it is tailing.
  */
 final class StreamSubscribers {
-  /** Tailing subscriptions that a flush has not reached after this time take a turn instead. */
-  static final long MAX_FLUSH_NANOS = 25_000_000;
+  /** A flush that takes longer continues in the next pass of the loop. */
+  private static final long MAX_FLUSH_TASK_NANOS = 25_000_000;
 
   /** Keeps the view of a stream without subscriptions for {@link HandoffChains}. */
   private static final long UNUSED_TIMEOUT_NANOS = 1_000_000_000;
+
+  /** A flush reads the clock once per this many subscriptions. */
+  private static final int CLOCK_READ_INTERVAL = 16;
 
   private record MergeKey(ConsumeConnection consumer, long position) {}
 
@@ -36,6 +41,14 @@ final class StreamSubscribers {
   private StreamView view = StreamView.UNKNOWN;
   private StreamView latestView = StreamView.UNKNOWN;
   private NewBlocks newBlocks = NewBlocks.NONE;
+
+  /** The subscriptions that the current flush has not reached yet. */
+  private final Queue<Subscription> unflushedSubscriptions = new ArrayDeque<>();
+
+  /** The readable position before the current flush, and the blocks after it. */
+  private long tailPosition;
+
+  private NewBlocks tailBlocks = NewBlocks.NONE;
   private boolean serviceRequested;
   private boolean mergeRequested;
   private long unusedNanos;
@@ -68,16 +81,9 @@ final class StreamSubscribers {
 
   void add(Subscription subscription) {
     subscriptions.add(subscription);
+    subscription.consumer.addSubscription(subscription);
     mergeRequested = true;
     requestService();
-  }
-
-  void remove(ConsumeConnection consumer) {
-    for (Subscription subscription : subscriptions) {
-      if (subscription.consumer.equals(consumer)) {
-        subscription.markRemoved();
-      }
-    }
   }
 
   void requestService() {
@@ -87,42 +93,65 @@ final class StreamSubscribers {
     }
   }
 
-  /** The view takes effect in the next {@link #serve}. */
+  /** The view takes effect in the next {@link #startFlush}. */
   void setView(StreamView newView, NewBlocks addedBlocks) {
     newBlocks = newBlocks.appendBlocks(addedBlocks, reader.getChunkBytes());
     latestView = newView;
     requestService();
   }
 
-  /** Applies the latest view, and sends each tailing subscription at most one frame of records. */
-  void serve() {
-    boolean becameComplete = latestView.complete() != view.complete();
-    long tailPosition = view.readablePosition();
+  /** Applies the latest view. {@link #continueFlush} must follow until it returns true. */
+  void startFlush() {
+    if (latestView.complete() != view.complete()) {
+      subscriptions.forEach(subscription -> subscription.checkedOwnership = null);
+    }
+    tailPosition = view.readablePosition();
+    tailBlocks = newBlocks;
+    newBlocks = NewBlocks.NONE;
     view = latestView;
     serviceRequested = false;
-    List<Subscription> tailingSubscriptions = new ArrayList<>();
-    // An ownership check may append subscriptions.
-    for (int i = 0; i < subscriptions.size(); i++) {
-      Subscription subscription = subscriptions.get(i);
-      if (becameComplete) {
-        subscription.checkedOwnership = null;
+    unflushedSubscriptions.addAll(subscriptions);
+  }
+
+  /**
+   * Sends each tailing subscription at most one frame of records. Returns false if the task's time
+   * has ended first.
+   */
+  boolean continueFlush() {
+    Chunk chunk = null;
+    boolean hasReadTail = false;
+    for (int count = 0; !unflushedSubscriptions.isEmpty(); count++) {
+      if (count % CLOCK_READ_INTERVAL == 0
+          && meter.estimateDurationNanos() >= MAX_FLUSH_TASK_NANOS) {
+        break;
       }
+      Subscription subscription = unflushedSubscriptions.remove();
       if (!subscription.isIdle() || !prepareRead(subscription, /* hasTurn= */ false)) {
         continue;
       }
-      if (subscription.position >= tailPosition) {
-        tailingSubscriptions.add(subscription);
+      boolean isTailing =
+          subscription.position >= tailPosition && subscription.consumer.hasWindow();
+      if (isTailing && !hasReadTail) {
+        hasReadTail = true;
+        chunk = reader.createTailChunk(streamId, tailBlocks, tailPosition, view.readablePosition());
+      }
+      if (isTailing && chunk != null) {
+        sendChunk(subscription, chunk, /* isTail= */ true);
       } else {
         subscription.requestTurn();
       }
     }
-    if (!tailingSubscriptions.isEmpty()) {
-      serveTail(tailingSubscriptions, tailPosition);
+    if (chunk != null) {
+      chunk.release();
     }
-    newBlocks = NewBlocks.NONE;
+    if (!unflushedSubscriptions.isEmpty()) {
+      return false;
+    }
+    tailBlocks = NewBlocks.NONE;
     if (mergeRequested) {
       mergeSubscriptions();
     }
+    return true;
   }
 
   /** Sends a queued subscription its next chunk, or starts to read that. */
@@ -203,29 +232,10 @@ final class StreamSubscribers {
     return false;
   }
 
-  private void serveTail(List<Subscription> tailingSubscriptions, long tailPosition) {
-    long deadlineNanos = meter.estimateDurationNanos() + MAX_FLUSH_NANOS;
-    Chunk chunk =
-        reader.createTailChunk(streamId, newBlocks, tailPosition, view.readablePosition());
-    if (chunk == null) {
-      tailingSubscriptions.forEach(Subscription::requestTurn);
-      return;
-    }
-    for (Subscription subscription : tailingSubscriptions) {
-      if (subscription.consumer.hasWindow() && meter.estimateDurationNanos() < deadlineNanos) {
-        sendChunk(subscription, chunk, /* isTail= */ true);
-      } else {
-        subscription.requestTurn();
-      }
-    }
-    chunk.release();
-  }
-
   private void readChunk(Subscription subscription) {
     // Waiting for a turn again would never end if the cache keeps evicting the chunk meanwhile.
     boolean sendsAtOnce = subscription.lastReadPosition == subscription.position;
-    subscription.lastReadPosition = subscription.position;
-    subscription.reading = true;
+    ChunkReader.Demand demand = subscription.startRead();
     Consumer<@Nullable Chunk> callback =
         chunk -> {
           subscription.reading = false;
@@ -243,7 +253,7 @@ final class StreamSubscribers {
     reader.readChunks(
         List.of(createRequest(subscription)),
         getMaxPosition(subscription),
-        subscription.consumer.getCreditBytes(),
+        demand,
         chunks -> callback.accept(chunks.chunksByStreamId().get(streamId)),
         () -> callback.accept(null));
   }
@@ -265,10 +275,9 @@ final class StreamSubscribers {
     subscription.isLagging = part.throughPosition() < readablePosition;
     long throughPosition = subscription.isLagging ? part.throughPosition() : maxPosition;
     Selection selection = subscription.createSelection();
-    // Only compression costs enough to spend the cache's memory on a frame.
     DeliveryFrame frame =
-        (isTail || selection.compressed()) && throughPosition == part.throughPosition()
-            ? encoder.encodeSharedFrame(selection, part)
+        throughPosition == part.throughPosition()
+            ? encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ isTail)
             : encoder.encodeFrame(selection, List.of(part), throughPosition);
     subscription.hasUnsentAdvance = frame.recordCount() == 0;
     if (frame.recordCount() > 0) {
@@ -280,7 +289,7 @@ final class StreamSubscribers {
     if (subscription.isLagging
         && !selection.positionsOnly()
         && subscription.consumer.getCreditBytes() > 0) {
-      reader.readAhead(createRequest(subscription), maxPosition);
+      reader.readAhead(chunk, createRequest(subscription), maxPosition);
     }
   }
 
@@ -353,11 +362,10 @@ final class StreamSubscribers {
       add(other);
       subscription.intervals = chains.getIntervals();
     }
-    subscription.reading = true;
     reader.readChunks(
         chains.listRequests(),
         chains.getEndPosition(),
-        subscription.consumer.getCreditBytes(),
+        subscription.startRead(),
         chunks -> deliverChains(subscription, chains, chunks),
         () ->
             deliverChains(

@@ -53,6 +53,13 @@ final class Subscription {
     return consumer.createSelection(intervals);
   }
 
+  ChunkReader.Demand startRead() {
+    boolean isFirstRead = lastReadPosition < 0;
+    lastReadPosition = position;
+    reading = true;
+    return new ChunkReader.Demand(consumer.getCreditBytes(), isFirstRead, () -> removed);
+  }
+
   /** Includes a subscription whose consumer has stopped reading at the tail. */
   boolean isBehind() {
     return isLagging || reading || (isQueued && consumer.getCreditBytes() <= 0);

@@ -64,7 +64,10 @@ class DeliveryEncoderTest {
         Delivery.write(expected, selection.intervals(), after, through, blocks);
 
         DeliveryFrame frame =
-            encoder.encodeSharedFrame(selection, new DeliveryEncoder.Part(chunk, after, through));
+            encoder.encodeSharedFrame(
+                selection,
+                new DeliveryEncoder.Part(chunk, after, through),
+                /* sharesCopies= */ frameIndex % 2 == 0);
 
         compressedCount += frame.type() == FrameType.COMPRESSED_DELIVERY ? 1 : 0;
         Delivery delivery = decodeAndRelease(frame);
@@ -110,7 +113,10 @@ class DeliveryEncoderTest {
     cache.addChunk(new ChunkCache.Key(1, IntervalSet.ALL), chunk);
     assertThat(cache.getSizeBytes()).isPositive();
 
-    encoder.encodeSharedFrame(ALL_RECORDS, new DeliveryEncoder.Part(chunk, 1000, 1002)).release();
+    encoder
+        .encodeSharedFrame(
+            ALL_RECORDS, new DeliveryEncoder.Part(chunk, 1000, 1002), /* sharesCopies= */ true)
+        .release();
     cache.updateWeight(chunk);
     chunk.release();
 
@@ -129,7 +135,8 @@ class DeliveryEncoderTest {
         new DeliveryEncoder.Part(chunk, afterPosition, chunk.getThroughPosition());
     List<DeliveredRecord> records =
         listRecords(
-            decodeAndRelease(encoder.encodeSharedFrame(selection, part)), HeaderFilter.MATCH_ALL);
+            decodeAndRelease(encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ true)),
+            HeaderFilter.MATCH_ALL);
     assertThat(records).allMatch(record -> record.bytes().equals(ByteBuffer.allocate(3)));
     return records.stream().map(DeliveredRecord::position).toList();
   }
