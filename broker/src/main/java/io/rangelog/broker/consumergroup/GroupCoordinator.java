@@ -177,6 +177,10 @@ final class GroupCoordinator {
 
   private void handleHeartbeat(
       GroupKey key, GroupRequest.Heartbeat heartbeat, Consumer<GroupResponse.Builder> responder) {
+    if (table.needsTimelineLookup(key, heartbeat)) {
+      responder.accept(Outcome.HISTORY_MISMATCH.toResponse());
+      return;
+    }
     long workerId = heartbeat.getWorkerId();
     Runnable assignmentResponder =
         () ->

@@ -233,6 +233,25 @@ final class GroupTable {
   }
 
   /**
+   * Returns whether a commit has the forks of a restore that a later restore may have erased. Its
+   * worker must look up the topic's timeline first. The leader decides that before its proposal,
+   * because members of release 0.2.0 apply every such commit.
+   */
+  boolean needsTimelineLookup(GroupKey key, GroupRequest.Heartbeat heartbeat) {
+    Group group = groups.get(key);
+    if (group == null
+        || heartbeat.getCursor().isEmpty()
+        || heartbeat.getEpochId() == generations.getEpochId()
+        || group.findSender(heartbeat) == null) {
+      return false;
+    }
+    Timeline committed = decodeCursor(heartbeat.getCursor()).timeline();
+    return committed.hasRestoreUnknownTo(group.timeline)
+        && !committed.isPrefixOf(group.timeline)
+        && !committed.equals(Timeline.fromBytes(heartbeat.getCurrentTimeline()));
+  }
+
+  /**
    * Refuses a commit with another history ID than the group's. A stale worker could otherwise move
    * the group back, so only the result of a lookup moves it, and only to a descendant.
    */
@@ -248,8 +267,7 @@ final class GroupTable {
     if (historyId == 0
         || historyId != current.history().id()
         || group.timeline.divergesFrom(current)) {
-      return Outcome.createRefusal(
-          GroupStatus.GROUP_STATUS_HISTORY_MISMATCH, "its cursor has another history ID");
+      return Outcome.HISTORY_MISMATCH;
     }
     return setPositions(
         group,
@@ -266,12 +284,12 @@ final class GroupTable {
         isSuperseded(group.timeline, cursor.timeline(), heartbeat)
             ? group.timeline.advanceTo(cursor.timeline())
             : group.timeline;
-    Timeline.ForkFallback fallback = Timeline.ForkFallback.LAST_FORK;
+    
     IntervalMap<Long> positionMap =
-        timeline.rebasePositions(group.positionMap, group.timeline, fallback);
+        timeline.rebasePositions(group.positionMap, group.timeline);
     IntervalMap<Long> committed =
         PositionMaps.restrictPositions(
-            cursor.rebaseOnto(timeline, fallback).positions(), worker.ownedKeys());
+            cursor.forceRebaseOnto(timeline).positions(), worker.ownedKeys());
     if (heartbeat.getCursorSequence() == 0) {
       return setPositions(
           group, timeline, PositionMaps.mergePositions(positionMap, committed), null);
@@ -285,7 +303,7 @@ final class GroupTable {
         group,
         timeline,
         PositionMaps.overlayPositions(positionMap, committed),
-        timeline.rebasePositions(group.getStartPositions(), group.timeline, fallback));
+        timeline.rebasePositions(group.getStartPositions(), group.timeline));
   }
 
   /**

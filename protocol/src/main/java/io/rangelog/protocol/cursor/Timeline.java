@@ -1,5 +1,6 @@
 package io.rangelog.protocol.cursor;
 
+import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.MalformedDataException;
@@ -35,16 +36,7 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
     public static final long LOSS_POSITION = Long.MAX_VALUE;
   }
 
-  /**
-   * Selects the fork to which a position map falls if the fork between two timelines is unknown.
-   */
-  public enum ForkFallback {
-    /** A restore adds two forks with one ID, of which the first has the position. */
-    LAST_RESTORE,
-
-    /** The rule of release 0.2.0. Replicated commands need it to apply alike on all members. */
-    LAST_FORK
-  }
+  
 
   public Timeline {
     if (forks.size() != Math.min(forkCount, MAX_LISTED_FORK_COUNT)) {
@@ -118,7 +110,33 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
 
   /** Returns whether this timeline is no part of {@code current}, which a coordinator has sent. */
   public boolean divergesFrom(Timeline current) {
-    return !current.history.containsId(history.id());
+    return !current.history.containsId(history.id())
+        || (!hasHistoryId() && hasForkErasedByRestore(current));
+  }
+
+  /**
+   * Returns whether {@code current} certainly lacks a fork of this timeline, and a declared restore
+   * may be the cause. Such a restore may have brought back records that this timeline never had.
+   */
+  private boolean hasForkErasedByRestore(Timeline current) {
+    if (forkCount <= current.forkCount - current.forks.size()
+        || getLastFork().equals(current.findFork(forkCount))
+        || current.isPrefixOf(this)) {
+      return false;
+    }
+    // A restore after the finalization adds no fork.
+    return current.hasRestoreUnknownTo(this)
+        || (current.hasHistoryId() && hasRestoreUnknownTo(current));
+  }
+
+  /**
+   * Returns whether this timeline lists a declared restore that {@code other} does not list. Each
+   * one adds two forks with one ID: the first has its position, and the second is for its loss.
+   */
+  public boolean hasRestoreUnknownTo(Timeline other) {
+    return IntStream.range(1, forks.size())
+        .filter(index -> forks.get(index).id() == forks.get(index - 1).id())
+        .anyMatch(index -> !other.forks.contains(forks.get(index)));
   }
 
   /** A history ID identifies a timeline, however much is known of the earlier ones. */
@@ -157,14 +175,11 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
 
   /**
    * Returns a position map of timeline {@code source} as one of this timeline. Positions that the
-   * two do not share fall to the fork or the cut between them. {@code source} must not diverge.
+   * two do not share fall to the fork or the cut between them. The history ID of {@code source} must be
+   * known. Group commits apply this, so its result for forks must stay that of release 0.2.0.
    */
   public IntervalMap<Long> rebasePositions(IntervalMap<Long> positionMap, Timeline source) {
-    return rebasePositions(positionMap, source, ForkFallback.LAST_RESTORE);
-  }
-
-  public IntervalMap<Long> rebasePositions(
-      IntervalMap<Long> positionMap, Timeline source, ForkFallback fallback) {
+    
     if (isPrefixOf(source) || positionMap.isEmpty()) {
       return positionMap;
     }
@@ -175,7 +190,7 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
       return history.applyCuts(
           withHistory(TopicHistory.INITIAL).rebasePositions(positionMap, source), 0);
     }
-    long forkPosition = findForkFrom(source, fallback).position();
+    long forkPosition = findForkFrom(source).position();
     IntervalMap<Long> rebased = new IntervalMap<>(positionMap);
     rebased.put(positionMap.findIntervals(position -> position > forkPosition), forkPosition);
     return rebased;
@@ -195,7 +210,7 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
    * listed, that is a later one, so no position falls too far. For the same reason it is the last
    * one if {@code source} may only have forgotten the others at a loss.
    */
-  private Fork findForkFrom(Timeline source, ForkFallback fallback) {
+  private Fork findForkFrom(Timeline source) {
     long forkNumber = forkCount - forks.size();
     for (Fork fork : forks) {
       Fork sourceFork = source.findFork(++forkNumber);
@@ -205,17 +220,10 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
       if (sourceFork != null && !sourceFork.equals(fork)) {
         boolean mayBeForgotten =
             fork.position() != Fork.LOSS_POSITION && source.hasLossUnknownTo(this);
-        return mayBeForgotten ? findFallbackFork(fallback) : fork;
+        return mayBeForgotten ? getLastFork() : fork;
       }
     }
-    return findFallbackFork(fallback);
-  }
-
-  private Fork findFallbackFork(ForkFallback fallback) {
-    Fork last = getLastFork();
-    return fallback == ForkFallback.LAST_FORK
-        ? last
-        : forks.stream().filter(fork -> fork.id() == last.id()).findFirst().orElseThrow();
+    return getLastFork();
   }
 
   private Fork getLastFork() {

@@ -86,16 +86,16 @@ public record TopicCursor(
    * if it is later or diverges.
    */
   public TopicCursor rebaseOnto(Timeline target) {
-    return rebaseOnto(target, Timeline.ForkFallback.LAST_RESTORE);
+    return timeline.divergesFrom(target) ? this : forceRebaseOnto(target);
   }
 
-  public TopicCursor rebaseOnto(Timeline target, Timeline.ForkFallback fallback) {
-    boolean usesHistoryIds = target.hasHistoryId() || timeline.hasHistoryId();
-    if (usesHistoryIds ? timeline.divergesFrom(target) : target.isPrefixOf(timeline)) {
+  /** As {@link #rebaseOnto}, but also if a restore has erased a fork, as in release 0.2.0. */
+  public TopicCursor forceRebaseOnto(Timeline target) {
+    if (!target.hasHistoryId() && target.isPrefixOf(timeline)) {
       return this;
     }
     IntervalMap<Long> rebased =
-        new IntervalMap<>(target.rebasePositions(positions, timeline, fallback));
+        new IntervalMap<>(target.rebasePositions(positions, timeline));
     Set<Long> times = Set.copyOf(timePositions);
     positions.getEntries().stream()
         .filter(entry -> times.contains(entry.value()))

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -367,11 +368,11 @@ class GroupRestoreTest {
     assertThat(output).isEqualTo(produced);
   }
 
-  @Test
-  void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+ void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId(boolean finalized) {
     // On new machines with clocks above the counter's range, both histories issue the same IDs.
-    // With history IDs, the old worker would end with CURSOR_DIVERGED.
-    startCluster(/* finalized= */ false);
+    startCluster(finalized);
     cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
     cluster.replaceMachinesAtEachRestore();
     cluster.setClockOffset(Duration.ofDays(100 * 365));
@@ -384,9 +385,10 @@ class GroupRestoreTest {
     assertThat(present.getGeneration()).isEqualTo(old.getGeneration());
 
     old.process().resume();
-    cluster.runFor(Duration.ofSeconds(5));
+cluster.runFor(Duration.ofSeconds(2));
 
-    assertThat(describeGroup().workers()).hasSize(2);
+assertThat(describeGroup().workers()).hasSize(2);
+assertThatThrownBy(old.consumer()::pollNow).hasMessageContaining("CURSOR_DIVERGED");
   }
 
   @ParameterizedTest

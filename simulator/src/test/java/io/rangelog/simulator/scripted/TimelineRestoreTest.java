@@ -106,8 +106,7 @@ class TimelineRestoreTest {
 
   @Test
   void abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution() {
-    // Forks can be compared offline, unless each cursor has one that the other lacks.
-    restartCluster(finalized ? 0 : 1);
+    
     produceRecords("abandoned");
     Cursor abandoned = resolveCursor(StartPosition.latest());
     restoreWithEarlierClocks();
@@ -115,7 +114,9 @@ class TimelineRestoreTest {
     Cursor present = resolveCursor(StartPosition.latest());
     produceRecords("unread");
 
-    assertThatThrownBy(() -> abandoned.merge(present)).hasMessageContaining("INVALID_ARGUMENT");
+    if (finalized) { assertThatThrownBy(() -> abandoned.merge(present)).hasMessageContaining("INVALID_ARGUMENT"); } else {
+// Forks can be compared offline.
+assertThat(readToEnd(abandoned.merge(present))).containsExactlyInAnyOrderElementsOf(listValues("unread")); }
     assertThat(readToEnd(resolveCursor(StartPosition.after(abandoned)).merge(present)))
         .containsExactlyInAnyOrderElementsOf(listValues("unread"));
   }
