@@ -59,8 +59,14 @@ The tests are `TopicHistoryRestoreTest` and `LossAfterClockJumpTest`.
 
 `Timeline`'s forks remain for clusters that are not finalized, and can go with support for 0.2.0.
 A declared restore adds a fork with a position and one for its loss, so the fallback to the last fork lowered nothing. My first fix changed a replicated command without a gate, and
-reverting it made consumers skip records (`TimelineRestoreTest#abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution`). Clients now use the fork with the position, and commits
-keep the released rule (`Timeline.ForkFallback`).
+reverting it made consumers skip records (`TimelineRestoreTest#abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution`). My second fix gave clients the fork with the position,
+and left commits the released rule. A stale worker's commit then made its group skip records (`RepeatedRestoreTest#commitFromBetweenTwoRestoresSkipsNoRecord`).
+
+| Option | Outcome |
+|---|---|
+| `cluster restore` finalizes if every broker is new | Rejected. An operator who restores in mid-upgrade is the likeliest to need the rollback. |
+| A second log entry repeats the fork with the position, so that it is the last | Rejected. It would also help clients of 0.2.0, but eight forks would then hold only two restores, and an older and then a newer backup would still skip records. |
+| Forks that a declared restore has erased give `CURSOR_DIVERGED`, like an unknown history ID | Chosen. The group's leader demands a lookup before it proposes such a commit, so the replicated rule is exactly that of 0.2.0 again. |
 
 ## One acknowledgement in place of timers
 
@@ -90,10 +96,13 @@ that they lack is new. The leader therefore opens the keys at once, and rejects 
 | With `cluster restore` | 120 from 30,400,001 | None |
 | With history IDs | 250 from 30,410,001 | None |
 | With acknowledgements, and with retention, partitions, clock steps and repeated restores in the runs | 700 from 31,000,001 | 31000346, at commit `3903c918` |
+| Commit `08c1d7f9` | 2,000 from 31,100,001 | 31100110, 31100712, 31100837 and 31101989 |
 
-Seed 31000346 is open. All replicas of a stream were destroyed at 8.8 s, its retention ended at 23.4 s, and the acceptance was complete at 25.3 s. A later resend of one of its
-records got `DUPLICATE`. That is correct if retention removed the stream before the acceptance, which the trace suggests but does not prove. `LossChecker.wasRemovedBefore` compares
-the expiry with the time of the destruction.
+| Seeds | Cause |
+|---|---|
+| 31000346, 31100110 | The checker. All replicas of a stream were destroyed at 8.8 s, and a later resend of one of its records got `DUPLICATE`. Added logging showed that retention had removed the stream at 24.8 s, before the acceptance was complete at 25.3 s, so the record had simply expired. The checker compared the expiry with the destruction. `ExpiredLossTest` has both orders. |
+| 31100712 | [A returned tail that a handoff had sealed](bugs/loss-starts-above-lost-record.md) lay below the reported span. |
+| 31100837, 31101989 | [The reported span started at the consumer's cursor](bugs/loss-starts-above-lost-record.md). I first blamed that seed's wrong clocks, until a run with real processes showed it with right ones. |
 
 On real processes, the schedules `cluster_restore`, `return_to_smaller_cluster`, `backup_before_growth` and `expired_retries_after_loss` pass. How the duration of a restore grows
 with the stored bytes has not been measured.

@@ -52,7 +52,7 @@ Release 0.2.0 ignores the field, so this would have mattered only in the next up
 At commit fe9284bd, the first 130 seeds were clean, with 811 upgrades, 235 rollbacks and 106 finalizations.
 
 A review of the state machines found what the schema cannot: a change of `Timeline.rebaseLine`, which group commits apply, would have
-let members of different releases diverge after a restore. Commits now keep the released rule (`Timeline.ForkFallback`). Code in `protocol` can be part of a replicated state machine.
+let members of different releases diverge after a restore. That method has the released rule again. Code in `protocol` can be part of a replicated state machine.
 
 ## Runs with the real release
 

@@ -30,12 +30,10 @@ on a correct `DUPLICATE`. The record must still have expired, with no uninformed
 ## What stays weaker
 
 - **`AvailabilityChecker`** (`f41dc478`) excuses a refusal of a healthy key when the span budget is exhausted. The manual documents the refusal, but it is an exception to "other ranges keep serving".
-  The refusal may also come after any delay, and behind a send to the same key.
-- **`SavedState`** skips its merge whenever history IDs differ, also without a loss. **`StreamModel`** takes any stream without replicas for an archived one.
-  Narrower conditions for these two and for `AvailabilityChecker` were left out, because `SimulationTest` was not run to its end with them.
+  The refusal must now be prompt, and behind a send to another key. `SavedState` and `StreamModel` have their narrower conditions too.
 - **`Reader` and `SliceWorker`** (`f41dc478`) accept a documented refusal of a start by time after any clock steps above 1 s, without proof that a leader's clock was behind.
-- **`ReadLog`, `LossChecker`, `RejoiningWorker`, `ResumingReader` and `RetryingWriter`.** `CURSOR_DIVERGED` is judged by the run's incidents, not by the topic's. With a short retention, any `CURSOR_EXPIRED` or
-  `STALE_SEQUENCE` passes. With clock steps, a report resets the check of order and repeats. Only seeds from 31,000,000 have those two conditions.
+- **`RejoiningWorker`.** A group's `CURSOR_DIVERGED` is judged by the run's incidents, and with a short retention its `CURSOR_EXPIRED` always passes. For plain consumers and producers,
+  `RefusalChecker` has since replaced the exemptions that the review found, and a report of loss no longer resets the checks of order and repeats.
 - **`FaultKind`, `ConfigDraws` and `ReaderStyle`** have new draws, so a seed that once showed a bug now runs another schedule. Some readers have filters, and check fewer records.
 - **`FormatChecker`** is new, and says that its discardable fields affect no answer. Eight can, although each leads back to the behaviour of 0.2.0:
   without `needs_current_timeline` a deposed coordinator may return an outdated timeline, and without `only_lags` an old coordinator truncates under an earlier acceptance.

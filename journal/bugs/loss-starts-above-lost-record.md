@@ -23,4 +23,9 @@ keys that the error advances, which happens only for such a tail.
 A closure with a loss epoch now proves no commit (`DiscardedTailTest#lossOfASecondRebuildCoversALostRecordBelowTheEndOfTheDiscardedTail`). That includes the ordinary closures of a topic that has had
 a loss, so its later rebuilds report from the start of the run before the lost one. A field in the closure could narrow that.
 
-**Wrong guess.** A handoff that was sealed at a promised end had no part in it.
+**Sealed runs.** A handoff that was sealed at a promised end had no part in that seed, but it had in seed 31100712 at `08c1d7f9`. The tails covered only the runs that the rebuild
+had derived, and not those that the metadata had sealed before their commit (`DiscardedTailTest#reportedLossCoversAReturnedTailThatAHandoffHadSealed`).
+
+**Consumers that had read the lost records.** Their error started at their own cursor. After a restore under load had dropped the records of 8.3 s, every live consumer named only the
+outage that followed, so an application that resent that span missed all of them. The span now starts with the lost run, and with any adjacent earlier one
+(`DiscardedTailTest#reportedLossCoversADroppedRecordThatTheConsumerHasRead`). `LossChecker` had demanded a covering report only from applications that lacked the record.

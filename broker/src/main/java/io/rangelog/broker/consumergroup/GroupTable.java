@@ -284,9 +284,8 @@ final class GroupTable {
         isSuperseded(group.timeline, cursor.timeline(), heartbeat)
             ? group.timeline.advanceTo(cursor.timeline())
             : group.timeline;
-    
-    IntervalMap<Long> positionMap =
-        timeline.rebasePositions(group.positionMap, group.timeline);
+
+    IntervalMap<Long> positionMap = timeline.rebasePositions(group.positionMap, group.timeline);
     IntervalMap<Long> committed =
         PositionMaps.restrictPositions(
             cursor.forceRebaseOnto(timeline).positions(), worker.ownedKeys());

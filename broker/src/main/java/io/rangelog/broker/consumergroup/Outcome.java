@@ -14,7 +14,10 @@ record Outcome(GroupStatus status, String message, long workerId) {
       createRefusal(GroupStatus.GROUP_STATUS_NOT_FOUND, "it does not exist");
   static final Outcome FENCED =
       createRefusal(GroupStatus.GROUP_STATUS_FENCED, "the worker was replaced");
-  static final Outcome HISTORY_MISMATCH = createRefusal(GroupStatus.GROUP_STATUS_HISTORY_MISMATCH, "a restore or a data loss lies between its cursor and the committed one");
+  static final Outcome HISTORY_MISMATCH =
+      createRefusal(
+          GroupStatus.GROUP_STATUS_HISTORY_MISMATCH,
+          "a restore or a data loss lies between its cursor and the committed one");
 
   static Outcome createJoined(long workerId) {
     return new Outcome(GroupStatus.GROUP_STATUS_OK, "", workerId);

@@ -81,17 +81,27 @@ final class LossTracker {
             detail, CursorHistory.toCursor(start.cursor().withPositions(resumePositions))));
   }
 
-  /** Returns the position above which the stopped keys may lack records. */
+  /**
+   * Returns the position above which the stopped keys may lack records. It includes the lost
+   * records that this consumer has read, since producers resend the reported span.
+   */
   private long computeLossStart() {
     IntervalMap<Long> positions = progress.getPositions(stoppedIntervals);
-    return lostRuns.stream()
-        .filter(TopicState.Run::hasLossStartPosition)
-        .filter(
-            run ->
-                positions.getEntries(getInterval(run)).stream()
-                    .anyMatch(entry -> containsNextPosition(run, entry.value())))
-        .mapToLong(TopicState.Run::getLossStartPosition)
-        .reduce(PositionMaps.findMinPosition(positions), Math::min);
+    long lossStart = PositionMaps.findMinPosition(positions);
+    for (int index = lostRuns.size() - 1; index >= 0; index--) {
+      TopicState.Run run = lostRuns.get(index);
+      for (IntervalMap.Entry<Long> entry : positions.getEntries(getInterval(run))) {
+        if (containsNextPosition(run, entry.value())) {
+          // One loss can consist of several adjacent runs.
+          positions.put(entry.interval(), run.getStartPosition() - 1);
+          lossStart =
+              Math.min(
+                  lossStart,
+                  run.hasLossStartPosition() ? run.getLossStartPosition() : run.getStartPosition());
+        }
+      }
+    }
+    return lossStart;
   }
 
   private static boolean containsNextPosition(TopicState.Run run, long position) {

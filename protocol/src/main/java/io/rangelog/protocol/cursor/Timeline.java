@@ -1,6 +1,5 @@
 package io.rangelog.protocol.cursor;
 
-import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.MalformedDataException;
@@ -8,6 +7,7 @@ import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +35,6 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
     /** The position of a fork for an accepted loss of log entries, which lowers no cursor. */
     public static final long LOSS_POSITION = Long.MAX_VALUE;
   }
-
-  
 
   public Timeline {
     if (forks.size() != Math.min(forkCount, MAX_LISTED_FORK_COUNT)) {
@@ -175,11 +173,12 @@ public record Timeline(long forkCount, List<Fork> forks, TopicHistory history) {
 
   /**
    * Returns a position map of timeline {@code source} as one of this timeline. Positions that the
-   * two do not share fall to the fork or the cut between them. The history ID of {@code source} must be
-   * known. Group commits apply this, so its result for forks must stay that of release 0.2.0.
+   * two do not share fall to the fork or the cut between them. The history ID of {@code source}
+   * must be known. Group commits apply this, so its result for forks must stay that of release
+   * 0.2.0.
    */
   public IntervalMap<Long> rebasePositions(IntervalMap<Long> positionMap, Timeline source) {
-    
+
     if (isPrefixOf(source) || positionMap.isEmpty()) {
       return positionMap;
     }

@@ -94,8 +94,7 @@ public record TopicCursor(
     if (!target.hasHistoryId() && target.isPrefixOf(timeline)) {
       return this;
     }
-    IntervalMap<Long> rebased =
-        new IntervalMap<>(target.rebasePositions(positions, timeline));
+    IntervalMap<Long> rebased = new IntervalMap<>(target.rebasePositions(positions, timeline));
     Set<Long> times = Set.copyOf(timePositions);
     positions.getEntries().stream()
         .filter(entry -> times.contains(entry.value()))

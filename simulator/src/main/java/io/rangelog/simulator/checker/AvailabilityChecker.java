@@ -106,7 +106,9 @@ public final class AvailabilityChecker {
   private static boolean isRefusedBehindOutage(SentRecord record, List<SentRecord> records) {
     long sendNanos = record.getFirstSendNanos();
     return record.isRefusedForSpans()
+        && record.getSends().getFirst().endNanos() <= sendNanos + FAILOVER_DEADLINE_NANOS
         && records.stream()
+            .filter(other -> !other.getKey().equals(record.getKey()))
             .flatMap(other -> other.getSends().stream())
             .anyMatch(
                 send ->

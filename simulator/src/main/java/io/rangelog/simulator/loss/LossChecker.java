@@ -31,7 +31,19 @@ record LossChecker(
             .filter(SentRecord::isAcknowledged)
             .flatMap(record -> ledger.getAppearances(record).stream())
             .filter(stored -> !finalRead.hasReceived(stored) && finalRead.isReportedLost(stored))
-            .allMatch(stored -> listUninformedReads(stored).isEmpty());
+            .allMatch(
+                stored ->
+                    (mayBeDropped(stored)
+                            ? listReadsWithoutReport(stored)
+                            : listUninformedReads(stored))
+                        .isEmpty());
+  }
+
+  private boolean mayBeDropped(StoredRecord stored) {
+    return incidents.stream()
+        .anyMatch(
+            incident ->
+                incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored));
   }
 
   /** Checks the topic's {@code records}, and returns how many of them were lost or dropped. */
@@ -178,10 +190,12 @@ record LossChecker(
       }
       for (Incident incident : laterIncidents) {
         if (incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored)) {
-          if (listUninformedReads(stored).isEmpty()) {
+          // Producers resend the reported span, so it also covers what the application has read.
+          List<ReadLog> uninformedReads = listReadsWithoutReport(stored);
+          if (uninformedReads.isEmpty()) {
             return;
           }
-          reason = "no DATA_LOST covered it after a restore for " + listUninformedReads(stored);
+          reason = "no DATA_LOST covered it after a restore for " + uninformedReads;
         }
         if (incident instanceof Incident.DiskLoss loss
             && loss.hasDestroyed(stored)
@@ -206,7 +220,10 @@ record LossChecker(
     return nowNanos - stored.appendNanos() > finalRead.getTopic().retentionNanos();
   }
 
-  /** Returns whether an incident had removed the unexpired {@code stored} before {@code nanos}. */
+  /**
+   * Returns whether an incident had removed the unexpired {@code stored} before {@code nanos}.
+   * Until a loss is accepted, retention deletes its streams like any others.
+   */
   private boolean wasRemovedBefore(StoredRecord stored, long nanos) {
     return incidents.stream()
         .filter(incident -> incident.getEndNanos() < nanos)
@@ -218,13 +235,19 @@ record LossChecker(
                   case Incident.DiskLoss loss ->
                       loss.hasDestroyed(stored)
                           && !ledger.wasReleased(stored)
-                          && !mayHaveExpired(stored, loss.getNanos());
+                          && !mayHaveExpired(stored, loss.getEndNanos());
                 });
   }
 
   private List<ReadLog> listUninformedReads(StoredRecord stored) {
+    return listReadsWithoutReport(stored).stream()
+        .filter(read -> !read.hasReceived(stored))
+        .toList();
+  }
+
+  private List<ReadLog> listReadsWithoutReport(StoredRecord stored) {
     return Stream.concat(Stream.of(finalRead), runningReads.stream())
-        .filter(read -> !read.hasReceived(stored) && !read.isReportedLost(stored))
+        .filter(read -> !read.isReportedLost(stored))
         .filter(read -> read.hasStartedAtZero() || !mayHaveExpired(stored, checkNanos))
         .toList();
   }

@@ -1,5 +1,8 @@
 package io.rangelog.simulator.loss;
 
+import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicHistory;
+import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.RunResult;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -158,6 +162,17 @@ public final class LossSimulation {
       scheduler.runFor(POLL_INTERVAL_NANOS);
     }
     addCount("records lost or dropped", checker.checkRecords(records));
+    CompletableFuture<TopicState> description =
+        workload.getAdminSession().client().getAdmin().describeTopicAsync(topic.name(), false);
+    waitUntil("the description of " + topic.name(), description::isDone);
+    TopicHistory finalHistory =
+        finalRead.isTopicMissing()
+            ? TopicHistory.INITIAL
+            : Timeline.fromBytes(description.join().getTimeline()).history();
+    RefusalChecker refusalChecker =
+        new RefusalChecker(ledger, incidents, topic, finalHistory, records);
+    runningReads.forEach(refusalChecker::checkRead);
+    refusalChecker.checkSends(options.usesClockSteps());
     addCount("reads diverged", runningReads.stream().filter(ReadLog::hasDiverged).count());
     addCount("topics lost or dropped", finalRead.isTopicMissing() ? 1 : 0);
     addCount("reports of DATA_LOST", runningReads.stream().mapToInt(ReadLog::getReportCount).sum());

@@ -4,8 +4,10 @@ import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
@@ -19,13 +21,19 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The records and the reports of loss that one application received, starting from earliest. */
 final class ReadLog {
   /** A record with the append time that the client reported. */
   record Delivery(SentRecord record, long position) {}
+
+  /** The cursor with which a plain consumer ended in an error. */
+  record Refusal(TopicCursor cursor, long nanos) {}
 
   /**
    * One {@code DATA_LOST}, which skips each key's positions in (start, end], and names (reported
@@ -57,9 +65,10 @@ final class ReadLog {
   private final boolean atLeastOnce;
   private final Set<Delivery> deliveries = new LinkedHashSet<>();
   private final Set<SentRecord> records = new HashSet<>();
-  private final Map<String, Long> lastPositionsByKey = new HashMap<>();
+  private final Map<Long, Long> lastPositionsByKeyHash = new HashMap<>();
   private final List<LossReport> reports = new ArrayList<>();
   private LongSupplier clock = () -> 0;
+  private @Nullable Refusal refusal;
   private boolean topicMissing;
   private boolean diverged;
   private boolean expired;
@@ -87,10 +96,13 @@ final class ReadLog {
     if (!delivery.record().getTopic().equals(topic)) {
       throw new Violation(Property.P5, "%s received %s of another topic", this, delivery);
     }
-    deliveries.add(delivery);
+    if (!deliveries.add(delivery) && !atLeastOnce) {
+      throw new Violation(Property.P3, "%s received %s again", this, delivery);
+    }
     boolean isNew = records.add(delivery.record());
     if (isNew || !atLeastOnce) {
-      Long lastPosition = lastPositionsByKey.put(delivery.record().getKey(), delivery.position());
+      Long lastPosition =
+          lastPositionsByKeyHash.put(delivery.record().getKeyHash(), delivery.position());
       if (lastPosition != null && delivery.position() <= lastPosition) {
         throw new Violation(
             Property.P3, "%s received %s after position %d", this, delivery, lastPosition);
@@ -113,15 +125,31 @@ final class ReadLog {
             clock.getAsLong()));
   }
 
-  static IntervalMap<Long> decodePositions(Cursor cursor) {
-    return CursorCodec.decode(cursor.toBytes()).positions();
+  /** Logs the {@code error} of a worker, whose cursor is unknown. */
+  void addLossReport(DataLostException error) {
+    IntervalMap<Long> reportedStarts = new IntervalMap<>();
+    reportedStarts.put(HashInterval.ALL, ReportedLosses.parseStartPosition(error));
+    addReport(
+        new LossReport(
+            reportedStarts,
+            new IntervalMap<>(),
+            decodePositions(error.getResumeCursor()),
+            clock.getAsLong()));
   }
 
   private void addReport(LossReport report) {
     reports.add(report);
     if (mayReusePositions) {
-      lastPositionsByKey.clear();
+      lastPositionsByKeyHash.replaceAll(
+          (keyHash, position) ->
+              Math.min(
+                  position,
+                  Objects.requireNonNullElse(report.endPositions().get(keyHash), position)));
     }
+  }
+
+  static IntervalMap<Long> decodePositions(Cursor cursor) {
+    return CursorCodec.decode(cursor.toBytes()).positions();
   }
 
   /** Logs the error that has ended the application: its topic or its cursor's records are gone. */
@@ -132,9 +160,26 @@ final class ReadLog {
         && LossWorkload.hasShortRetention(topic)) {
       expired = true;
     } else {
-      ClientSession.requireCode(failure, ErrorCode.TOPIC_NOT_FOUND, ErrorCode.CURSOR_TOPIC_DELETED);
+      ClientSession.requireCode(
+          failure,
+          ErrorCode.TOPIC_NOT_FOUND,
+          ErrorCode.CURSOR_TOPIC_DELETED,
+          ErrorCode.CURSOR_WRONG_TOPIC);
       topicMissing = true;
     }
+  }
+
+  void setRefusedCursor(Cursor cursor, long nowNanos) {
+    refusal = new Refusal(CursorCodec.decode(cursor.toBytes()), nowNanos);
+  }
+
+  /** Returns nothing for a group, whose error may be about any worker's or stored cursor. */
+  Optional<Refusal> findRefusal() {
+    return Optional.ofNullable(refusal);
+  }
+
+  boolean hasExpired() {
+    return expired;
   }
 
   /**
@@ -164,7 +209,8 @@ final class ReadLog {
   boolean hasEndedBefore(StoredRecord stored) {
     return (diverged || expired)
         && (mayReusePositions
-            || lastPositionsByKey.getOrDefault(stored.record().getKey(), 0L) < stored.position());
+            || lastPositionsByKeyHash.getOrDefault(stored.record().getKeyHash(), 0L)
+                < stored.position());
   }
 
   boolean isTopicMissing() {

@@ -7,7 +7,6 @@ import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
-import io.rangelog.protocol.IntervalMap;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.workload.ClientSession;
 import io.rangelog.simulator.workload.MemoryCheckpointStore;
@@ -50,7 +49,7 @@ record RejoiningWorker(
       commitBatch(consumer, consumer.pollNow());
     } catch (DataLostException e) {
       history.requireAcceptedLoss(e);
-      log.addLossReport(new IntervalMap<>(), ReadLog.decodePositions(e.getResumeCursor()));
+      log.addLossReport(e);
     } catch (RangelogException e) {
       var _ = consumer.closeAsync();
       handleFailure(e);

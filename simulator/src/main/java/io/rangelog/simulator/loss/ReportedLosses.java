@@ -5,7 +5,6 @@ import io.rangelog.client.DataLostException;
 import io.rangelog.protocol.IntervalMap;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,22 +23,24 @@ public final class ReportedLosses {
     return Instant.parse(matcher.group(1));
   }
 
+  static long parseStartPosition(DataLostException error) {
+    return Duration.between(Instant.EPOCH, parseStart(error)).toNanos();
+  }
+
   /**
-   * Returns the positions of {@code cursor}, at which the consumer got {@code error}. If the
-   * message starts below those of all keys that the resume cursor advances, these keys start there.
+   * Returns the positions of {@code cursor}, at which the consumer got {@code error}. The keys that
+   * the resume cursor advances start where the message does.
    */
   static IntervalMap<Long> computeStartPositions(DataLostException error, Cursor cursor) {
-    long reportedStart = Duration.between(Instant.EPOCH, parseStart(error)).toNanos();
+    long reportedStart = parseStartPosition(error);
     IntervalMap<Long> positions = ReadLog.decodePositions(cursor);
-    List<IntervalMap.Entry<Long>> advancedKeys =
-        ReadLog.decodePositions(error.getResumeCursor()).getEntries().stream()
-            .flatMap(
-                end ->
-                    positions.getEntries(end.interval()).stream()
-                        .filter(start -> start.value() < end.value()))
-            .toList();
-    if (advancedKeys.stream().allMatch(start -> reportedStart < start.value())) {
-      advancedKeys.forEach(start -> positions.put(start.interval(), reportedStart));
+    for (IntervalMap.Entry<Long> end :
+        ReadLog.decodePositions(error.getResumeCursor()).getEntries()) {
+      for (IntervalMap.Entry<Long> start : positions.getEntries(end.interval())) {
+        if (start.value() < end.value()) {
+          positions.put(start.interval(), reportedStart);
+        }
+      }
     }
     return positions;
   }

@@ -62,6 +62,9 @@ final class ResumingReader {
           if (ClientSession.hasCode(failure, ErrorCode.TIMEOUT)) {
             openConsumer(start);
           } else {
+            if (start instanceof StartPosition.AfterCursor after) {
+              log.setRefusedCursor(after.cursor(), session.scheduler().getNowNanos());
+            }
             log.addFinalError(failure);
           }
         });
@@ -81,6 +84,7 @@ final class ResumingReader {
       openConsumer(StartPosition.after(e.getResumeCursor()));
       return;
     } catch (RangelogException e) {
+      log.setRefusedCursor(consumer.getCursor(), session.scheduler().getNowNanos());
       log.addFinalError(e);
       consumer.close();
       return;

@@ -118,6 +118,10 @@ final class RetryingWriter {
       ClientSession.requireCode(
           failure, ErrorCode.TIMEOUT, ErrorCode.KEY_UNAVAILABLE, ErrorCode.TOPIC_NOT_FOUND);
     }
+    if (ClientSession.hasCode(failure, ErrorCode.STALE_SEQUENCE)) {
+      finishSend(record, sendIndex, SentRecord.Outcome.STALE_SEQUENCE);
+      return;
+    }
     stopped |= ClientSession.hasCode(failure, ErrorCode.TOPIC_NOT_FOUND);
     boolean notStored = ((SendException) failure).getOutcome() == SendException.Outcome.NOT_STORED;
     finishSend(

@@ -198,7 +198,7 @@ public final class StreamModel {
   /** Returns whether a listed replica outside {@code brokerIds} holds every committed block. */
   boolean hasCopyOutside(Set<Integer> brokerIds) {
     long position = Math.min(computeCommittedPosition(), getEndPosition());
-    return metadata.replicas().isEmpty()
+    return (metadata.isArchived() && metadata.replicas().isEmpty())
         || metadata.brokerIds().stream()
             .anyMatch(id -> !brokerIds.contains(id) && getDurablePosition(id) >= position);
   }

@@ -205,7 +205,9 @@ final class Reader implements Application {
     finalGeneration = stage == Stage.FINISHING;
     if (random.nextBoolean()
         && (!history.isLossAccepted() || current.savedState().hasOneHistory())) {
-      current.savedState().redistributeSlices(1 + random.nextInt(style.maxSliceCount()));
+      current
+          .savedState()
+          .redistributeSlices(1 + random.nextInt(style.maxSliceCount()), history.isLossAccepted());
     }
     boolean stopAtEnd =
         finalGeneration

@@ -37,12 +37,16 @@ final class SavedState {
     return cursors.stream().allMatch(this::hasSameHistory);
   }
 
-  /** Merges all slices and splits them again. Merging the older start cursor changes nothing. */
-  void redistributeSlices(int sliceCount) {
+  /**
+   * Merges all slices and splits them again. Merging the older start cursor changes nothing, but is
+   * refused if an accepted loss has given the slices another history ID.
+   */
+  void redistributeSlices(int sliceCount, boolean isLossAccepted) {
     Cursor merged = cursors.stream().reduce(Cursor::merge).orElseThrow();
     cursors =
         new ArrayList<>(
-            (hasSameHistory(startCursor) ? merged.merge(startCursor) : merged).split(sliceCount));
+            (!isLossAccepted || hasSameHistory(startCursor) ? merged.merge(startCursor) : merged)
+                .split(sliceCount));
   }
 
   private boolean hasSameHistory(Cursor cursor) {

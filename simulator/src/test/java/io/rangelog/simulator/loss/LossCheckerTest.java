@@ -97,6 +97,15 @@ class LossCheckerTest {
   }
 
   @Test
+  void detectsAReportThatOmitsADroppedRecordWhichTheReadHasReceived() {
+    runningRead.addDelivery(new ReadLog.Delivery(record, 100));
+    incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of()));
+    reportLoss(99, 200, finalRead);
+    reportLoss(100, 200, runningRead);
+    assertViolation("after a restore for [running");
+  }
+
+  @Test
   void acceptsADivergedCursorOnlyAfterAnIncidentThatCanEraseAHistoryId() {
     finalRead.addDelivery(new ReadLog.Delivery(record, 100));
     runningRead.addFinalError(new RangelogException(ErrorCode.CURSOR_DIVERGED, "unknown ID"));
@@ -165,7 +174,7 @@ class LossCheckerTest {
     finalRead.addDelivery(new ReadLog.Delivery(record, 100));
     ledger.addAppearance(record, 2, 200);
     runningRead.addDelivery(new ReadLog.Delivery(record, 200));
-    reportLoss(100, 200, finalRead);
+    reportLoss(100, 200, finalRead, runningRead);
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of(1L, 99L)));
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ false, Map.of(1L, 100L)));
     assertUnexplainedSkip();
@@ -198,6 +207,8 @@ class LossCheckerTest {
     SentRecord foreign = history.createRecord(new HistoryTopic("other", 1), "producer", "key", 4);
 
     assertThatThrownBy(() -> runningRead.addDelivery(new ReadLog.Delivery(record, 100)))
+        .hasMessageContaining("again");
+    assertThatThrownBy(() -> runningRead.addDelivery(new ReadLog.Delivery(record, 99)))
         .hasMessageContaining("after position 100");
     assertThatThrownBy(() -> runningRead.addDelivery(new ReadLog.Delivery(foreign, 200)))
         .hasMessageContaining("of another topic");

@@ -13,6 +13,7 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Frame;
@@ -152,6 +153,44 @@ class DiscardedTailTest {
 
     acceptLossOfFollowers();
     assertReturnedTailIsReported(cursor);
+  }
+
+  @Test
+  void reportedLossCoversAReturnedTailThatAHandoffHadSealed() {
+    FrameRules.Rule appends = appendOnlyOnLeader(1);
+    ClientHost operator = createClientHost();
+    var _ =
+        operator
+            .getSession()
+            .client()
+            .getAdmin()
+            .forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 1);
+    runFor(Duration.ofMillis(200));
+    operator.getProcess().crash();
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    appends.release();
+    Cursor cursor = readPastDiscardedTail();
+
+    acceptLossOfFollowers();
+
+    assertReturnedTailIsReported(cursor);
+  }
+
+  @Test
+  void reportedLossCoversADroppedRecordThatTheConsumerHasRead() {
+    stopBrokers(cluster.getBrokers());
+    Map<BrokerHost, SimulatedDisk.Snapshot> backups = takeBackups();
+    startBrokers(cluster.getBrokers());
+    sendRecord(1);
+    sendRecord(2);
+    Cursor cursor = readTopic(StartPosition.earliest()).cursor();
+
+    restoreBackups(backups, /* replacesMachines= */ false);
+
+    readTopic(StartPosition.after(cursor));
+    assertThat(ReportedLosses.parseStart(lossErrors.getFirst()))
+        .isAfterOrEqualTo(appendTimesBySequence.get(0))
+        .isBefore(appendTimesBySequence.get(1));
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.rangelog.simulator.scripted;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.Checkpoint;
@@ -369,8 +369,8 @@ class GroupRestoreTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
- void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId(boolean finalized) {
+  @ValueSource(booleans = {false, true})
+  void workerOfAnAbandonedHistoryDoesNotShareTheMembershipOfItsId(boolean finalized) {
     // On new machines with clocks above the counter's range, both histories issue the same IDs.
     startCluster(finalized);
     cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
@@ -385,10 +385,10 @@ class GroupRestoreTest {
     assertThat(present.getGeneration()).isEqualTo(old.getGeneration());
 
     old.process().resume();
-cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofSeconds(2));
 
-assertThat(describeGroup().workers()).hasSize(2);
-assertThatThrownBy(old.consumer()::pollNow).hasMessageContaining("CURSOR_DIVERGED");
+    assertThat(describeGroup().workers()).hasSize(2);
+    assertThatThrownBy(old.consumer()::pollNow).hasMessageContaining("CURSOR_DIVERGED");
   }
 
   @ParameterizedTest

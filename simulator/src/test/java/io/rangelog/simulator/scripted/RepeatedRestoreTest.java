@@ -1,5 +1,9 @@
 package io.rangelog.simulator.scripted;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
@@ -13,9 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** Restores that erase an earlier restore, on new machines, before and after the finalization. */
 @ParameterizedClass
 @ValueSource(booleans = {false, true})
@@ -71,7 +73,8 @@ class RepeatedRestoreTest {
     cluster.replaceMachinesAtEachRestore();
     restoreOlderBackup.run();
     StartPosition start =
-        StartPosition.after(cluster.await(client.resolveCursorAsync(TOPIC, StartPosition.latest())));
+        StartPosition.after(
+            cluster.await(client.resolveCursorAsync(TOPIC, StartPosition.latest())));
 
     restoreNewerBackup.run();
 

@@ -106,7 +106,7 @@ class TimelineRestoreTest {
 
   @Test
   void abandonedCursorIsMergedWithAPresentOneOnlyAfterItsResolution() {
-    
+
     produceRecords("abandoned");
     Cursor abandoned = resolveCursor(StartPosition.latest());
     restoreWithEarlierClocks();
@@ -114,9 +114,13 @@ class TimelineRestoreTest {
     Cursor present = resolveCursor(StartPosition.latest());
     produceRecords("unread");
 
-    if (finalized) { assertThatThrownBy(() -> abandoned.merge(present)).hasMessageContaining("INVALID_ARGUMENT"); } else {
-// Forks can be compared offline.
-assertThat(readToEnd(abandoned.merge(present))).containsExactlyInAnyOrderElementsOf(listValues("unread")); }
+    if (finalized) {
+      assertThatThrownBy(() -> abandoned.merge(present)).hasMessageContaining("INVALID_ARGUMENT");
+    } else {
+      // Forks can be compared offline.
+      assertThat(readToEnd(abandoned.merge(present)))
+          .containsExactlyInAnyOrderElementsOf(listValues("unread"));
+    }
     assertThat(readToEnd(resolveCursor(StartPosition.after(abandoned)).merge(present)))
         .containsExactlyInAnyOrderElementsOf(listValues("unread"));
   }

@@ -262,14 +262,22 @@ public final class RebuildPlanner {
   private static void addUnprovenTails(
       Change.ReopenTopic.Builder reopening, StreamEvidence stream, List<Run> runs) {
     long unprovenStart = stream.computeUnprovenStart();
-    for (Run run : runs) {
-      if (run.endPosition() > unprovenStart) {
-        reopening
-            .addUnprovenTailsBuilder()
-            .setInterval(run.interval().toProto())
-            .setStartPosition(Math.max(run.startPosition(), unprovenStart))
-            .setEndPosition(run.endPosition());
-      }
+    runs.forEach(run -> addUnprovenTail(reopening, run, unprovenStart, run.endPosition()));
+    for (Run run : stream.listSealedRuns()) {
+      addUnprovenTail(
+          reopening, run, unprovenStart, Math.min(run.endPosition(), stream.getEndPosition()));
+    }
+  }
+
+  private static void addUnprovenTail(
+      Change.ReopenTopic.Builder reopening, Run run, long unprovenStart, long endPosition) {
+    long startPosition = Math.max(run.startPosition(), unprovenStart);
+    if (endPosition > startPosition) {
+      reopening
+          .addUnprovenTailsBuilder()
+          .setInterval(run.interval().toProto())
+          .setStartPosition(startPosition)
+          .setEndPosition(endPosition);
     }
   }
 

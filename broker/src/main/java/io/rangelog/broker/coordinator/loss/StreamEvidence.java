@@ -184,6 +184,11 @@ final class StreamEvidence {
     return runs;
   }
 
+  /** Returns the runs that the metadata has sealed, perhaps at an end marker without a commit. */
+  List<Run> listSealedRuns() {
+    return openStream == null ? List.of() : openStream.getSealedRuns();
+  }
+
   /** Returns a position at or above the last record that counts, or 0. */
   long getLastRecordPosition() {
     return Math.min(getEndPosition(), getLongestCopy().getLastRecordPosition());
