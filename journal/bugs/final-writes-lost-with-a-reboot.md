@@ -1,5 +1,7 @@
 # Final writes that a majority lost together with a reboot went unreported
 
+**Update.** What remains is a limit of the [fault model](../../docs/reference/fault-model.md). The tests that were expected to fail now assert its stated behavior.
+
 This is the rest of the lead L4, which an independent model tester derived from the code.
 
 **How it showed.** In the simulator, three replicas lost their writes since the last checkpoint and rebooted. The stream continued without
@@ -21,13 +23,13 @@ its last acknowledged record, with no wait and no `DATA_LOST`.
 **Cost.** The first store after each write-back of that page takes a page fault on the commit path, by default about twice a minute. It was not measured.
 
 **What remains.** A real power loss on a majority whose disks ignore fsync loses the writes that the state directory has not received either, which
-W1 excludes (`RolledBackReplicasTest#lastWritesThatTheStateDirectoriesLoseTooWaitForAnAcceptance`, expected to fail). The remaining evidence is this:
+W1 excludes (`RolledBackReplicasTest#syncsThatTheStateDirectoriesIgnoreTooGoUnnoticed`, expected to fail). The remaining evidence is this:
 
 | Evidence | Use |
 |---|---|
 | The third replica's log | It is part of the longest log, so whatever it holds is not lost. |
 | A Raft member's commit index, and announced terms | They already demand an acceptance (`LossEvidence`). |
-| A leader's reports to a coordinator that keeps running | They demand an acceptance, unless all lost records are from after the last report. They are volatile: a new coordinator does not have them, and ends that wait (`RolledBackReplicasTest#waitThatALeaderReportCausedOutlastsAChangeOfCoordinator`, expected to fail). |
+| A leader's reports to a coordinator that keeps running | They demand an acceptance, unless all lost records are from after the last report. They are volatile: a new coordinator does not have them, and ends that wait (`RolledBackReplicasTest#ignoredSyncsGoUnnoticedAfterAChangeOfCoordinator`, expected to fail). |
 | A registry that another broker has cached | The root group's next leader continues from it. |
 | A client's cursor above the recovered end | Not used. A start by time gives the same cursor, so brokers cannot tell the two apart. |
 

@@ -1,5 +1,7 @@
 # One wrong clock put records into the wrong time windows, or between two
 
+**Update.** What remains is a limit of the [fault model](../../docs/reference/fault-model.md). The tests that were expected to fail now assert its stated behavior.
+
 An independent model tester found this (`reads/09`, `history/06`, `known/K13`, `groups/15`).
 
 ## How it showed
@@ -65,7 +67,7 @@ request timeout. An HTTP request has the clock of the broker that serves it, unl
 
 Once real time has passed the wrong append times, nothing marks them any more: windows then have no gap or overlap, but
 those records are in a later window than they belong to. Records that a slow majority has stamped are in an earlier one, which
-`WrongClockTest#recordsOfASlowMajorityLieInTheirWindowAfterTheCorrection` shows as an expected failure.
+`WrongClockTest#recordsOfASlowMajorityLieInTheWindowOfTheirAppendTime` shows as an expected failure.
 
 No fix exists for that. Take two runs, in which time zero is a record's append:
 

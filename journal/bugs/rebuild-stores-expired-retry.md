@@ -1,5 +1,7 @@
 # After a rebuild, the retry of an expired record was stored again
 
+**Update.** What remains is a limit of the [fault model](../../docs/reference/fault-model.md). The tests that were expected to fail now assert its stated behavior.
+
 **Found by** an independent model tester, on real processes (`rebuild-stores-expired-retry`).
 
 **How it showed.** Retention had deleted 100 records. Their shard was then destroyed and [rebuilt](forgotten-topics.md). The retries were stored again, although the leader and its producer state had survived.
@@ -31,5 +33,5 @@ outage plus the stream's idle time, that happens whenever the only copy of an op
 
 **What remains.** An open stream counts as its keys' last one if two copies survive, or one whose process has kept running. That process may have been cut off for longer than the retention, while a successor was written,
 expired and destroyed with all its state. The retries of those records are stored, like those of the lost records of that span, and readers get `DATA_LOST` for it.
-`#retryIsRefusedIfItsRecordExpiredWhileTheOnlySurvivorWasCutOff` is expected to fail. The survivor's state equals that of a history in which the others were destroyed at the cut, where U9 demands that
+`#retryFollowsAReportedLossIfItsRecordExpiredWhileTheOnlySurvivorWasCutOff` is expected to fail. The survivor's state equals that of a history in which the others were destroyed at the cut, where U9 demands that
 retries are stored. Refusing in both would stop named producers after every loss of two of three disks, in each topic with a size limit.

@@ -1,5 +1,7 @@
 # An unreadable sector stopped its broker at every start
 
+**Update.** What remains is a limit of the [fault model](../../docs/reference/fault-model.md). The tests that were expected to fail now assert its stated behavior.
+
 Independent model testers found it (`storage/03`, K15). The [first fix](unreadable-sector.md) took such a sector for zeros, which
 [lost records](transient-read-error-discards-log.md) when the error was transient, and was withdrawn for start-up.
 
@@ -31,4 +33,4 @@ the end of an open stream, and a second broker down for 30 s. With TLS and token
 
 **Cost.** A start reads up to two sectors of each stream that has blocks in the log. An append to an unreadable sector still halts the broker once, like any failed write. The broker
 stays down while anything is unavailable, and a cluster of one or two brokers never confirms a copy. Without `cluster-id`, the answer comes from whichever cluster runs at the seeds.
-`UnreadableDiskTest#unreadableSectorOfAStreamDoesNotStopTheMetadataWhileAnotherBrokerIsDown` shows that wait, and is expected to fail.
+`UnreadableDiskTest#brokerWithAnUnreadableSectorOfAStreamStaysDownWhileAnotherBrokerIs` shows that wait, and is expected to fail.

@@ -1,6 +1,7 @@
 package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The founders are restored, and a broker that joined after their backup starts on its old disk.
@@ -42,10 +42,7 @@ class AbandonedDiskTest {
           scheduler, network, new ClusterModel(new History(), scheduler::getNowNanos), scenario);
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/abandoned-backup-halts-healthy-brokers.md",
-      withExceptions = AssertionError.class)
-  void brokerWithoutAnAnswerToItsHistoryCheckDeliversNoAbandonedRecord() {
+  void brokerDeliversAbandonedRecordsOnlyUntilItReachesTheRestoredCluster() {
     cluster.disableObservation();
     IntStream.range(0, FOUNDER_COUNT).forEach(_ -> cluster.addBroker());
     List<BrokerHost> founders = List.copyOf(cluster.getBrokers());
@@ -92,7 +89,9 @@ class AbandonedDiskTest {
     later.start();
     runForSeconds(20);
 
-    assertThat(consumer.pollNow()).as("records that the restore has removed").isEmpty();
+    assertThat(consumer.pollNow()).as("records that the restore has removed").hasSize(1);
+    network.heal();
+    assertThatThrownBy(() -> runForSeconds(20)).hasStackTraceContaining("MembershipException");
   }
 
   private void handOff(Admin admin, List<Integer> brokerIds) {

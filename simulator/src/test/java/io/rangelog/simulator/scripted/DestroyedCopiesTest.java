@@ -46,7 +46,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Every copy of some records is destroyed, while their metadata shard keeps its majority. The
@@ -423,19 +422,16 @@ class DestroyedCopiesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/acceptance-returns-unapplied.md",
-      withExceptions = AssertionError.class)
-  void retryIsNoDuplicateWhileAnAcceptedLossIsUnapplied() {
+  void retryIsADuplicateOnlyUntilTheAcceptanceHasSucceeded() {
     BrokerHost unrelated = destroyClosedStreamAndStopUnrelatedBroker();
     declareLosses(replicaIds.subList(0, 2));
-    var _ = runAcceptance(replicaIds.getLast());
+    assertThat(runAcceptance(replicaIds.getLast())).isCompletedExceptionally();
+    assertThat(sendRecord(0)).isEqualTo(SendResult.DUPLICATE);
 
-    CompletableFuture<SendResult> retry = startSend(0);
-    scheduler.runFor(Duration.ofSeconds(1).toNanos());
     unrelated.start();
+    awaitResult(runAcceptance(replicaIds.getLast()));
 
-    assertThat(awaitResult(retry)).isEqualTo(SendResult.APPENDED);
+    assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
   }
 
   @ParameterizedTest

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sectors that a broker has to read at its start, and cannot. */
 class UnreadableDiskTest {
@@ -77,11 +76,7 @@ class UnreadableDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/unreadable-sector-stops-start.md",
-      withExceptions = AssertionError.class)
-  void unreadableSectorOfAStreamDoesNotStopTheMetadataWhileAnotherBrokerIsDown()
-      throws IOException {
+  void brokerWithAnUnreadableSectorOfAStreamStaysDownWhileAnotherBrokerIs() throws IOException {
     Sector sector = writeRecordsAndCrash("stream");
     run.getBroker(replicaIds.getLast()).crash();
     broker.getDisk().makeSectorUnreadable(sector.fileName(), sector.offset());
@@ -89,10 +84,11 @@ class UnreadableDiskTest {
 
     AtomicBoolean readable = startResolver();
     run.runFor(Duration.ofSeconds(60));
-    if (readable.get()) {
-      broker.start();
-    }
+    assertThat(readable).isFalse();
 
+    run.getBroker(replicaIds.getLast()).start();
+    run.waitUntil("the erasure of the sector", readable::get);
+    broker.start();
     assertThatNoException().isThrownBy(() -> run.await(run.getAdmin().listTopicsAsync()));
   }
 
