@@ -77,6 +77,32 @@ that the first deferral after a stall discards compiled code.
   schedule's 150 s limit for health, as the audit's first run had: the other two disks set the pace and leave the follower no slack.
   Admitting about 10% less while a follower lags is the next step.
 
+## The oldest records go first
+
+Thirty clients offered twice the capacity of logs of 8 MiB/s for 15 s, and then half of it, with a send timeout of 30 s. In send order, no record would wait over 19 s, yet 4.2% of the sends
+timed out. A log of each connection showed why: a connection's share follows its window, not its load. At one moment, the oldest records of one leader's clients were 0.4 to 27 s old.
+
+| Option | Outcome |
+|---|---|
+| Serve connections in turn | Rejected on paper. Equal shares are what starves a client with more load. |
+| Strictly by age | Rejected on paper. A client without a backlog would wait as long as the worst one, and in a lasting overload every record would reach the disk just after its timeout. |
+| **By arrival time less a fraction of the age that the request states** | Chosen, with an eighth. A quarter left requests in the broker for up to 10 s, and clients then replaced their connections. |
+
+Each row is one run on real processes, on a busy machine.
+
+| Variant | Failed sends | Longest delay | Handoffs |
+|---|---|---|---|
+| Before | 71,276 | 32.5 s | 161 |
+| A quarter of the age, and rerouted records merged in send order | 14,585 | 36.2 s | 2,682 |
+| The same with an eighth | 0 | 27.5 s | 1,547 |
+| Also a minimum share of the disk for each leader | 0 | 25.6 s | 258 |
+
+The last change removes a second cause. Each leader admits by the headroom of its own disk, so the one with the slowest disk had none, and led a tenth of its share. Placement then took that
+for a low load, and gave it more keys. An unconditional share, as in that run, raised a quiet topic's p99 to 224 ms in `OverloadTest`, probably because the bandwidth estimate lags behind a slowdown.
+It now applies only without headroom, and up to what the last tick admitted. `BacklogOrderTest` and `BacklogTest` test the order.
+
+Leaders still share the disks equally, whatever their backlogs, and placement sees only the admitted load. That is the likely cause of the remaining 7 s.
+
 ## False recoveries on cold JVMs
 
 One run on 90 brokers had recovered 45 ranges, which is one stream, 2 s after the load started. Its cause was not recorded.

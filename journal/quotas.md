@@ -32,7 +32,21 @@ On three brokers, one consumer got about three times its quota and the other onl
 
 **Tests.** `TokenTrafficTest` and `SecureHttpIT#quotasDelayRecordsWhoseBytesTheMetricsCount`. One client has quotas in the simulator's runs with tokens.
 
+## A quota failed sends
+
+The first version left the send timeout running. A Java producer fills its 64 MiB buffer at once, which takes 11 minutes at 100 KB/s, so nine tenths of it timed out.
+
+| Option, compared on paper | Outcome |
+|---|---|
+| Block `send` once the backlog exceeds what the measured rate passes in time | The first burst is accepted before any rate is known. |
+| Never count the time behind other records, as the CLI does | An overload would then have no timeout either. |
+| Extend only the records of the paused connection | Records that wait for a route or a probe are on no connection. |
+| **The leader announces each pause, and the client's timeout clock stops** | Chosen. It costs nothing per record. A key that is unavailable meanwhile also waits longer. |
+
+The notice is a field of `CREDIT`, which forwarders already copy. The client also sends nothing during the pause: a request that waits 30 s in the socket has an outdated send time, and would be
+charged, dropped and sent again. `ForwardedTokensIT` sends 9 s of quota with a timeout of 6 s through the forwarders of nine broker processes, and gets `TIMEOUT` without the notice.
+It also shows that a forwarded record has its token's namespace: two tokens store the same IDs and sequences once each, and a rotated token or a direct connection gets `DUPLICATE`. `BacklogTest` has the client's rules.
+
 ## What remains
 
-The CLI limits what it reads ahead. A Java producer fills its whole buffer, and its sends time out if the quota cannot pass that in time.
-Retransmissions count too. The cost of the counters at millions of deliveries per second is not measured, nor are quotas behind forwarders on real processes.
+Retransmissions count toward the quota, and a change of path during a pause causes some. The cost of the counters at millions of deliveries per second is not measured.

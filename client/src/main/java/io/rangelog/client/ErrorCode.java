@@ -35,6 +35,8 @@ public enum ErrorCode {
   BUFFER_FULL,
   /** The key's range is unavailable, and waiting records have used their share of the buffer. */
   KEY_UNAVAILABLE,
+  /** Another send has failed, and the producer has {@link ProducerOptions#stopOnFailure}. */
+  PRODUCER_STOPPED,
   TIMEOUT,
   /** A broker refused the request's arguments. */
   INVALID_ARGUMENT,

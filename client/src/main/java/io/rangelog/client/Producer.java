@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>Records of one key are stored in send order. The client retries and reroutes until {@link
  * ClientConfig#sendTimeout}, and never stores a record twice. Every failure is reported through the
- * returned future, as a {@link SendException}. A failed record does not stop later ones. Arrays may
- * be reused as soon as a send returns.
+ * returned future, as a {@link SendException}. A failed record stops later ones only with {@link
+ * ProducerOptions#stopOnFailure}. Arrays may be reused as soon as a send returns.
  */
 public interface Producer extends AutoCloseable {
   default CompletableFuture<SendResult> send(byte[] key, byte[] value) {

@@ -58,14 +58,33 @@ public interface RangelogClient extends AutoCloseable {
     return awaitResult(createProducerAsync(topic));
   }
 
+  default Producer createProducer(String topic, ProducerOptions options) {
+    return awaitResult(createProducerAsync(topic, options));
+  }
+
   /** Creates a producer with a caller-chosen ID. It is a small object without a connection. */
   default SequencedProducer createProducer(String topic, String producerId) {
     return awaitResult(createProducerAsync(topic, producerId));
   }
 
-  CompletableFuture<Producer> createProducerAsync(String topic);
+  default SequencedProducer createProducer(
+      String topic, String producerId, ProducerOptions options) {
+    return awaitResult(createProducerAsync(topic, producerId, options));
+  }
 
-  CompletableFuture<SequencedProducer> createProducerAsync(String topic, String producerId);
+  default CompletableFuture<Producer> createProducerAsync(String topic) {
+    return createProducerAsync(topic, ProducerOptions.createDefault());
+  }
+
+  CompletableFuture<Producer> createProducerAsync(String topic, ProducerOptions options);
+
+  default CompletableFuture<SequencedProducer> createProducerAsync(
+      String topic, String producerId) {
+    return createProducerAsync(topic, producerId, ProducerOptions.createDefault());
+  }
+
+  CompletableFuture<SequencedProducer> createProducerAsync(
+      String topic, String producerId, ProducerOptions options);
 
   default Consumer createConsumer(String topic, StartPosition start) {
     return createConsumer(topic, start, ConsumerOptions.createDefault());

@@ -47,6 +47,9 @@ final class FakeCluster {
   /** The time for which each produce request occupies its connection. */
   long requestCostNanos;
 
+  /** The quota pause that each produce request causes. */
+  int quotaPauseMillis;
+
   /** If not null, the answer for every record, none of which is then stored. */
   ProduceOutcome forcedOutcome;
 

@@ -17,6 +17,7 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
@@ -74,6 +75,11 @@ final class FakeProduceConnection implements ConnectionHandler {
     } else {
       requestCount++;
       receivedBytes += payload.length;
+      if (cluster.quotaPauseMillis > 0) {
+        connection.send(
+            FrameType.CREDIT,
+            Credit.newBuilder().setQuotaPauseMillis(cluster.quotaPauseMillis).build());
+      }
       long nowNanos = loop.getMonotonicNanos();
       busyUntilNanos =
           (requestCount == 1 ? nowNanos : Math.max(busyUntilNanos, nowNanos))

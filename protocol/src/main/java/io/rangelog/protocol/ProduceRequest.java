@@ -1,5 +1,7 @@
 package io.rangelog.protocol;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * The PRODUCE payload: topic ID, attempt number, then sections. A section is a {@link
  * ProducerSummary}, a record count, and that many pairs of sequence and encoded record. A producer
@@ -16,6 +18,10 @@ package io.rangelog.protocol;
  * of its sections with records follows an empty one with producer ID 2, whose lowest sequence is
  * that time.
  *
+ * <p>If the first record has waited in the client, an empty section with producer ID 3 follows the
+ * loss epoch. Its lowest sequence is that <i>age</i> in milliseconds. Release 0.2 ignores it as the
+ * report of an unknown producer.
+ *
  * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
  * the connection. Each record has an implicit serial number, the count of records sent before it on
  * the connection, by which acknowledgements name it.
@@ -26,6 +32,10 @@ public final class ProduceRequest {
   private static final ProducerId LOSS_EPOCH_ID = new ProducerId(0, 0);
   private static final ProducerId ESTABLISHED_ID = new ProducerId(0, 1);
   private static final ProducerId FIRST_USE_ID = new ProducerId(0, 2);
+  private static final ProducerId AGE_ID = new ProducerId(0, 3);
+
+  /** A lower age is no sign of a backlog, and is not worth its bytes. */
+  private static final long MIN_AGE_NANOS = 200_000_000;
 
   private final WireReader reader;
   private final long topicId;
@@ -74,6 +84,28 @@ public final class ProduceRequest {
     if (lossEpoch > 0) {
       writeSection(writer, new ProducerSummary(LOSS_EPOCH_ID, lossEpoch, new SpanSet()), 0);
     }
+  }
+
+  /** Must follow the loss epoch. */
+  public static void writeAge(WireWriter writer, long ageNanos) {
+    if (ageNanos >= MIN_AGE_NANOS) {
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(ageNanos);
+      writeSection(writer, new ProducerSummary(AGE_ID, ageMillis, new SpanSet()), 0);
+    }
+  }
+
+  /** Returns the age that {@code payload} states, or 0. */
+  public static long readAgeNanos(byte[] payload) {
+    ProduceRequest request = new ProduceRequest(payload);
+    while (!request.hasNextRecord() && request.hasNextSection()) {
+      ProducerSummary summary = request.readSection();
+      if (!summary.producerId().equals(LOSS_EPOCH_ID)) {
+        return summary.producerId().equals(AGE_ID)
+            ? TimeUnit.MILLISECONDS.toNanos(summary.lowestUnresolvedSequence())
+            : 0;
+      }
+    }
+    return 0;
   }
 
   /** Must precede the producer's section, and its established marker if it has one. */

@@ -11,6 +11,7 @@ import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Producer;
+import io.rangelog.client.ProducerOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.SequencedProducer;
@@ -135,19 +136,22 @@ public final class DefaultClient implements RangelogClient {
   }
 
   @Override
-  public CompletableFuture<Producer> createProducerAsync(String topic) {
-    return sender.submitProducerCreation(Objects.requireNonNull(topic, "topic"));
+  public CompletableFuture<Producer> createProducerAsync(String topic, ProducerOptions options) {
+    return sender.submitProducerCreation(
+        Objects.requireNonNull(topic, "topic"), options.stopOnFailure());
   }
 
   @Override
-  public CompletableFuture<SequencedProducer> createProducerAsync(String topic, String producerId) {
+  public CompletableFuture<SequencedProducer> createProducerAsync(
+      String topic, String producerId, ProducerOptions options) {
     if (producerId.isEmpty()) {
       throw new IllegalArgumentException("producerId must not be empty");
     }
     return sender.submitProducerCreation(
         Objects.requireNonNull(topic, "topic"),
         ProducerId.fromName(producerId),
-        ProducerId.parseFirstUseSeconds(producerId));
+        ProducerId.parseFirstUseSeconds(producerId),
+        options.stopOnFailure());
   }
 
   @Override

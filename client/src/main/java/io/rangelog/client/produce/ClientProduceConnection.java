@@ -17,6 +17,7 @@ import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
@@ -27,11 +28,8 @@ import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.SilenceDetector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -68,8 +66,13 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
     void onOutcome(PendingRecord record, ProduceOutcome outcome);
 
+    /** Follows the outcomes of one frame. */
+    void onOutcomesApplied();
+
     void onRejection(
         ClientProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint);
+
+    void onQuotaPause(long pauseNanos);
 
     void onBarrierResponse(BarrierResponse response);
 
@@ -93,12 +96,12 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private final CoalescedTask flushTask;
   private final InFlightWindow window = new InFlightWindow();
   private final CongestionWindow congestionWindow;
-  private final Map<TopicSender, ArrayDeque<PendingRecord>> unsentRecords = new LinkedHashMap<>();
+  private final UnsentRecords unsentRecords = new UnsentRecords();
   private final SilenceDetector silence;
   private final ReceiptMonitor receipts;
   private final long startNanos;
   private long checkedProgressCount;
-  private long unsentBytes;
+  private long quotaPauseEndNanos;
   private long lastRequestNanos;
   private long lastRouteCheckNanos;
   private boolean pacingTimerScheduled;
@@ -140,6 +143,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
             context.config().connectionWindowBytes(), context.loop().getMonotonicNanos());
     this.startNanos = context.loop().getMonotonicNanos();
     this.lastRouteCheckNanos = startNanos;
+    this.quotaPauseEndNanos = startNanos;
     long timeoutNanos = context.config().silenceTimeout().toNanos();
     this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_SILENCE_FACTOR));
     // Heartbeats reveal the start and the end of this time up to one interval late each.
@@ -179,9 +183,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         && record.producer.topic.getClock().getSeconds(context.loop().getMonotonicNanos()) == 0) {
       lacksSendTime = true;
     }
-    unsentRecords.computeIfAbsent(record.producer.topic, topic -> new ArrayDeque<>()).add(record);
+    unsentRecords.addRecord(record);
     restartsTimeouts |= record.producer.excludesQueueTime;
-    unsentBytes += record.encodedLength;
     path.addOfferedBytes(record.encodedLength);
     flushTask.request();
   }
@@ -207,27 +210,26 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   /** Removes the matching records, both transmitted and queued. */
   void removeRecords(Predicate<PendingRecord> filter, Consumer<PendingRecord> action) {
     window.removeRecords(filter, action);
-    removeUnsentRecords(filter, action);
+    unsentRecords.removeRecords(filter, action);
     flushTask.request();
   }
 
   /** Returns the transmitted records, and then the queued ones. */
   Stream<PendingRecord> streamRecords() {
-    return Stream.concat(
-        window.streamRecords(), unsentRecords.values().stream().flatMap(ArrayDeque::stream));
+    return Stream.concat(window.streamRecords(), unsentRecords.streamRecords());
   }
 
   /** Must follow the failure of queued records, before the next loop task. */
   void removeFailedRecords() {
-    removeUnsentRecords(record -> record.resolved, record -> {});
+    unsentRecords.removeRecords(record -> record.resolved, record -> {});
   }
 
-  void onTick() {
+  void onTick(long timeoutClockNanos) {
     if (closed) {
       return;
     }
     checkLinkProgress();
-    restartQueuedTimeouts();
+    restartQueuedTimeouts(timeoutClockNanos);
     checkRoutesOfLateRecords();
     if (open ? checkSilence() || receipts.isTimedOut() : checkHandshake()) {
       pathSuspected = true;
@@ -271,7 +273,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     silence.onFrame();
     switch (type) {
       case HEARTBEAT -> handleHeartbeat(payload);
-      case CREDIT -> flushTask.request();
+      case CREDIT -> handleCredit(Messages.parse(Credit.parser(), payload));
       case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
       case PRODUCE_REJECTION -> handleRejection(Messages.parse(ProduceRejection.parser(), payload));
       case BARRIER_RESPONSE ->
@@ -303,6 +305,17 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     listener.onClose(this, failure.getMessage());
   }
 
+  /** A request that waited in the socket for the end of a pause would have an old send time. */
+  private void handleCredit(Credit credit) {
+    long pauseNanos = TimeUnit.MILLISECONDS.toNanos(credit.getQuotaPauseMillis());
+    if (pauseNanos > 0) {
+      quotaPauseEndNanos = context.loop().getMonotonicNanos() + pauseNanos;
+      congestionWindow.onQuotaPause(pauseNanos);
+      listener.onQuotaPause(pauseNanos);
+    }
+    flushTask.request();
+  }
+
   private void handleHeartbeat(byte[] payload) {
     if (receipts.onHeartbeat(payload, context.loop().getMonotonicNanos())) {
       extendDrain();
@@ -310,13 +323,12 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   /** A transmitted record is left out, so that it times out if only its own key is unavailable. */
-  private void restartQueuedTimeouts() {
+  private void restartQueuedTimeouts(long timeoutClockNanos) {
     if (restartsTimeouts && hasAcknowledgementSinceTick) {
-      long nowNanos = context.loop().getMonotonicNanos();
-      unsentRecords.values().stream()
-          .flatMap(ArrayDeque::stream)
+      unsentRecords
+          .streamRecords()
           .filter(record -> record.producer.excludesQueueTime && record.transmissionCount == 0)
-          .forEach(record -> record.timeoutStartNanos = nowNanos);
+          .forEach(record -> record.timeoutStartNanos = timeoutClockNanos);
     }
     hasAcknowledgementSinceTick = false;
   }
@@ -446,14 +458,12 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         correction.getFirstDroppedSerial(),
         record -> record.producer.topic.getTopicId() == topicId,
         records::add);
-    Collections.reverse(records);
     for (PendingRecord record : records) {
       TopicSender topic = record.producer.topic;
       topic.getClock().advanceTo(correction.getSendSeconds(), context.loop().getMonotonicNanos());
       if (!record.resolved) {
         record.undoTransmission();
-        unsentRecords.computeIfAbsent(topic, key -> new ArrayDeque<>()).addFirst(record);
-        unsentBytes += record.encodedLength;
+        unsentRecords.addRecord(record);
       }
     }
     flushTask.request();
@@ -467,6 +477,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     ProduceOutcome outcome = ProduceOutcome.read(reader);
     long inFlightBytes = window.getSizeBytes();
     window.removeSerials(SpanSet.read(reader), record -> listener.onOutcome(record, outcome));
+    listener.onOutcomesApplied();
     if (window.getSizeBytes() < inFlightBytes) {
       congestionWindow.onAcknowledged(
           inFlightBytes - window.getSizeBytes(),
@@ -479,43 +490,22 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     }
   }
 
-  private void removeUnsentRecords(
-      Predicate<PendingRecord> filter, Consumer<PendingRecord> action) {
-    for (ArrayDeque<PendingRecord> queue : unsentRecords.values()) {
-      for (int remaining = queue.size(); remaining > 0; remaining--) {
-        PendingRecord record = queue.removeFirst();
-        if (filter.test(record)) {
-          unsentBytes -= record.encodedLength;
-          action.accept(record);
-        } else {
-          queue.add(record);
-        }
-      }
-    }
-    unsentRecords.values().removeIf(ArrayDeque::isEmpty);
-  }
-
   /** Topics take turns, so that a busy one cannot keep the window to itself. */
   private void sendRequests() {
     long nowNanos = context.loop().getMonotonicNanos();
     TopicSender topic = findSendableTopic();
-    // A channel shares its packets, which its link paces.
-    if (topic == null || (channel == null && deferRequests(nowNanos))) {
+    if (topic == null || deferRequests(nowNanos)) {
       return;
     }
     lastRequestNanos = nowNanos;
     for (; topic != null; topic = findSendableTopic()) {
-      ArrayDeque<PendingRecord> queue = Objects.requireNonNull(unsentRecords.remove(topic));
-      sendRequest(topic, queue, nowNanos);
-      if (!queue.isEmpty()) {
-        unsentRecords.put(topic, queue);
-      }
+      unsentRecords.serveTopic(topic, queue -> sendRequest(queue, nowNanos));
     }
   }
 
   private @Nullable TopicSender findSendableTopic() {
     if (open && !draining && getCreditBytes() > 0) {
-      for (TopicSender topic : unsentRecords.keySet()) {
+      for (TopicSender topic : unsentRecords.getTopics()) {
         if (getFreeWindowBytes(topic) > 0) {
           return topic;
         }
@@ -526,10 +516,17 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   /** Returns whether the queued records must wait for the pacing timer. */
   private boolean deferRequests(long nowNanos) {
+    // A channel shares its packets, which its link paces.
     long intervalNanos =
-        congestionWindow.getPacingIntervalNanos(unsentBytes, window.getSizeBytes());
-    long remainingNanos = intervalNanos - (nowNanos - lastRequestNanos);
-    if (intervalNanos == 0 || remainingNanos <= 0) {
+        channel != null
+            ? 0
+            : congestionWindow.getPacingIntervalNanos(
+                unsentRecords.getSizeBytes(), window.getSizeBytes());
+    long remainingNanos =
+        Math.max(
+            quotaPauseEndNanos - nowNanos,
+            intervalNanos == 0 ? 0 : intervalNanos - (nowNanos - lastRequestNanos));
+    if (remainingNanos <= 0) {
       return false;
     }
     if (!pacingTimerScheduled) {
@@ -546,10 +543,13 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     return true;
   }
 
-  private void sendRequest(TopicSender topic, ArrayDeque<PendingRecord> queue, long nowNanos) {
+  /** Returns the records that it has removed from {@code queue}. */
+  private List<PendingRecord> sendRequest(ArrayDeque<PendingRecord> queue, long nowNanos) {
+    TopicSender topic = queue.getFirst().producer.topic;
     writer.clear();
     ProduceRequest.writeHeader(writer, topic.getTopicId(), attempt);
     ProduceRequest.writeLossEpoch(writer, topic.getLossEpoch());
+    ProduceRequest.writeAge(writer, nowNanos - queue.getFirst().sendNanos);
     long limitBytes = writer.getSize() + Math.min(TARGET_REQUEST_BYTES, getFreeWindowBytes(topic));
     List<PendingRecord> records = new ArrayList<>();
     while (!queue.isEmpty() && writer.getSize() < limitBytes) {
@@ -565,7 +565,6 @@ final class ClientProduceConnection implements LeaderPath.Handler {
           && requestBytes < limitBytes) {
         PendingRecord record = queue.removeFirst();
         records.add(record);
-        unsentBytes -= record.encodedLength;
         requestBytes += MAX_SEQUENCE_BYTES + record.encodedLength;
       }
       List<PendingRecord> section = records.subList(sectionStart, records.size());
@@ -584,6 +583,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       context.loop().recordLatency(LatencyStage.CLIENT_QUEUE, queuedNanos, 1);
     }
     connection.send(FrameType.PRODUCE, writer);
+    return records;
   }
 
   private void writeRecord(PendingRecord record) {

@@ -117,6 +117,13 @@ final class CongestionWindow {
     }
   }
 
+  /** Keeps the requests small, and with them the pauses of all clients that share a quota. */
+  void onQuotaPause(long pauseNanos) {
+    if (pauseNanos > QUEUEING_LIMIT_NANOS) {
+      restart();
+    }
+  }
+
   /** Takes the time in which {@code sentBytes} got an answer that did not wait for a disk. */
   void limitToLinkRate(long sentBytes, long delayNanos) {
     long linkBytes =

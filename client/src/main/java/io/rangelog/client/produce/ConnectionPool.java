@@ -76,10 +76,10 @@ final class ConnectionPool {
   }
 
   /** Links come first, so that a forwarder's silence is not attributed to its channels. */
-  void onTick() {
+  void onTick(long timeoutClockNanos) {
     paths.onTick();
     minFlushIntervalNanos = paths.computeMinFlushIntervalNanos();
-    listConnections().forEach(ClientProduceConnection::onTick);
+    listConnections().forEach(connection -> connection.onTick(timeoutClockNanos));
   }
 
   void close() {

@@ -3,6 +3,7 @@ package io.rangelog.client.produce;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.protocol.HashInterval;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PendingRecord {
   static final long NO_SEQUENCE = -1;
+
+  static final Comparator<PendingRecord> SEND_ORDER =
+      Comparator.comparingLong(record -> record.sendIndex);
 
   /** The approximate size of this object and its future. */
   private static final int OVERHEAD_BYTES = 128;
@@ -35,7 +39,9 @@ final class PendingRecord {
 
   long sendNanos;
 
-  /** The same as {@link #sendNanos}, unless the producer's timeout excludes its queue time. */
+  /**
+   * The {@link SendTimeoutClock} at the send, unless the producer's timeout excludes queue time.
+   */
   long timeoutStartNanos;
 
   /** The send time of an automatic producer's record, or 0 while no broker can have accepted it. */

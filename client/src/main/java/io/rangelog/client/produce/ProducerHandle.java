@@ -8,6 +8,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendException;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.IntervalSet;
@@ -18,6 +19,7 @@ import io.rangelog.protocol.WireWriter;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a producer that runs on application threads: it checks and encodes records. */
 abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
@@ -27,6 +29,9 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
   private final Sender sender;
   private final ProducerSendState state;
   private volatile boolean closed;
+
+  /** Set by a refusal that stops the producer. The records before it are still sent. */
+  private volatile @Nullable SendFailure stopFailure;
 
   private ProducerHandle(Sender sender, ProducerSendState state) {
     this.sender = sender;
@@ -78,6 +83,10 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
     if (closed) {
       return refuseRecord(ErrorCode.CLOSED, "the producer is closed");
     }
+    SendFailure stop = stopFailure != null ? stopFailure : state.stopFailure;
+    if (stop != null) {
+      return refuseRecord(stop.notStored());
+    }
     if (key.length > Limits.MAX_KEY_BYTES) {
       return refuseRecord(
           ErrorCode.RECORD_TOO_LARGE,
@@ -107,14 +116,19 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
       return record.future;
     }
     // A caller of trySend handles a full buffer as backpressure, so a flush does not report it.
-    if (mayBlock || failure.getCode() != ErrorCode.BUFFER_FULL) {
-      state.flushes.recordRefusal(failure);
-    }
-    return CompletableFuture.failedFuture(failure);
+    return mayBlock || failure.getCode() != ErrorCode.BUFFER_FULL
+        ? refuseRecord(failure)
+        : CompletableFuture.failedFuture(failure);
   }
 
   private CompletableFuture<SendResult> refuseRecord(ErrorCode code, String detail) {
-    SendException failure = new SendException(code, SendException.Outcome.NOT_STORED, detail);
+    return refuseRecord(new SendException(code, SendException.Outcome.NOT_STORED, detail));
+  }
+
+  private CompletableFuture<SendResult> refuseRecord(SendException failure) {
+    if (state.stopsOnFailure && stopFailure == null && state.stopFailure == null) {
+      stopFailure = SendFailure.createForStoppedProducer(failure);
+    }
     state.flushes.recordRefusal(failure);
     return CompletableFuture.failedFuture(failure);
   }

@@ -2,11 +2,13 @@ package io.rangelog.client.produce;
 
 import io.rangelog.client.SendResult;
 import io.rangelog.client.common.GuardedFuture;
+import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,12 @@ final class ProducerSendState {
   /** See {@link ProducerId#parseFirstUseSeconds}. */
   final long firstUseSeconds;
 
+  /** See {@link io.rangelog.client.ProducerOptions#stopOnFailure}. */
+  final boolean stopsOnFailure;
+
+  /** Set once a record that was accepted has failed, if that stops the producer. */
+  volatile @Nullable SendFailure stopFailure;
+
   final FlushTracker flushes = new FlushTracker();
 
   /** See {@link SendTimeoutControl#excludeQueueTime}. */
@@ -48,7 +56,13 @@ final class ProducerSendState {
   private boolean established;
 
   ProducerSendState(
-      TopicSender topic, ProducerId id, long number, boolean automatic, long firstUseSeconds) {
+      TopicSender topic,
+      ProducerId id,
+      long number,
+      boolean automatic,
+      long firstUseSeconds,
+      boolean stopsOnFailure) {
+    this.stopsOnFailure = stopsOnFailure;
     this.firstUseSeconds = firstUseSeconds;
     this.topic = topic;
     this.id = id;
@@ -92,6 +106,19 @@ final class ProducerSendState {
     if (record.sequence != PendingRecord.NO_SEQUENCE) {
       sequences.removeRecord(record, result != null && isReportable(record, result));
     }
+  }
+
+  /** Returns the unresolved records that were sent after the one with {@code sendIndex}. */
+  List<PendingRecord> listRecordsAfter(long sendIndex) {
+    List<PendingRecord> records = new ArrayList<>();
+    for (PendingRecord record = unresolvedRecords.getOldestRecord();
+        record != null;
+        record = record.nextInSendOrder) {
+      if (record.sendIndex > sendIndex) {
+        records.add(record);
+      }
+    }
+    return records;
   }
 
   /** Returns whether any record was acknowledged, so that some broker knows the ID. */

@@ -19,6 +19,7 @@ final class RecordShedder {
   private static final long PROBE_LEAD_NANOS = 1_000_000_000;
 
   private final AvailabilityMonitor availability;
+  private final SendTimeoutClock timeoutClock;
   private final SendBuffer buffer;
   private final long capacityBytes;
 
@@ -28,7 +29,12 @@ final class RecordShedder {
   private long remainingGraceNanos;
   private boolean shedding;
 
-  RecordShedder(AvailabilityMonitor availability, SendBuffer buffer, long capacityBytes) {
+  RecordShedder(
+      AvailabilityMonitor availability,
+      SendTimeoutClock timeoutClock,
+      SendBuffer buffer,
+      long capacityBytes) {
+    this.timeoutClock = timeoutClock;
     this.availability = availability;
     this.buffer = buffer;
     this.capacityBytes = capacityBytes;
@@ -66,8 +72,10 @@ final class RecordShedder {
   }
 
   void shedRecords(long nowNanos) {
+    // A key whose probe waits for the quota only looks unavailable.
     shedding =
         !sheddableTopics.isEmpty()
+            && !timeoutClock.isStopped()
             && availability.hasRecentCommit()
             && (shedding || buffer.getFreeBytes() < capacityBytes / MIN_FREE_DIVISOR);
     if (!shedding) {

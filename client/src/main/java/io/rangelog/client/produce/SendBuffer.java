@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendBuffer {
   private final long capacityBytes;
+  private final SendTimeoutClock timeoutClock;
   private final Runnable wakeLoop;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition spaceAvailable = lock.newCondition();
@@ -24,7 +25,8 @@ final class SendBuffer {
   private boolean closed;
   private volatile @Nullable Thread loopThread;
 
-  SendBuffer(long capacityBytes, Runnable wakeLoop) {
+  SendBuffer(long capacityBytes, SendTimeoutClock timeoutClock, Runnable wakeLoop) {
+    this.timeoutClock = timeoutClock;
     this.capacityBytes = capacityBytes;
     this.wakeLoop = wakeLoop;
   }
@@ -132,7 +134,9 @@ final class SendBuffer {
                 capacityBytes, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
       }
       try {
+        long excludedNanos = timeoutClock.getExcludedNanos();
         remainingNanos = spaceAvailable.awaitNanos(remainingNanos);
+        remainingNanos += timeoutClock.getExcludedNanos() - excludedNanos;
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         return createFailure(ErrorCode.INTERRUPTED, "interrupted while the send buffer was full");

@@ -42,6 +42,7 @@ public final class Sender implements Ticker.Listener {
   private final EventLoop loop;
   private final PendingCalls calls;
   private final long sendTimeoutNanos;
+  private final SendTimeoutClock timeoutClock = new SendTimeoutClock();
   private final SendBuffer buffer;
   private final UnresolvedRecords unresolvedRecords;
   private final ConnectionPool connections;
@@ -64,7 +65,9 @@ public final class Sender implements Ticker.Listener {
     this.sendTimeoutNanos = context.config().sendTimeout().toNanos();
     this.buffer =
         new SendBuffer(
-            context.config().sendBufferBytes(), () -> context.loop().execute(this::startPolling));
+            context.config().sendBufferBytes(),
+            timeoutClock,
+            () -> context.loop().execute(this::startPolling));
     UnresolvedRecords records = new UnresolvedRecords(loop, buffer, this::checkDrained);
     ConnectionPool pool =
         new ConnectionPool(context, control, new ConnectionEvents(), this::dispatchBufferedRecords);
@@ -76,11 +79,13 @@ public final class Sender implements Ticker.Listener {
             control,
             (name, routes) -> new TopicSender(context, control, pool, records, name, routes));
     this.availability = new AvailabilityMonitor(context);
-    this.shedder = new RecordShedder(availability, buffer, context.config().sendBufferBytes());
+    this.shedder =
+        new RecordShedder(availability, timeoutClock, buffer, context.config().sendBufferBytes());
     this.barriers = new BarrierRequester(context, control, pool);
   }
 
-  public CompletableFuture<Producer> submitProducerCreation(String topicName) {
+  public CompletableFuture<Producer> submitProducerCreation(
+      String topicName, boolean stopsOnFailure) {
     return submitCreation(
         topicName,
         topic -> {
@@ -88,19 +93,24 @@ public final class Sender implements Ticker.Listener {
           return new ProducerHandle.Automatic(
               this,
               new ProducerSendState(
-                  topic, id, producerCount++, /* automatic= */ true, /* firstUseSeconds= */ 0));
+                  topic,
+                  id,
+                  producerCount++,
+                  /* automatic= */ true,
+                  /* firstUseSeconds= */ 0,
+                  stopsOnFailure));
         });
   }
 
   public CompletableFuture<SequencedProducer> submitProducerCreation(
-      String topicName, ProducerId id, long firstUseSeconds) {
+      String topicName, ProducerId id, long firstUseSeconds, boolean stopsOnFailure) {
     return submitCreation(
         topicName,
         topic ->
             new ProducerHandle.Sequenced(
                 this,
                 new ProducerSendState(
-                    topic, id, id.low(), /* automatic= */ false, firstUseSeconds)));
+                    topic, id, id.low(), /* automatic= */ false, firstUseSeconds, stopsOnFailure)));
   }
 
   /** Refuses further records, and runs {@code callback} on the loop when all are resolved. */
@@ -151,11 +161,13 @@ public final class Sender implements Ticker.Listener {
   @Override
   public void onTick() {
     long nowNanos = loop.getMonotonicNanos();
-    connections.onTick();
+    timeoutClock.onTick(nowNanos);
+    connections.onTick(timeoutClock.getNanos(nowNanos));
     failExpiredRecords(nowNanos);
     topics.removeTerminatedTopics();
     topics.getTopics().forEach(topic -> topic.onTick(nowNanos));
     shedder.onTick(topics.getTopics(), nowNanos);
+    failRecordsOfStoppedProducers();
   }
 
   @Nullable SendException submitRecord(PendingRecord record, boolean mayBlock) {
@@ -210,19 +222,23 @@ public final class Sender implements Ticker.Listener {
   private void dispatchBufferedRecords() {
     long nowNanos = loop.getMonotonicNanos();
     lastDispatchNanos = nowNanos;
+    long timeoutStartNanos = timeoutClock.getNanos(nowNanos);
     List<PendingRecord> records = buffer.swapRecords(spareRecordList);
     for (PendingRecord record : DispatchOrder.sortRecords(records)) {
-      unresolvedRecords.addRecord(record, nowNanos);
+      unresolvedRecords.addRecord(record, nowNanos, timeoutStartNanos);
       record.producer.topic.dispatchRecord(record);
     }
     records.clear();
     spareRecordList = records;
     shedder.shedRecords(nowNanos);
+    failRecordsOfStoppedProducers();
   }
 
   private void failExpiredRecords(long nowNanos) {
     PendingRecord oldest = unresolvedRecords.getOldestRecord();
-    if (oldest == null || nowNanos - oldest.sendNanos < sendTimeoutNanos) {
+    if (oldest == null
+        || timeoutClock.isStopped()
+        || nowNanos - oldest.sendNanos < sendTimeoutNanos) {
       return;
     }
     // No timeout starts before its send, but a restarted one may keep the oldest record alive.
@@ -230,9 +246,20 @@ public final class Sender implements Ticker.Listener {
         String.format(
             "the record was not acknowledged within %d ms; last connection error: %s",
             context.config().sendTimeout().toMillis(), lastConnectionError);
+    long clockNanos = timeoutClock.getNanos(nowNanos);
     unresolvedRecords.failRecords(
-        record -> nowNanos - record.timeoutStartNanos >= sendTimeoutNanos,
+        record -> clockNanos - record.timeoutStartNanos >= sendTimeoutNanos,
         SendFailure.create(ErrorCode.TIMEOUT, detail));
+    removeFailedRecords();
+  }
+
+  private void failRecordsOfStoppedProducers() {
+    if (unresolvedRecords.failRecordsOfStoppedProducers()) {
+      removeFailedRecords();
+    }
+  }
+
+  private void removeFailedRecords() {
     topics.getTopics().forEach(TopicSender::removeFailedRecords);
     connections.listConnections().forEach(ClientProduceConnection::removeFailedRecords);
   }
@@ -260,6 +287,11 @@ public final class Sender implements Ticker.Listener {
     }
 
     @Override
+    public void onOutcomesApplied() {
+      failRecordsOfStoppedProducers();
+    }
+
+    @Override
     public void onRejection(
         ClientProduceConnection connection,
         long topicId,
@@ -273,6 +305,11 @@ public final class Sender implements Ticker.Listener {
         connection.removeRecords(
             record -> record.producer.topic.getTopicId() == topicId, record -> {});
       }
+    }
+
+    @Override
+    public void onQuotaPause(long pauseNanos) {
+      timeoutClock.addQuotaPause(pauseNanos, loop.getMonotonicNanos());
     }
 
     @Override

@@ -110,8 +110,9 @@ final class TopicSender {
   }
 
   void dispatchRecord(PendingRecord record) {
-    if (terminalFailure != null) {
-      unresolvedRecords.failRecord(record, terminalFailure);
+    SendFailure failure = terminalFailure != null ? terminalFailure : record.producer.stopFailure;
+    if (failure != null) {
+      unresolvedRecords.failRecord(record, failure);
       return;
     }
     Route route = routes.getRoute(record.keyHash);

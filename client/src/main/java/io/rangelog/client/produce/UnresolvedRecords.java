@@ -8,6 +8,11 @@ import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +28,19 @@ final class UnresolvedRecords {
           new SendException(code, Outcome.NOT_STORED, detail),
           new SendException(code, Outcome.UNKNOWN, detail));
     }
+
+    static SendFailure createForStoppedProducer(SendException cause) {
+      return create(
+          ErrorCode.PRODUCER_STOPPED,
+          "the producer has stopOnFailure, and a send has failed with " + cause.getCode());
+    }
   }
 
   private final CoalescedTask releaseTask;
+
+  /** Per stopped producer, the send index after which its records have yet to fail. */
+  private final Map<ProducerSendState, Long> stopIndexesByProducer = new LinkedHashMap<>();
+
   private @Nullable PendingRecord oldest;
   private @Nullable PendingRecord newest;
   private long nextSendIndex;
@@ -43,10 +58,10 @@ final class UnresolvedRecords {
             });
   }
 
-  void addRecord(PendingRecord record, long nowNanos) {
+  void addRecord(PendingRecord record, long nowNanos, long timeoutStartNanos) {
     record.sendIndex = nextSendIndex++;
     record.sendNanos = nowNanos;
-    record.timeoutStartNanos = nowNanos;
+    record.timeoutStartNanos = timeoutStartNanos;
     record.previousInClient = newest;
     if (newest == null) {
       oldest = record;
@@ -148,6 +163,24 @@ final class UnresolvedRecords {
     }
   }
 
+  /**
+   * Fails the records that follow a failed one of a producer that stops on failure. It must run
+   * before any further request is sent. Returns whether a producer has stopped since the last call.
+   */
+  boolean failRecordsOfStoppedProducers() {
+    if (stopIndexesByProducer.isEmpty()) {
+      return false;
+    }
+    List<PendingRecord> records = new ArrayList<>();
+    stopIndexesByProducer.forEach(
+        (producer, sendIndex) -> records.addAll(producer.listRecordsAfter(sendIndex)));
+    for (PendingRecord record : records) {
+      failRecord(record, Objects.requireNonNull(record.producer.stopFailure));
+    }
+    stopIndexesByProducer.clear();
+    return true;
+  }
+
   private void completeRecord(PendingRecord record, SendResult result) {
     removeRecord(record, result);
     record.future.complete(result);
@@ -156,6 +189,12 @@ final class UnresolvedRecords {
 
   private void failRecord(PendingRecord record, SendException failure) {
     removeRecord(record, /* result= */ null);
+    if (record.producer.stopsOnFailure) {
+      stopIndexesByProducer.merge(record.producer, record.sendIndex, Math::min);
+      if (record.producer.stopFailure == null) {
+        record.producer.stopFailure = SendFailure.createForStoppedProducer(failure);
+      }
+    }
     record.producer.flushes.recordFailure(record.flushEpoch, failure);
     record.future.completeExceptionally(failure);
     record.producer.completeFlushes();

@@ -2,7 +2,6 @@ package io.rangelog.client.produce;
 
 import io.rangelog.protocol.HashInterval;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,9 +13,6 @@ import java.util.function.Predicate;
  * interval does not visit the backlog of the others.
  */
 final class WaitingRecords {
-  private static final Comparator<PendingRecord> SEND_ORDER =
-      Comparator.comparingLong(record -> record.sendIndex);
-
   /** No list is empty. Intervals may overlap, since routes change while records wait. */
   private final Map<HashInterval, List<PendingRecord>> recordsByInterval = new LinkedHashMap<>();
 
@@ -50,7 +46,7 @@ final class WaitingRecords {
     }
     records.forEach(record -> sizeBytes -= record.getBufferBytes());
     // Records that were taken back were added after later records of their keys.
-    records.sort(SEND_ORDER);
+    records.sort(PendingRecord.SEND_ORDER);
     return records;
   }
 
@@ -74,7 +70,7 @@ final class WaitingRecords {
       }
       tails.add(records.subList(index, records.size()));
     }
-    candidates.sort(SEND_ORDER.reversed());
+    candidates.sort(PendingRecord.SEND_ORDER.reversed());
     long remainingBytes = targetBytes;
     for (int i = 0; i < candidates.size() && remainingBytes > 0; i++) {
       remainingBytes -= candidates.get(i).getBufferBytes();

@@ -9,10 +9,14 @@ import io.rangelog.simulator.observation.Occurrence;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** I6: the valid occurrences of one producer and key have positions in send order. */
+/**
+ * I6: the valid occurrences of one producer and key have positions in send order. If the producer
+ * stops on failure, none follows a failed record that has no occurrence.
+ */
 final class SendOrderChecker {
   private record TopicKey(HistoryTopic topic, String key) {}
 
@@ -20,9 +24,17 @@ final class SendOrderChecker {
 
   static void checkOccurrences(ClusterModel model) {
     Map<TopicKey, Map<Long, SentRecord>> logs = new LinkedHashMap<>();
+    Map<List<String>, SentRecord> missingByProducerAndKey = new HashMap<>();
     for (SentRecord record : model.getHistory().getRecords()) {
       Occurrence occurrence = model.findValidOccurrence(record);
-      if (occurrence != null) {
+      List<String> producerAndKey = List.of(record.getProducerName(), record.getKey());
+      if (occurrence == null && record.stopsProducerOnFailure() && record.hasFailedSend()) {
+        missingByProducerAndKey.put(producerAndKey, record);
+      } else if (occurrence != null) {
+        SentRecord missing = missingByProducerAndKey.get(producerAndKey);
+        if (missing != null) {
+          throw new Violation(Property.I6, "%s is stored after the failure of %s", record, missing);
+        }
         logs.computeIfAbsent(new TopicKey(record.getTopic(), record.getKey()), _ -> new TreeMap<>())
             .put(occurrence.position(), record);
       }

@@ -42,6 +42,7 @@ public final class SentRecord {
   private final List<Send> sends = new ArrayList<>(1);
   private long acknowledgedNanos = History.NEVER;
   private boolean hasHeaders;
+  private boolean stopsProducerOnFailure;
   private boolean refusedForSpace;
   private boolean refusedForSpans;
   private boolean refusedForLostState;
@@ -83,6 +84,15 @@ public final class SentRecord {
 
   public boolean hasHeaders() {
     return hasHeaders;
+  }
+
+  /** Logs that a producer which stops on failure has taken the record into its buffer. */
+  public void markStopsProducerOnFailure() {
+    stopsProducerOnFailure = true;
+  }
+
+  public boolean stopsProducerOnFailure() {
+    return stopsProducerOnFailure;
   }
 
   /** Records the start of a send call, and returns its index for {@link #finishSend}. */

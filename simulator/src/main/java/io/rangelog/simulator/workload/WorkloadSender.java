@@ -14,6 +14,7 @@ public final class WorkloadSender {
   private final ClientSession session;
   private final Function<SentRecord, CompletableFuture<SendResult>> sendFunction;
   private int pendingCount;
+  private boolean producerStopped;
 
   public WorkloadSender(
       ClientSession session, Function<SentRecord, CompletableFuture<SendResult>> sendFunction) {
@@ -30,6 +31,10 @@ public final class WorkloadSender {
     return pendingCount;
   }
 
+  boolean isProducerStopped() {
+    return producerStopped;
+  }
+
   public void sendRecord(SentRecord record) {
     int sendIndex = record.startSend(session.getNowNanos());
     pendingCount++;
@@ -39,6 +44,7 @@ public final class WorkloadSender {
         future.whenComplete(
             (result, failure) -> {
               pendingCount--;
+              producerStopped |= failure != null && record.stopsProducerOnFailure();
               // LostStateChecker has the further conditions for an automatic producer.
               if (String.valueOf(failure).contains("producer state of this key was lost")) {
                 record.markRefusedForLostState();
@@ -62,6 +68,10 @@ public final class WorkloadSender {
   }
 
   private static void checkFailure(SentRecord record, Throwable failure) {
+    if (record.stopsProducerOnFailure()
+        && ClientSession.hasCode(failure, ErrorCode.PRODUCER_STOPPED)) {
+      return;
+    }
     requireSendFailure(
         record,
         failure,

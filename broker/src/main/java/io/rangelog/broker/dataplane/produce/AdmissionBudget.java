@@ -80,6 +80,12 @@ final class AdmissionBudget {
     lastSyncCounter = storage.getSyncCounter();
     double commitNanos = Math.max(PROMPT_COMMIT_NANOS, nanosWithoutSync / 4);
     commitWindowBytes = (long) (currentTickBytes * commitNanos / DataPlaneConfig.TICK_NANOS);
+    if (storage.getWriteHeadroomBytes() <= 0) {
+      // The leader with the slowest of three saturated disks would otherwise starve.
+      long shareBytes = (long) (storage.getWriteBytesPerSecond() * (PROMPT_COMMIT_NANOS / 1e9));
+      commitWindowBytes =
+          Math.max(commitWindowBytes, Math.min(currentTickBytes, shareBytes - quantumBytes));
+    }
     currentTickBytes = 0;
   }
 }

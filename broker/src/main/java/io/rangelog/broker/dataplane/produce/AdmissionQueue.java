@@ -1,7 +1,6 @@
 package io.rangelog.broker.dataplane.produce;
 
 import io.rangelog.runtime.EventLoop;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -16,15 +15,10 @@ final class AdmissionQueue {
   /** Lets the blocks of other leaders arrive before the disk's headroom is shared out again. */
   private static final long DISK_ROUND_INTERVAL_NANOS = 1_000_000;
 
-  private static final class TopicQueue {
-    final ArrayDeque<PendingRequest> requests = new ArrayDeque<>();
-    long sizeBytes;
-  }
-
   private final EventLoop loop;
   private final AdmissionBudget budget;
 
-  /** In the order of their next turns. Each topic's requests are in arrival order. */
+  /** In the order of their next turns. */
   private final SequencedMap<Long, TopicQueue> queuesByTopicId = new LinkedHashMap<>();
 
   private boolean roundOpen;
@@ -45,7 +39,7 @@ final class AdmissionQueue {
   /** Returns whether the topic has queued at least the mean of all waiting topics. */
   boolean hasEqualShare(long topicId) {
     TopicQueue queue = queuesByTopicId.get(topicId);
-    return queue != null && queue.sizeBytes * queuesByTopicId.size() >= queuedBytes;
+    return queue != null && queue.getSizeBytes() * queuesByTopicId.size() >= queuedBytes;
   }
 
   /** Routes as much of a new request as the current round has left. */
@@ -64,8 +58,7 @@ final class AdmissionQueue {
           "a later request could overtake this one, since remainingBytes is " + remainingBytes);
     }
     TopicQueue queue = queuesByTopicId.computeIfAbsent(request.getTopicId(), _ -> new TopicQueue());
-    queue.requests.add(request);
-    queue.sizeBytes += request.getHeapBytes();
+    queue.addRequest(request, loop.getMonotonicNanos());
     queuedBytes += request.getHeapBytes();
   }
 
@@ -84,14 +77,13 @@ final class AdmissionQueue {
 
   private void serveNextTopic(long shareBytes) {
     Map.Entry<Long, TopicQueue> turn = queuesByTopicId.pollFirstEntry();
-    ArrayDeque<PendingRequest> requests = turn.getValue().requests;
+    TopicQueue requests = turn.getValue();
     long usedBytes = 0;
     while (usedBytes < shareBytes && !requests.isEmpty()) {
-      PendingRequest request = requests.getFirst();
+      PendingRequest request = requests.getFirstRequest();
       usedBytes += request.routeRecords(shareBytes - usedBytes);
       if (request.isFinished()) {
-        requests.removeFirst();
-        turn.getValue().sizeBytes -= request.getHeapBytes();
+        requests.removeFirstRequest();
         queuedBytes -= request.getHeapBytes();
         request.getConnection().onDequeued(request);
       }

@@ -45,6 +45,10 @@ final class PendingRequest {
     return request.getAttempt();
   }
 
+  long readAgeNanos() {
+    return ProduceRequest.readAgeNanos(payload);
+  }
+
   long getHeapBytes() {
     return (long) payload.length + OBJECT_BYTES;
   }

@@ -14,9 +14,11 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
@@ -29,6 +31,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One client's produce connection: its record serial numbers, attempts and acknowledgements. */
@@ -200,7 +203,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     startRequest(request.getAttempt());
     long pauseNanos = connection.chargeQuota(payload.length);
     if (pauseNanos > 0) {
-      setQuotaPause(pauseNanos);
+      startQuotaPause(pauseNanos);
     }
     service.getAdmissionQueue().admitRecords(request);
     nextSerial = request.computeEndSerial();
@@ -227,6 +230,16 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   void setReadEnabled(boolean enabled) {
     readEnabled = enabled;
     connection.setReadEnabled(isReading());
+  }
+
+  /** The notice precedes the request's acknowledgement, which would release further requests. */
+  private void startQuotaPause(long pauseNanos) {
+    setQuotaPause(pauseNanos);
+    if (connection.getWireVersion() >= WireVersion.V0_3) {
+      int pauseMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(pauseNanos), 1, Integer.MAX_VALUE);
+      connection.send(
+          FrameType.CREDIT, Credit.newBuilder().setQuotaPauseMillis(pauseMillis).build());
+    }
   }
 
   private void setQuotaPause(long pauseNanos) {

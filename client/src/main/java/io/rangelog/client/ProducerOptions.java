@@ -1,0 +1,19 @@
+package io.rangelog.client;
+
+/**
+ * Settings of one producer.
+ *
+ * @param stopOnFailure whether the first failed send makes all later sends of the producer fail
+ *     with {@link ErrorCode#PRODUCER_STOPPED} (default: false). The stored records of each key are
+ *     then a prefix of its sends, so a new producer can resend the rest in order. A full buffer in
+ *     {@link Producer#trySend} is no such failure.
+ */
+public record ProducerOptions(boolean stopOnFailure) {
+  public static ProducerOptions createDefault() {
+    return new ProducerOptions(/* stopOnFailure= */ false);
+  }
+
+  public ProducerOptions withStopOnFailure(boolean newStopOnFailure) {
+    return new ProducerOptions(newStopOnFailure);
+  }
+}
