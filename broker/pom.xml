@@ -43,6 +43,7 @@
         <configuration>
           <ignoreProjectDependencies>true</ignoreProjectDependencies>
           <importPaths>
+            <importPath>${project.basedir}/../archive/src/main/proto</importPath>
             <importPath>${project.basedir}/../protocol/src/main/proto</importPath>
           </importPaths>
           <importDependencies>

@@ -67,6 +67,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The cluster is degraded, with the subject {{ $labels.subject }}. See cluster status.
+      - alert: RangelogRestorePointOld
+        expr: max(rangelog_restore_point_age_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A restore from the archive would lose {{ $value }} s of records. See cluster status.
       - alert: RangelogLossUnacknowledged
         expr: max(rangelog_unacknowledged_losses) > 0
         for: 5m

@@ -83,6 +83,12 @@ tests:
       - {expr: 'count(ALERTS{alertname="RangelogDegraded",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'rangelog_restore_point_age_seconds', values: 3x19 60x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="RangelogRestorePointOld",alertstate="firing"})', eval_time: 1290s}
+      - {expr: 'count(ALERTS{alertname="RangelogRestorePointOld",alertstate="firing"})', eval_time: 1320s, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'rangelog_unacknowledged_losses', values: 0x19 1x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="RangelogLossUnacknowledged",alertstate="firing"})', eval_time: 1470s}

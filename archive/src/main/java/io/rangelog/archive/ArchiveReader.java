@@ -33,6 +33,16 @@ public final class ArchiveReader {
             bytes -> new ArchiveReader(client, Manifests.decodeManifest(manifestKey, bytes)));
   }
 
+  /** Returns a reader that fetches all but the manifest through {@code objectClient}. */
+  public ArchiveReader withClient(StoreClient objectClient) {
+    return new ArchiveReader(objectClient, manifest);
+  }
+
+  /** Returns whether the row groups are small, and give all keys to each read. */
+  public boolean isInBackup() {
+    return Manifests.isInBackup(manifest);
+  }
+
   public ArchiveManifest getManifest() {
     return manifest;
   }
@@ -45,7 +55,9 @@ public final class ArchiveReader {
 
   /** Returns the indexes of the row groups that may have records with {@code keyHash}. */
   public CompletableFuture<BitSet> findRowGroupsOfKey(long keyHash) {
-    CompletableFuture<BitSet> result = completedFuture(new BitSet());
+    BitSet unfiltered = new BitSet();
+    unfiltered.set(0, isInBackup() ? manifest.getRowGroupsCount() : 0);
+    CompletableFuture<BitSet> result = completedFuture(unfiltered);
     int rowGroupCount = 0;
     for (KeyFilterEntry filter : manifest.getKeyFiltersList()) {
       int firstIndex = rowGroupCount;
@@ -71,17 +83,28 @@ public final class ArchiveReader {
 
   /** Reads only the index of a row group. */
   public CompletableFuture<PageSelection> selectPages(int rowGroupIndex, IntervalSet intervals) {
-    return openRowGroup(rowGroupIndex).selectPages(intervals).thenApply(selection -> selection);
+    return isInBackup()
+        ? completedFuture(openRawRowGroup(rowGroupIndex))
+        : openRowGroup(rowGroupIndex).selectPages(intervals).thenApply(selection -> selection);
   }
 
   /** Returns the original blocks of a row group, with their producer summaries and markers. */
   public CompletableFuture<List<Block>> readBlocks(int rowGroupIndex) {
-    return openRowGroup(rowGroupIndex).readBlocks();
+    return isInBackup()
+        ? openRawRowGroup(rowGroupIndex).readRecords()
+        : openRowGroup(rowGroupIndex).readBlocks();
   }
 
   /** Fetches each object in turn, and checks that it has not changed since its upload. */
   public CompletableFuture<Void> verifyObjects() {
     CompletableFuture<Void> result = completedFuture(null);
+    if (isInBackup()) {
+      for (int index = 0; index < manifest.getRowGroupsCount(); index++) {
+        RawRowGroup rowGroup = openRawRowGroup(index);
+        result = result.thenCompose(_ -> rowGroup.readRecords().thenAccept(_ -> {}));
+      }
+      return result;
+    }
     for (int index = 0; index < manifest.getObjectsCount(); index++) {
       ObjectReader object = openObject(index);
       ArchiveManifest.DataObject expected = manifest.getObjects(index);
@@ -98,14 +121,21 @@ public final class ArchiveReader {
     return result;
   }
 
+  private RawRowGroup openRawRowGroup(int index) {
+    RowGroupEntry entry = manifest.getRowGroups(index);
+    return new RawRowGroup(openObject(entry.getObjectIndex()), manifest.getStreamId(), entry);
+  }
+
   private RowGroupReader openRowGroup(int index) {
     RowGroupEntry entry = manifest.getRowGroups(index);
     return new RowGroupReader(openObject(entry.getObjectIndex()), manifest.getStreamId(), entry);
   }
 
   private ObjectReader openObject(int objectIndex) {
-    String key = Manifests.getObjectKey(manifest, objectIndex);
-    return new ObjectReader(
-        key, (offset, size) -> client.submit(store -> store.getRange(key, offset, size)));
+    return ObjectReader.openStored(
+        client,
+        isInBackup()
+            ? manifest.getObjects(objectIndex).getBackupKey()
+            : Manifests.getObjectKey(manifest, objectIndex));
   }
 }

@@ -1,14 +1,11 @@
 package io.rangelog.archive;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.rangelog.archive.proto.ArchiveManifest;
 import io.rangelog.archive.proto.RowGroupEntry;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -41,7 +38,7 @@ public final class ArchiveWriter {
       long endPosition) {
     this.client = client;
     this.sizes = sizes;
-    this.manifest = header.toBuilder().setFormatVersion(Manifests.FORMAT_VERSION);
+    this.manifest = header.toBuilder();
     this.blockSource = blockSource;
     this.endPosition = endPosition;
   }
@@ -76,7 +73,15 @@ public final class ArchiveWriter {
         return uploadObject().thenCompose(_ -> continueUpload());
       }
     }
-    return putAndReadBack(manifest.getKey(), Manifests.encodeManifest(manifest.build()))
+    return writeManifest(client, manifest);
+  }
+
+  /** Writes and verifies a manifest whose objects exist. */
+  public static CompletableFuture<ArchiveManifest> writeManifest(
+      StoreClient client, ArchiveManifest.Builder manifest) {
+    manifest.setFormatVersion(Manifests.FORMAT_VERSION);
+    return client
+        .putAndReadBack(manifest.getKey(), Manifests.encodeManifest(manifest.build()))
         .thenApply(bytes -> Manifests.decodeManifest(manifest.getKey(), bytes));
   }
 
@@ -114,32 +119,14 @@ public final class ArchiveWriter {
         .setSizeBytes(content.length)
         .setChecksum(FormatChecks.computeChecksum(content, 0, content.length));
     String key = Manifests.getObjectKey(manifest, objectIndex);
-    return putAndReadBack(key, content)
-        .thenAccept(stored -> checkRowGroups(key, objectIndex, stored));
-  }
-
-  private CompletableFuture<byte[]> putAndReadBack(String key, byte[] content) {
     return client
-        .submit(
-            store -> {
-              store.putObject(key, content);
-              return key;
-            })
-        .thenCompose(_ -> client.submit(store -> Arrays.equals(store.getObject(key), content)))
-        .thenApply(
-            isEqual -> {
-              FormatChecks.checkFormat(isEqual, "object " + key + " differs from what was written");
-              return content;
-            });
+        .putAndReadBack(key, content)
+        .thenAccept(stored -> checkRowGroups(key, objectIndex, stored));
   }
 
   /** Decodes the object as a reader does, which compares its blocks with the original ones. */
   private void checkRowGroups(String key, int objectIndex, byte[] content) {
-    ObjectReader object =
-        new ObjectReader(
-            key,
-            (offset, size) ->
-                completedFuture(Arrays.copyOfRange(content, (int) offset, (int) offset + size)));
+    ObjectReader object = ObjectReader.openInMemory(key, content);
     for (RowGroupEntry entry : manifest.getRowGroupsList().reversed()) {
       if (entry.getObjectIndex() != objectIndex) {
         return;

@@ -46,6 +46,11 @@ final class Manifests {
     return manifest.getObjectPrefix() + String.format(Locale.ROOT, "%05d.parquet", objectIndex);
   }
 
+  /** Returns whether the stream's blocks are in the objects of a backup, which have no indexes. */
+  static boolean isInBackup(ArchiveManifest manifest) {
+    return manifest.getObjectsCount() > 0 && !manifest.getObjects(0).getBackupKey().isEmpty();
+  }
+
   private static void checkStructure(ArchiveManifest manifest) {
     long position = 0;
     for (RowGroupEntry entry : manifest.getRowGroupsList()) {
@@ -53,6 +58,10 @@ final class Manifests {
           entry.getAfterPosition() == position && entry.getLastPosition() > position,
           "the row groups of a manifest are not consecutive");
       FormatChecks.checkSize(entry.getBlockBytes(), "row group");
+      FormatChecks.checkFormat(
+          entry.hasRawBlocks() == isInBackup(manifest)
+              && Integer.compareUnsigned(entry.getObjectIndex(), manifest.getObjectsCount()) < 0,
+          "a row group of a manifest is in no object of its kind");
       position = entry.getLastPosition();
     }
     long filteredCount = 0;
@@ -62,7 +71,7 @@ final class Manifests {
       filteredCount += filter.getSectionBytesCount();
     }
     FormatChecks.checkFormat(
-        filteredCount == manifest.getRowGroupsCount(),
+        filteredCount == (isInBackup(manifest) ? 0 : manifest.getRowGroupsCount()),
         "the key filters of a manifest do not cover its row groups");
   }
 }

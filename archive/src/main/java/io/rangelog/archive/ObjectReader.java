@@ -1,6 +1,7 @@
 package io.rangelog.archive;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.github.luben.zstd.Zstd;
@@ -9,6 +10,7 @@ import io.rangelog.archive.proto.Extent;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,19 @@ final class ObjectReader {
   ObjectReader(String key, RangeSource source) {
     this.key = key;
     this.source = source;
+  }
+
+  static ObjectReader openStored(StoreClient client, String key) {
+    return new ObjectReader(
+        key, (offset, size) -> client.submit(store -> store.getRange(key, offset, size)));
+  }
+
+  /** Each range that is read must lie within {@code content}. */
+  static ObjectReader openInMemory(String key, byte[] content) {
+    return new ObjectReader(
+        key,
+        (offset, size) ->
+            completedFuture(Arrays.copyOfRange(content, (int) offset, (int) offset + size)));
   }
 
   CompletableFuture<byte[]> readRange(long offsetBytes, long sizeBytes) {

@@ -56,6 +56,18 @@ final class ParquetBuilder {
               buffer, compressor.compressByteArray(buffer, 0, buffer.length, array, 0, sizeBytes));
       uncompressedBytes = sizeBytes;
     }
+
+    Extent appendTo(ByteArrayOutputStream output) {
+      Extent extent =
+          Extent.newBuilder()
+              .setOffsetBytes(output.size())
+              .setSizeBytes(bytes.length)
+              .setChecksum(FormatChecks.computeChecksum(bytes, 0, bytes.length))
+              .setUncompressedBytes(uncompressedBytes)
+              .build();
+      output.writeBytes(bytes);
+      return extent;
+    }
   }
 
   ParquetBuilder() {
@@ -71,15 +83,7 @@ final class ParquetBuilder {
   }
 
   Extent addExtent(CompressedPage page) {
-    Extent extent =
-        Extent.newBuilder()
-            .setOffsetBytes(output.size())
-            .setSizeBytes(page.bytes.length)
-            .setChecksum(FormatChecks.computeChecksum(page.bytes, 0, page.bytes.length))
-            .setUncompressedBytes(page.uncompressedBytes)
-            .build();
-    addBytes(page.bytes);
-    return extent;
+    return page.appendTo(output);
   }
 
   /** Writes the pages of each column, and adds their extents to {@code index}. */

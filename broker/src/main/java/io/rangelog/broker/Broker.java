@@ -137,7 +137,7 @@ public final class Broker {
                     config.coordinator(),
                     rangeBudget,
                     runtime.controlLoop(),
-                    runtime.findArchiveStore()),
+                    runtime.findBackups()),
             tokens);
     rangeBudget.setRequestSender(broker::routeRequest);
     return broker.listenAndJoin();
@@ -238,6 +238,9 @@ public final class Broker {
   private Broker listenAndJoin() {
     if (runtime.archive() != null) {
       runtime.archive().store().setClusterIdSupplier(this::getClusterId);
+      if (accessControl != null) {
+        runtime.archive().backups().setGrantSupplier(accessControl::listGrants);
+      }
     }
     network.listen(config.cluster().listenAddress(), this::answerHandshake);
     clusterNode.start();

@@ -2,6 +2,7 @@ package io.rangelog.broker;
 
 import io.rangelog.broker.archive.ArchiveRuntime;
 import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
@@ -28,5 +29,9 @@ public record BrokerRuntime(
 
   public @Nullable ArchiveStore findArchiveStore() {
     return archive == null ? null : archive.store();
+  }
+
+  public @Nullable Backups findBackups() {
+    return archive == null ? null : archive.backups();
   }
 }

@@ -103,7 +103,9 @@ final class DataNode {
   /** Must precede {@link #start}. */
   void enableArchive(ArchiveRuntime runtime, @Nullable AccessControl accessControl) {
     archive =
-        Optional.of(new ArchiveService(context, runtime, delivery, producerStates, accessControl));
+        Optional.of(
+            new ArchiveService(
+                context, runtime, delivery, replicas, producerStates, accessControl));
     archive.ifPresent(producerStates::setArchive);
   }
 
@@ -211,11 +213,11 @@ final class DataNode {
     if (command.hasDeletedTopicId()) {
       replicas.recordTopicDeletion(command.getDeletedTopicId());
     }
-    if (!command.hasStream()) {
-      return;
-    }
     if (command.hasArchive()) {
       archive.ifPresent(service -> service.onCommand(command));
+      return;
+    }
+    if (!command.hasStream()) {
       return;
     }
     if (command.hasDelete()) {
@@ -252,6 +254,7 @@ final class DataNode {
             : replicas.findOrCreateFenced(stream);
     switch (command.getKindCase()) {
       case ASSIGN -> {
+        archive.ifPresent(service -> service.onAssign(stream));
         if (replica.getRole() instanceof StreamLeader leader) {
           if (replica.updateTopic(stream.getTopic())) {
             leader.resendStart();

@@ -6,6 +6,8 @@ import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
@@ -128,6 +130,19 @@ public interface Admin {
   }
 
   CompletableFuture<Void> restoreClusterAsync();
+
+  /**
+   * Fills a cluster that has never had a topic from another cluster's backup. Each consumer gets
+   * {@link ErrorCode#DATA_LOST} once. After a timeout, repeat the call with an equal {@code
+   * request}.
+   *
+   * @return the count of topics, and the time before which no acknowledged record is missing
+   */
+  default RestoreProgress restoreFromArchive(RestoreFromArchive request) {
+    return awaitResult(restoreFromArchiveAsync(request));
+  }
+
+  CompletableFuture<RestoreProgress> restoreFromArchiveAsync(RestoreFromArchive request);
 
   /**
    * Ends the precautions that follow a restore or an accepted data loss. Until then, rebuilt topics

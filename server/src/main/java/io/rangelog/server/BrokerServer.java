@@ -6,13 +6,13 @@ import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.archive.ArchiveRuntime;
 import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.UnreadableRangeResolver;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.runtime.MemoryBudgets;
-import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.runtime.file.FileDisk;
 import io.rangelog.runtime.file.StateDirectory;
@@ -105,8 +105,8 @@ public final class BrokerServer {
             runtime.getNetwork(),
             disk,
             config
-                .objectStore()
-                .map(store -> createArchiveRuntime(store, runtime, memory))
+                .archive()
+                .map(archive -> createArchiveRuntime(archive, runtime, memory))
                 .orElse(null));
     LogStorage storage = openStorage(config.broker(), brokerRuntime);
     warmUp.join();
@@ -161,17 +161,22 @@ public final class BrokerServer {
 
   /** A replay takes at most half of the cores, which leaves the others to live records. */
   private static ArchiveRuntime createArchiveRuntime(
-      ObjectStore store, NettyRuntime runtime, MemoryBudgets memory) {
+      ServerConfig.Archive archive, NettyRuntime runtime, MemoryBudgets memory) {
     int readLoopCount =
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / 2, 1, memory.getMaxArchiveReadLoopCount());
+    ArchiveStore store =
+        new ArchiveStore(new ThreadedObjectStoreQueue(archive.store()), archive.sourceOpener());
+    ArchiveSizes sizes = ArchiveSizes.createForRowGroups(memory.getRowGroupBytes());
     return new ArchiveRuntime(
-        new ArchiveStore(new ThreadedObjectStoreQueue(store)),
+        store,
         runtime.createLoop("upload"),
+        new Backups(
+            store, runtime.createLoop("backup"), sizes, archive.backupRetention().toNanos()),
         IntStream.range(0, readLoopCount)
             .mapToObj(index -> runtime.createLoop("archive-" + index))
             .toList(),
-        ArchiveSizes.createForRowGroups(memory.getRowGroupBytes()),
+        sizes,
         /* probeIntervalNanos= */ TimeUnit.SECONDS.toNanos(30));
   }
 

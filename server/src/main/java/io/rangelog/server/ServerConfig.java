@@ -8,6 +8,7 @@ import io.rangelog.runtime.netty.TlsContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The validated settings of a broker process. */
@@ -17,7 +18,7 @@ public record ServerConfig(
     Path dataDirectory,
     DiskDelays diskDelays,
     Security security,
-    Optional<ObjectStore> objectStore,
+    Optional<Archive> archive,
     int deliveryThreadCount,
     Duration warmUpDuration) {
   /**
@@ -33,4 +34,8 @@ public record ServerConfig(
       @Nullable Path caFile,
       @Nullable Path tokensFile,
       ClientLimits clientLimits) {}
+
+  /** {@code sourceOpener} returns the store at the URI of a restore's source. */
+  public record Archive(
+      ObjectStore store, Function<String, ObjectStore> sourceOpener, Duration backupRetention) {}
 }

@@ -12,6 +12,7 @@ import java.util.List;
 public record ArchiveRuntime(
     ArchiveStore store,
     EventLoop uploadLoop,
+    Backups backups,
     List<EventLoop> readLoops,
     ArchiveSizes sizes,
     long probeIntervalNanos) {}

@@ -15,8 +15,11 @@ import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.common.ReportSender;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.producerstate.ProducerStates;
+import io.rangelog.broker.dataplane.producerstate.loss.ProducerSnapshots;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
 import io.rangelog.broker.dataplane.replica.ClosedStreamReplay;
+import io.rangelog.broker.dataplane.replica.ReplicaStore;
+import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.CopyList;
@@ -25,13 +28,16 @@ import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.ObjectStoreQueue;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the archive commands of coordinators, on the data loop. */
@@ -44,6 +50,10 @@ public final class ArchiveService implements ArchivedBlockReader {
   private final ArchiveProbe probe;
   private final ServedStreams servedStreams;
   private final JobQueue transfers;
+  private final BackupJobs backupJobs;
+
+  /** From each shard's latest assignment, whose scopes name archives without their cluster. */
+  private final Map<Integer, ArchiveGenerations> generationsByShard = new HashMap<>();
 
   /** Keys wait for these, so they do not wait behind uploads. */
   private final JobQueue replays;
@@ -52,6 +62,7 @@ public final class ArchiveService implements ArchivedBlockReader {
       DataContext context,
       ArchiveRuntime runtime,
       DeliveryService delivery,
+      ReplicaStore replicas,
       ProducerStates producerStates,
       @Nullable AccessControl accessControl) {
     this.context = context;
@@ -64,6 +75,7 @@ public final class ArchiveService implements ArchivedBlockReader {
         new ServedStreams(context, runtime, probe, delivery, accessControl, this::reportIfDamaged);
     transfers = new JobQueue(context.loop(), this::startTransfer, reportSender::send);
     replays = new JobQueue(context.loop(), this::startReplay, _ -> {});
+    backupJobs = new BackupJobs(context, runtime.backups(), replicas, producerStates, reportSender);
     context.loop().scheduleRepeating(DataPlaneConfig.TICK_NANOS, this::onTick);
   }
 
@@ -76,10 +88,15 @@ public final class ArchiveService implements ArchivedBlockReader {
     probe.setBrokers(brokers);
   }
 
+  public void onAssign(StreamDescriptor stream) {
+    generationsByShard.put(ShardIds.getShard(stream.getStreamId()), getGenerations(stream));
+  }
+
   public void onCommand(StreamCommand command) {
     switch (command.getArchive().getAction()) {
       case UPLOAD, VERIFY -> transfers.onCommand(command);
-      case REPLAY -> replays.onCommand(command);
+      case REPLAY, IMPORT_PRODUCERS -> replays.onCommand(command);
+      case BACK_UP -> backupJobs.onCommand(command);
       case SERVE, SERVE_KEYS ->
           servedStreams.serveStream(command.getStream(), command.getArchive());
       case ACTION_UNSPECIFIED, UNRECOGNIZED -> {}
@@ -89,14 +106,26 @@ public final class ArchiveService implements ArchivedBlockReader {
   @Override
   public void readBlocks(
       long streamId, long archiveId, long afterPosition, Consumer<List<Block>> callback) {
-    ArchiveRef archive = new ArchiveRef(streamId, archiveId);
+    readBlocks(
+        generationsByShard.getOrDefault(
+            ShardIds.getShard(streamId), new ArchiveGenerations(List.of())),
+        new ArchiveRef(streamId, archiveId),
+        afterPosition,
+        callback);
+  }
+
+  private void readBlocks(
+      ArchiveGenerations generations,
+      ArchiveRef archive,
+      long afterPosition,
+      Consumer<List<Block>> callback) {
     EventLoop readLoop = runtime.readLoops().getFirst();
     ArchiveStore.deliverOutcome(
-        runOnLoop(
+        ArchiveStore.runOnLoop(
             readLoop,
             () ->
                 store
-                    .openStream(readLoop, archive)
+                    .openStream(readLoop, generations, archive)
                     .thenCompose(reader -> reader.readBlocks(reader.findRowGroup(afterPosition)))),
         context.loop(),
         blocks ->
@@ -111,6 +140,7 @@ public final class ArchiveService implements ArchivedBlockReader {
   private void onTick() {
     transfers.onTick();
     replays.onTick();
+    backupJobs.onTick();
     servedStreams.onTick();
   }
 
@@ -134,7 +164,7 @@ public final class ArchiveService implements ArchivedBlockReader {
         .handle((_, _) -> true)
         .thenCompose(
             _ ->
-                runOnLoop(
+                ArchiveStore.runOnLoop(
                     context.loop(),
                     () -> store.requireMarkers(context.loop(), List.of(context.getBrokerId()))))
         .thenCompose(_ -> transfer);
@@ -146,17 +176,20 @@ public final class ArchiveService implements ArchivedBlockReader {
         new ArchiveRef(job.getCommand().getStream().getStreamId(), command.getArchiveId());
     StoreClient client = createCancellableClient(job);
     if (command.getAction() == StreamCommand.Archive.Action.VERIFY) {
-      return runOnLoop(
+      return ArchiveStore.runOnLoop(
           runtime.uploadLoop(),
           () ->
-              ArchiveReader.openStream(client, store.getManifestKey(archive))
+              store
+                  .openStream(
+                      runtime.uploadLoop(), getGenerations(job.getCommand().getStream()), archive)
                   .thenCompose(ArchiveReader::verifyObjects));
     }
     // Another process may encode other bytes, and a request of its predecessor may still arrive.
     if (command.getIncarnation() != context.identity().getIncarnation()) {
       return failedFuture(new IOException("the uploading broker has restarted"));
     }
-    return runOnLoop(runtime.uploadLoop(), () -> uploadStream(client, archive, job.getCommand()));
+    return ArchiveStore.runOnLoop(
+        runtime.uploadLoop(), () -> uploadStream(client, archive, job.getCommand()));
   }
 
   private CompletableFuture<ArchiveManifest> uploadStream(
@@ -180,11 +213,30 @@ public final class ArchiveService implements ArchivedBlockReader {
             .setStreamMetadata(copy.toByteString())
             .build();
     return ArchiveWriter.uploadStream(
-        client,
-        runtime.sizes(),
-        header,
-        position -> readLocalBlocks(archive.streamId(), position, closure.getEndPosition()),
-        closure.getEndPosition());
+        client, runtime.sizes(), header, openBlockSource(command), closure.getEndPosition());
+  }
+
+  private LongFunction<CompletableFuture<List<Block>>> openBlockSource(StreamCommand command) {
+    long streamId = command.getStream().getStreamId();
+    StreamCommand.Archive upload = command.getArchive();
+    if (upload.getSourceArchiveId() == 0) {
+      return position -> readLocalBlocks(streamId, position, upload.getClosure().getEndPosition());
+    }
+    ArchiveRef source = new ArchiveRef(streamId, upload.getSourceArchiveId());
+    CompletableFuture<ArchiveReader> opened =
+        store.openStream(runtime.uploadLoop(), getGenerations(command.getStream()), source);
+    return position ->
+        opened
+            .thenCompose(reader -> reader.readBlocks(reader.findRowGroup(position)))
+            .exceptionallyCompose(
+                failure -> {
+                  reportIfDamaged(source, failure);
+                  return failedFuture(failure);
+                });
+  }
+
+  static ArchiveGenerations getGenerations(StreamDescriptor stream) {
+    return new ArchiveGenerations(stream.getArchiveGenerationsList());
   }
 
   private CompletableFuture<List<Block>> readLocalBlocks(
@@ -225,18 +277,32 @@ public final class ArchiveService implements ArchivedBlockReader {
   private CompletableFuture<?> startReplay(JobQueue.Job job) {
     StreamDescriptor stream = job.getCommand().getStream();
     StreamCommand.Archive command = job.getCommand().getArchive();
-    ProducerState state = producerStates.findState(stream.getTopicId());
-    if (state == null) {
+    ProducerSnapshots table = producerStates.createSnapshots(stream.getTopicId()).orElse(null);
+    if (table == null
+        || ProducerImporter.isImported(command.getProducerImport(), table.getState())) {
       return completedFuture(false);
     }
+    ArchiveGenerations generations = getGenerations(stream);
+    if (command.hasProducerImport()) {
+      return runtime
+          .backups()
+          .runTask(
+              ShardIds.getShard(stream.getStreamId()),
+              backup ->
+                  new ProducerImporter(
+                          context.loop(), backup, generations, table, this::reportIfDamaged)
+                      .importState(command.getProducerImport()));
+    }
+    ProducerState state = table.getState();
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     new ClosedStreamReplay(
             state,
+            generations.isInherited(stream.getStreamId()) ? table::addRecords : state::addBlock,
             command.getClosure(),
             (position, callback) ->
                 readBlocks(
-                    stream.getStreamId(),
-                    command.getArchiveId(),
+                    generations,
+                    new ArchiveRef(stream.getStreamId(), command.getArchiveId()),
                     position,
                     blocks ->
                         callback.accept(
@@ -246,13 +312,5 @@ public final class ArchiveService implements ArchivedBlockReader {
             () -> finished.complete(true))
         .start();
     return finished;
-  }
-
-  private static <T> CompletableFuture<T> runOnLoop(
-      EventLoop loop, Supplier<CompletableFuture<T>> task) {
-    CompletableFuture<Boolean> start = new CompletableFuture<>();
-    CompletableFuture<T> result = start.thenCompose(_ -> task.get());
-    loop.execute(() -> start.complete(true));
-    return result;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.rangelog.archive.ArchiveReader;
 import io.rangelog.archive.PageSelection;
 import io.rangelog.broker.dataplane.delivery.BlockSource;
+import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.IntervalSet;
@@ -29,6 +30,7 @@ final class ArchiveSource implements BlockSource {
   private final ArchiveRuntime runtime;
   private final List<ReadLoop> readLoops;
 
+  private final ArchiveGenerations generations;
   private final ArchiveRef archive;
   private final IntervalSet ownedIntervals;
   private final Consumer<Throwable> failureListener;
@@ -42,12 +44,14 @@ final class ArchiveSource implements BlockSource {
   ArchiveSource(
       ArchiveRuntime runtime,
       List<ReadLoop> readLoops,
+      ArchiveGenerations generations,
       ArchiveRef archive,
       IntervalSet ownedIntervals,
       Consumer<Throwable> failureListener) {
     this.runtime = runtime;
     this.readLoops = readLoops;
 
+    this.generations = generations;
     this.archive = archive;
     this.ownedIntervals = ownedIntervals;
     this.failureListener = failureListener;
@@ -97,7 +101,7 @@ final class ArchiveSource implements BlockSource {
         ? completedFuture(reader)
         : runtime
             .store()
-            .openStream(readLoops.get(loopIndex).getLoop(), archive)
+            .openStream(readLoops.get(loopIndex).getLoop(), generations, archive)
             .thenApply(opened -> readers[loopIndex] = opened);
   }
 
@@ -128,7 +132,10 @@ final class ArchiveSource implements BlockSource {
       ReadLoop readLoop, ArchiveReader reader, BlockSource.Request request, List<Integer> indexes) {
     double share =
         countHashes(request.intervals().intersect(ownedIntervals)) / countHashes(ownedIntervals);
-    int maxCount = Math.clamp((long) (0.5 / share), 1, MAX_ROW_GROUPS_PER_READ);
+    int maxCount =
+        reader.isInBackup()
+            ? MAX_ROW_GROUPS_PER_READ
+            : Math.clamp((long) (0.5 / share), 1, MAX_ROW_GROUPS_PER_READ);
     return joinResults(
             indexes.stream()
                 .limit(maxCount)

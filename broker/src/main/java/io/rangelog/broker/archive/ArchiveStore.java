@@ -4,10 +4,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.rangelog.archive.ArchiveReader;
 import io.rangelog.archive.StoreClient;
+import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
@@ -15,13 +18,19 @@ import io.rangelog.runtime.ObjectStoreQueue;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The keys of one cluster in the object store. Thread-safe. */
 public final class ArchiveStore {
@@ -30,18 +39,61 @@ public final class ArchiveStore {
   private static final Pattern MANIFEST_NAME = Pattern.compile(".*/([0-9a-f]{16})-([0-9a-f]{8})");
 
   private final ObjectStoreQueue queue;
-  private volatile LongSupplier clusterId = () -> ClusterIds.NONE;
-  private final LongAdder requestCount = new LongAdder();
-  private final LongAdder failureCount = new LongAdder();
-  private final LongAdder readBytes = new LongAdder();
+  private final Function<String, ObjectStore> storeOpener;
 
-  public ArchiveStore(ObjectStoreQueue queue) {
+  private final LongAdder requestCount;
+  private final LongAdder failureCount;
+  private final LongAdder readBytes;
+  private volatile LongSupplier clusterId = () -> ClusterIds.NONE;
+
+  /** Null selects the store of {@link #queue}. */
+  private final @Nullable String uri;
+
+  /**
+   * Creates the store of a broker.
+   *
+   * @param storeOpener returns the store at the URI of a restore's source, on the threads of {@code
+   *     queue}
+   */
+  public ArchiveStore(ObjectStoreQueue queue, Function<String, ObjectStore> storeOpener) {
+    Map<String, ObjectStore> storesByUri = new ConcurrentHashMap<>();
     this.queue = queue;
+    this.storeOpener = sourceUri -> storesByUri.computeIfAbsent(sourceUri, storeOpener);
+
+    requestCount = new LongAdder();
+    failureCount = new LongAdder();
+    readBytes = new LongAdder();
+    uri = null;
+  }
+
+  private ArchiveStore(ArchiveStore own, RestoreFromArchive source) {
+    queue = own.queue;
+    storeOpener = own.storeOpener;
+
+    requestCount = own.requestCount;
+    failureCount = own.failureCount;
+    readBytes = own.readBytes;
+    uri = source.getUri();
+    clusterId = source::getSourceClusterId;
   }
 
   /** Must precede all requests. */
   public void setClusterIdSupplier(LongSupplier supplier) {
     clusterId = supplier;
+  }
+
+  /** Returns the keys of the cluster that {@code source} names. */
+  public ArchiveStore selectSource(RestoreFromArchive source) {
+    return new ArchiveStore(this, source);
+  }
+
+  /** Returns the keys of the cluster that has written {@code generation}. */
+  public ArchiveStore selectWriter(ArchiveGenerations generations, int generation) {
+    return selectSource(generations.findWriter(generation));
+  }
+
+  private ArchiveStore selectSource(Optional<RestoreSource> source) {
+    return source.map(present -> selectSource(present.getRequest())).orElse(this);
   }
 
   /** Returns a client that repeats a failed request a few times. */
@@ -54,8 +106,17 @@ public final class ArchiveStore {
     };
   }
 
-  public CompletableFuture<ArchiveReader> openStream(EventLoop loop, ArchiveRef archive) {
-    return ArchiveReader.openStream(createClient(loop), getManifestKey(archive));
+  public CompletableFuture<ArchiveReader> openStream(
+      EventLoop loop, ArchiveGenerations generations, ArchiveRef archive) {
+    ArchiveStore writer = selectWriter(generations, archive.getGeneration());
+    return ArchiveReader.openStream(writer.createClient(loop), writer.getManifestKey(archive))
+        .thenApply(
+            reader ->
+                reader.isInBackup()
+                    ? reader.withClient(
+                        selectSource(generations.findSource(archive.getGeneration()))
+                            .createClient(loop))
+                    : reader);
   }
 
   /** Returns the archives of one shard and generation that have a manifest. */
@@ -64,18 +125,20 @@ public final class ArchiveStore {
     String prefix = getManifestPrefix(shard, generation);
     return createClient(loop)
         .submit(
-            store ->
-                store.listKeys(prefix).stream()
-                    .sorted()
-                    .map(MANIFEST_NAME::matcher)
-                    .filter(Matcher::matches)
-                    .map(
-                        name ->
-                            ArchiveRef.fromParts(
-                                HexFormat.fromHexDigitsToLong(name.group(1)),
-                                generation,
-                                HexFormat.fromHexDigits(name.group(2))))
-                    .toList());
+            store -> {
+              requireAnyMarker(store);
+              return store.listKeys(prefix).stream()
+                  .sorted()
+                  .map(MANIFEST_NAME::matcher)
+                  .filter(Matcher::matches)
+                  .map(
+                      name ->
+                          ArchiveRef.fromParts(
+                              HexFormat.fromHexDigitsToLong(name.group(1)),
+                              generation,
+                              HexFormat.fromHexDigits(name.group(2))))
+                  .toList();
+            });
   }
 
   /** Deletes the manifest first, so that no manifest describes deleted objects. */
@@ -87,11 +150,7 @@ public final class ArchiveStore {
         .submit(
             store -> {
               store.deleteObject(manifestKey);
-              List<String> keys = store.listKeys(objectPrefix);
-              for (String key : keys) {
-                store.deleteObject(key);
-              }
-              return keys.size();
+              return deleteKeys(store, objectPrefix);
             });
   }
 
@@ -111,6 +170,19 @@ public final class ArchiveStore {
               }
               return true;
             });
+  }
+
+  /** Blocks, and returns the count of the deleted objects. */
+  static int deleteKeys(ObjectStore store, String prefix) throws IOException {
+    List<String> keys = store.listKeys(prefix);
+    for (String key : keys) {
+      store.deleteObject(key);
+    }
+    return keys.size();
+  }
+
+  public long getClusterId() {
+    return clusterId.getAsLong();
   }
 
   public long getRequestCount() {
@@ -134,7 +206,9 @@ public final class ArchiveStore {
 
   public static String describeFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
-    return cause.getClass() == IOException.class || isDamage(cause)
+    return cause.getClass() == IOException.class
+            || cause instanceof IllegalArgumentException
+            || isDamage(cause)
         ? String.valueOf(cause.getMessage())
         : cause.toString();
   }
@@ -157,6 +231,13 @@ public final class ArchiveStore {
                         : () -> onFailure.accept(failure)));
   }
 
+  static <T> CompletableFuture<T> runOnLoop(EventLoop loop, Supplier<CompletableFuture<T>> task) {
+    CompletableFuture<Boolean> start = new CompletableFuture<>();
+    CompletableFuture<T> result = start.thenCompose(_ -> task.get());
+    loop.execute(() -> start.complete(true));
+    return result;
+  }
+
   String getManifestKey(ArchiveRef archive) {
     return getManifestPrefix(ShardIds.getShard(archive.streamId()), archive.getGeneration())
         + archive;
@@ -176,13 +257,20 @@ public final class ArchiveStore {
     return store.listKeys(getClusterPrefix() + "brokers/");
   }
 
+  /** Blocks, and throws if no broker of the cluster has used {@code store}. */
+  void requireAnyMarker(ObjectStore store) throws IOException {
+    if (listMarkerKeys(store).isEmpty()) {
+      throw new IOException(describeMissingMarker(0));
+    }
+  }
+
   String describeMissingMarker(int brokerId) {
     return "the archive lacks the object %s; mount its shared storage, or correct --archive. If the archive is lost for good, create that object"
         .formatted(getMarkerKey(brokerId));
   }
 
   String getClusterPrefix() {
-    return ClusterIds.formatId(clusterId.getAsLong()) + "/";
+    return ClusterIds.formatId(getClusterId()) + "/";
   }
 
   private String getManifestPrefix(int shard, int generation) {
@@ -193,7 +281,7 @@ public final class ArchiveStore {
       EventLoop loop, ObjectStoreQueue.Request<T> request, int attemptNumber) {
     requestCount.increment();
     return queue
-        .submit(loop, request)
+        .submit(loop, store -> request.run(uri == null ? store : storeOpener.apply(uri)))
         .thenApply(
             result -> {
               readBytes.add(result instanceof byte[] bytes ? bytes.length : 0);

@@ -1,6 +1,7 @@
 package io.rangelog.broker.archive;
 
 import io.rangelog.broker.proto.ArchiveStatus;
+import io.rangelog.broker.proto.BackupJob;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -89,7 +90,12 @@ final class JobQueue {
     ArchiveStore.deliverOutcome(
         starter.apply(job),
         loop,
-        _ -> finishJob(job, ArchiveStatus.State.SUCCEEDED, ""),
+        result -> {
+          if (result instanceof BackupJob backup) {
+            job.status.setBackup(backup);
+          }
+          finishJob(job, ArchiveStatus.State.SUCCEEDED, "");
+        },
         failure ->
             finishJob(
                 job,

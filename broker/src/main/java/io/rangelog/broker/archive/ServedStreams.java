@@ -67,7 +67,7 @@ final class ServedStreams {
     }
     Entry entry = entriesByStreamId.get(streamId);
     if (entry == null || !entry.command().equals(command)) {
-      entry = publishStream(new ArchiveRef(streamId, command.getArchiveId()), command);
+      entry = publishStream(stream, command);
       entriesByStreamId.put(streamId, entry);
     }
     entry.source().markUsed(context.loop());
@@ -89,13 +89,15 @@ final class ServedStreams {
     }
   }
 
-  private Entry publishStream(ArchiveRef archive, StreamCommand.Archive command) {
+  private Entry publishStream(StreamDescriptor stream, StreamCommand.Archive command) {
+    ArchiveRef archive = new ArchiveRef(stream.getStreamId(), command.getArchiveId());
     StreamClosure closure = command.getClosure();
     AtomicBoolean hasFailed = new AtomicBoolean();
     ArchiveSource source =
         new ArchiveSource(
             runtime,
             readLoops,
+            ArchiveService.getGenerations(stream),
             archive,
             IntervalSet.fromProto(
                 closure.getRunsList().stream().map(SealedRun::getInterval).toList()),
@@ -108,7 +110,8 @@ final class ServedStreams {
           new KeyReadSource(
               source,
               delivery.getLocalSource(),
-              () -> probe.getCheck().getWorking() && !hasFailed.get());
+              () -> probe.getCheck().getWorking() && !hasFailed.get(),
+              () -> hasFailed.set(true));
       delivery.overrideView(
           archive.streamId(),
           local -> local.complete() ? local.withRemoteSource(keySource) : local);

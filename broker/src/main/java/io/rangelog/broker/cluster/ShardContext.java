@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
@@ -33,4 +34,19 @@ public interface ShardContext<R> {
 
   /** Sends to a broker's data plane, this broker's included. Delivery is best effort. */
   void sendCommands(int brokerId, StreamCommands commands);
+
+  /** Returns the count of the cluster's topic shards. */
+  default int getShardCount() {
+    return 1;
+  }
+
+  /** Returns the consumer groups that share the shard's log, without their workers. */
+  default ByteString exportGroups() {
+    return ByteString.EMPTY;
+  }
+
+  /** Adds the groups of another cluster's {@link #exportGroups}, except those that exist. */
+  default void importGroups(ByteString groups, Runnable onApplied) {
+    throw new UnsupportedOperationException("this shard holds no groups");
+  }
 }

@@ -72,6 +72,13 @@ final class GenerationCounter {
     }
   }
 
+  /**
+   * Returns a generation above those that another cluster can have issued after {@code generation}.
+   */
+  static long computeSuccessor(long generation, long wallClockMillis) {
+    return ((generation | CLOCK_MASK) + 1) | Math.clamp(wallClockMillis, 0, CLOCK_MASK);
+  }
+
   /** Makes later generations exceed {@code generation}, and returns whether they did not before. */
   boolean skipTo(long generation) {
     long previous = lastGeneration;

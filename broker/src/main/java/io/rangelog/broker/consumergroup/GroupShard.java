@@ -1,5 +1,6 @@
 package io.rangelog.broker.consumergroup;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
@@ -143,14 +144,17 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
 
   @Override
   public ShardCoordinator startCoordinator(ShardContext<Result<R>> context) {
+    UnaryOperator<byte[]> wrapGroupCommand =
+        each -> createEnvelope(context.getFeatureVersion(), each, new byte[0]);
+    GroupBackup backup = new GroupBackup(context, table, wrapGroupCommand);
     ShardContext<R> topicContext =
         new PartContext<>(
-            context, command -> command, result -> Objects.requireNonNull(result.topicResult));
-    ShardContext<List<Outcome>> groupContext =
-        new PartContext<>(
             context,
-            command -> createEnvelope(context.getFeatureVersion(), command, new byte[0]),
-            result -> result.groupOutcomes);
+            backup,
+            command -> command,
+            result -> Objects.requireNonNull(result.topicResult));
+    ShardContext<List<Outcome>> groupContext =
+        new PartContext<>(context, backup, wrapGroupCommand, result -> result.groupOutcomes);
     GroupCoordinator groups = new GroupCoordinator(groupContext, table, sender, maxStateBytes);
     groups.start();
     return new Coordinators(topics.startCoordinator(topicContext), groups);
@@ -190,7 +194,10 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
 
   /** The shard's context as its topics or its groups see it. */
   private record PartContext<W, P>(
-      ShardContext<W> shard, UnaryOperator<byte[]> wrapCommand, Function<W, P> unwrapResult)
+      ShardContext<W> shard,
+      GroupBackup backup,
+      UnaryOperator<byte[]> wrapCommand,
+      Function<W, P> unwrapResult)
       implements ShardContext<P> {
     @Override
     public FeatureVersion getFeatureVersion() {
@@ -200,6 +207,21 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     @Override
     public EventLoop getLoop() {
       return shard.getLoop();
+    }
+
+    @Override
+    public int getShardCount() {
+      return shard.getShardCount();
+    }
+
+    @Override
+    public ByteString exportGroups() {
+      return backup.exportGroups();
+    }
+
+    @Override
+    public void importGroups(ByteString groups, Runnable onApplied) {
+      backup.importGroups(groups, onApplied);
     }
 
     @Override

@@ -106,6 +106,7 @@ final class GroupTable {
             loss.acknowledgeLoss();
             yield Outcome.OK;
           }
+          case IMPORT_GROUPS -> importGroups(change.getImportGroups());
           case DROP -> dropGroup(group);
           case TARGETS -> setTargets(group, change.getTargets());
           // Skipping it would let this member diverge from those that know the change.
@@ -121,6 +122,18 @@ final class GroupTable {
       }
     }
     return outcome;
+  }
+
+  private Outcome importGroups(GroupSnapshot source) {
+    generations.skipTo(source.getLastGeneration());
+    // The source may have created groups after its restore point.
+    loss.recordLoss();
+    loss.requireAcknowledgement();
+    source.getGroupsList().stream()
+        .map(group -> Group.fromSnapshot(group, generations::createGeneration))
+        .filter(group -> !groups.containsKey(group.getKey()))
+        .forEach(this::addGroup);
+    return Outcome.OK;
   }
 
   private Outcome joinGroup(

@@ -95,7 +95,8 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
             closed != null && brokers.listHolderIds(closed).isEmpty() ? closed.archiveId() : 0)
         .setIdMask(combineMasks(later))
         .setAfterLoss(
-            later.stream().anyMatch(change -> change.getLossPosition() < run.endPosition()))
+            later.stream().anyMatch(change -> change.getLossPosition() < run.endPosition())
+                || metadata.getArchiveLedger().getGenerations().isInherited(run.streamId()))
         .build();
   }
 

@@ -3,21 +3,30 @@ package io.rangelog.broker.metadata;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.ArchiveUpload;
+import io.rangelog.broker.metadata.proto.BackupChange;
+import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.broker.metadata.proto.Snapshot;
+import io.rangelog.protocol.ShardIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The objects of a shard that no closed stream names: running uploads, and archives that are to be
  * deleted. Only an entry here permits a deletion.
  *
- * <p>Each restore from data directories starts a <i>generation</i>, with a prefix of its own. The
- * original cluster may still run, so the objects of earlier generations are read but never deleted.
+ * <p>Each restore starts a <i>generation</i>, with a prefix of its own. The original cluster may
+ * still run, so the objects of earlier generations are read but never deleted, unless the restore
+ * has taken their ownership.
+ *
+ * <p>The objects of the backup are grouped in <i>series</i>, which are deleted whole.
  */
 public final class ArchiveLedger {
   final Map<Long, ArchiveUpload> uploadsByStreamId = new LinkedHashMap<>();
@@ -25,6 +34,11 @@ public final class ArchiveLedger {
 
   /** The generations after the first, which is 0. The present one is last. */
   final List<ArchiveGeneration> laterGenerations = new ArrayList<>();
+
+  final NavigableMap<Long, Long> startNanosBySeries = new TreeMap<>();
+  final Map<Long, BackupChange.OpenTopic> importsByTopicId = new TreeMap<>();
+  long lastSeries;
+  @Nullable RestoreSource runningRestore;
 
   public Collection<ArchiveUpload> getUploads() {
     return Collections.unmodifiableCollection(uploadsByStreamId.values());
@@ -44,7 +58,28 @@ public final class ArchiveLedger {
   }
 
   public int getGeneration() {
-    return laterGenerations.isEmpty() ? 0 : laterGenerations.getLast().getId();
+    return getGenerations().getPresentId();
+  }
+
+  public ArchiveGenerations getGenerations() {
+    return new ArchiveGenerations(getLaterGenerations());
+  }
+
+  /** Returns the start, in elapsed time, of each series of the backup that is not retired. */
+  public NavigableMap<Long, Long> getLiveSeries() {
+    return Collections.unmodifiableNavigableMap(startNanosBySeries);
+  }
+
+  /**
+   * Returns the source from which the shard is being filled. Its topics are incomplete meanwhile.
+   */
+  public Optional<RestoreSource> findRunningRestore() {
+    return Optional.ofNullable(runningRestore);
+  }
+
+  /** Returns, by topic ID, the source's producer state that no majority is known to have. */
+  public Map<Long, BackupChange.OpenTopic> getProducerImports() {
+    return Collections.unmodifiableMap(importsByTopicId);
   }
 
   public List<ArchiveGeneration> getLaterGenerations() {
@@ -56,6 +91,23 @@ public final class ArchiveLedger {
         ArchiveGeneration.newBuilder().setId(id).setRestorePosition(restorePosition).build());
     uploadsByStreamId.clear();
     deletionsByArchive.clear();
+    startNanosBySeries.clear();
+  }
+
+  void retireSeries(int shard, long series, long elapsedNanos) {
+    if (startNanosBySeries.remove(series) != null) {
+      putDeletion(
+          ArchiveDeletion.newBuilder()
+              .setStreamId(ShardIds.createId(shard, series))
+              .setArchiveId(ArchiveRef.fromParts(0, getGeneration(), 1).archiveId())
+              .setElapsedNanos(elapsedNanos)
+              .build());
+    }
+  }
+
+  void putDeletion(ArchiveDeletion deletion) {
+    deletionsByArchive.put(
+        new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId()), deletion);
   }
 
   /** Gives up the archive and the upload of a stream that is deleted, or whose records change. */
@@ -72,9 +124,8 @@ public final class ArchiveLedger {
   }
 
   void addDeletion(Topic topic, ArchiveRef archive, long elapsedNanos) {
-    if (archive.archiveId() != 0 && archive.getGeneration() == getGeneration()) {
-      deletionsByArchive.put(
-          archive,
+    if (archive.archiveId() != 0 && getGenerations().isDeletable(archive.getGeneration())) {
+      putDeletion(
           ArchiveDeletion.newBuilder()
               .setStreamId(archive.streamId())
               .setArchiveId(archive.archiveId())
@@ -86,7 +137,11 @@ public final class ArchiveLedger {
   }
 
   Snapshot.Archive toProto() {
-    return Snapshot.Archive.newBuilder()
+    Snapshot.Archive.Builder state = Snapshot.Archive.newBuilder().setLastSeries(lastSeries);
+    startNanosBySeries.forEach((series, nanos) -> state.addLiveSeries(series).addLiveSeries(nanos));
+    state.addAllProducerImports(importsByTopicId.values());
+    findRunningRestore().ifPresent(state::setRunningRestore);
+    return state
         .addAllUploads(getUploads())
         .addAllDeletions(getDeletions())
         .addAllLaterGenerations(laterGenerations)
@@ -95,10 +150,13 @@ public final class ArchiveLedger {
 
   void restoreState(Snapshot.Archive state) {
     state.getUploadsList().forEach(upload -> uploadsByStreamId.put(upload.getStreamId(), upload));
-    for (ArchiveDeletion deletion : state.getDeletionsList()) {
-      deletionsByArchive.put(
-          new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId()), deletion);
+    state.getDeletionsList().forEach(this::putDeletion);
+    lastSeries = state.getLastSeries();
+    for (int index = 0; index < state.getLiveSeriesCount(); index += 2) {
+      startNanosBySeries.put(state.getLiveSeries(index), state.getLiveSeries(index + 1));
     }
+    state.getProducerImportsList().forEach(each -> importsByTopicId.put(each.getTopicId(), each));
+    runningRestore = state.hasRunningRestore() ? state.getRunningRestore() : null;
     laterGenerations.addAll(state.getLaterGenerationsList());
   }
 }

@@ -17,6 +17,11 @@ public record ArchiveRef(long streamId, long archiveId) {
     return (int) (archiveId >>> Integer.SIZE);
   }
 
+  /** Returns whether a restore has made the archive from the objects of its source's backup. */
+  public boolean isRestoredTail() {
+    return (int) archiveId < 0;
+  }
+
   /** Returns the name that the keys of the objects have. */
   @Override
   public String toString() {

@@ -193,6 +193,7 @@ final class LossChanges {
     metadata.reconciling = true;
     // A lost entry may have completed an upload, so its objects must not be deleted.
     metadata.getArchiveLedger().uploadsByStreamId.clear();
+    new BackupChanges(metadata, editor).applyLossOfEntries();
     for (Topic topic : metadata.getTopics()) {
       topic.lossEpoch = floor;
       // A lost entry may have deleted or moved any copy, so each has to confirm its closure again.

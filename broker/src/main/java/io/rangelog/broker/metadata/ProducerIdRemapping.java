@@ -23,6 +23,10 @@ import java.util.stream.Stream;
 public final class ProducerIdRemapping {
   final List<ScopeChange> changes = new ArrayList<>(0);
 
+  public List<ScopeChange> listChanges() {
+    return List.copyOf(changes);
+  }
+
   /** Returns the intervals whose owner must be recovered, so that its successor changes scope. */
   public List<HashInterval> listPendingIntervals() {
     return changes.stream()

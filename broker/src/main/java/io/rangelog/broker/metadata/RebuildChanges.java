@@ -224,8 +224,7 @@ final class RebuildChanges {
   }
 
   /** Every run needs a stream, so the gaps within {@code intervals} get one without blocks. */
-  private void addLostStream(
-      Topic topic, NewStream members, IntervalSet intervals, List<Run> gaps) {
+  void addLostStream(Topic topic, NewStream members, IntervalSet intervals, List<Run> gaps) {
     OpenStream stream = editor.createStream(topic, members);
     for (Run gap : gaps) {
       for (HashInterval interval : intervals.intersect(IntervalSet.of(gap.interval()))) {

@@ -27,7 +27,7 @@ public record Run(
     this(streamId, interval, startPosition, endPosition, lastRecordPosition, /* lost= */ false);
   }
 
-  Run limitLastRecord(long maxPosition) {
+  public Run limitLastRecord(long maxPosition) {
     return new Run(
         streamId,
         interval,

@@ -115,15 +115,17 @@ public final class SealLog {
   }
 
   Snapshot.SealLog toProto() {
+    return encodeCounters().addAllSeals(getSealsAfter(0)).build();
+  }
+
+  Snapshot.SealLog.Builder encodeCounters() {
     return Snapshot.SealLog.newBuilder()
         .setStartWallClockNanos(startWallClockNanos)
         .setLastSealNumber(lastSealNumber)
         .setSplitCount(splitCount)
         .setMergeCount(mergeCount)
         .setHandoffCount(handoffCount)
-        .setRecoveryCount(recoveryCount)
-        .addAllSeals(getSealsAfter(0))
-        .build();
+        .setRecoveryCount(recoveryCount);
   }
 
   private static Seal decodeSeal(byte[] bytes) {

@@ -122,6 +122,7 @@ public final class ShardMetadata {
         case FINISH_RECONCILIATION -> reconciling = false;
         case SET_STREAM_SIZE -> history.setStreamSize(change.getSetStreamSize());
         case ARCHIVE -> new ArchiveChanges(this, editor).applyChange(change.getArchive());
+        case BACKUP -> new BackupChanges(this, editor).applyChange(change.getBackup());
         case ADVANCE_CLOCK -> {}
         case CHECKED_DISK_GENERATION ->
             checkedDiskGenerationsByDiskId.put(
@@ -154,6 +155,11 @@ public final class ShardMetadata {
     if (featureVersion.isAtLeast(FeatureVersion.V0_3)) {
       archiveLedger.startGeneration(Long.hashCode(epochId) | 1, restorePosition);
     }
+  }
+
+  /** Returns whether the shard has never had a topic, or been restored. */
+  public boolean isUnused() {
+    return topicsById.isEmpty() && deletedTopics.isEmpty() && restoreStreamNumber == 0;
   }
 
   public ArchiveLedger getArchiveLedger() {

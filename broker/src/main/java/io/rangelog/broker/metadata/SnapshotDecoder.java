@@ -1,5 +1,7 @@
 package io.rangelog.broker.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
@@ -70,6 +72,21 @@ public final class SnapshotDecoder {
     }
     metadata.lossFloor = snapshot.getLossFloor();
     metadata.reconciling = snapshot.getReconciling();
+  }
+
+  private SnapshotDecoder(ShardMetadata metadata) {
+    this.metadata = metadata;
+  }
+
+  /** Adds a topic of a restore point to {@code metadata}, or closed streams if it has no name. */
+  static void importTopic(ShardMetadata metadata, Snapshot.Topic encoded) {
+    SnapshotDecoder decoder = new SnapshotDecoder(metadata);
+    Topic topic =
+        encoded.getName().isEmpty()
+            ? requireNonNull(metadata.findTopic(encoded.getTopicId()))
+            : decoder.addTopic(encoded.toByteString());
+    encoded.getRangesList().forEach(range -> addRange(topic, range));
+    encoded.getClosedStreamsList().forEach(stream -> decoder.addClosedStream(topic, stream));
   }
 
   /** Returns the state, which is incomplete until {@link #decodeNext} has returned false. */

@@ -1,12 +1,14 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.ReplicaRecord;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.protocol.HashInterval;
-import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.proto.Interval;
-import io.rangelog.protocol.proto.IntervalPosition;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +20,10 @@ public final class SnapshotEncoder {
   private static final int OTHER_TOPIC_BYTES = 256;
 
   private final MessageWriter writer;
+
+  private SnapshotEncoder(int capacityBytes) {
+    writer = new MessageWriter(capacityBytes);
+  }
 
   private SnapshotEncoder(ShardMetadata metadata) {
     long sizeBytes = 0;
@@ -62,8 +68,48 @@ public final class SnapshotEncoder {
     return encoder.writer.toByteArray();
   }
 
+  /** Returns what a restore point needs of the shard itself. */
+  public static Snapshot exportCounters(ShardMetadata metadata) {
+    return Snapshot.newBuilder()
+        .setLastStreamNumber(metadata.lastStreamNumber)
+        .setLastOperationId(metadata.lastOperationId)
+        .setTimeline(metadata.timeline.toBytes())
+        .setArchive(
+            Snapshot.Archive.newBuilder()
+                .addAllLaterGenerations(metadata.getArchiveLedger().getLaterGenerations()))
+        .build();
+  }
+
+  /** Returns a topic without its streams, seals and forced requests. */
+  public static Snapshot.Topic exportHeader(Topic topic) {
+    SnapshotEncoder encoder =
+        new SnapshotEncoder(OTHER_TOPIC_BYTES + RANGE_BYTES * topic.getRangeCount());
+    encoder.writeTopicFields(topic, List.of(), topic.getSealLog().encodeCounters().build());
+    topic.getRanges().forEach(encoder::writeRange);
+    return Messages.parse(Snapshot.Topic.parser(), encoder.writer.toByteArray());
+  }
+
+  /**
+   * Returns a {@code Snapshot.Topic} with nothing but {@code streams}. Any thread may call this.
+   */
+  public static byte[] encodeStreams(List<ClosedStream> streams) {
+    SnapshotEncoder encoder =
+        new SnapshotEncoder(OTHER_TOPIC_BYTES + CLOSED_STREAM_BYTES * streams.size());
+    streams.forEach(encoder::writeClosedStream);
+    return encoder.writer.toByteArray();
+  }
+
   private void writeTopic(Topic topic) {
     int offset = writer.startMessage(Snapshot.TOPICS_FIELD_NUMBER);
+    writeTopicFields(topic, topic.getForcedRequests(), topic.getSealLog().toProto());
+    topic.getOpenStreams().forEach(this::writeOpenStream);
+    topic.getRanges().forEach(this::writeRange);
+    topic.getClosedStreams().forEach(this::writeClosedStream);
+    writer.endMessage(offset);
+  }
+
+  private void writeTopicFields(
+      Topic topic, Collection<ForcedRequest> forcedRequests, Snapshot.SealLog sealLog) {
     writer.writeFields(
         Snapshot.Topic.newBuilder()
             .setName(topic.getName())
@@ -71,9 +117,9 @@ public final class SnapshotEncoder {
             .setCreateKey(topic.getCreateKey())
             .setSettings(topic.getSettings())
             .setCreatedRangeCount(topic.getCreatedRangeCount())
-            .addAllFloors(encodePositions(topic.floors))
-            .addAllForcedRequests(topic.getForcedRequests())
-            .setSealLog(topic.getSealLog().toProto())
+            .addAllFloors(PositionMaps.encodePositions(topic.floors))
+            .addAllForcedRequests(forcedRequests)
+            .setSealLog(sealLog)
             .setSettingsVersion(topic.settingsVersion)
             .setEarlierExpiredPosition(topic.earlierExpiredPosition)
             .setRecoveryLog(topic.recoveryLog)
@@ -81,14 +127,10 @@ public final class SnapshotEncoder {
             .setHistory(topic.history.toBytes())
             .setRebuildUnacknowledged(topic.rebuildUnacknowledged)
             .setAcknowledgedOperationId(topic.acknowledgedOperationId)
-            .addAllExpiryBounds(encodePositions(topic.expiryBounds))
+            .addAllExpiryBounds(PositionMaps.encodePositions(topic.expiryBounds))
             .setLossEpoch(topic.lossEpoch)
             .addAllScopeChanges(topic.producerScopes.changes)
             .build());
-    topic.getOpenStreams().forEach(this::writeOpenStream);
-    topic.getRanges().forEach(this::writeRange);
-    topic.getClosedStreams().forEach(this::writeClosedStream);
-    writer.endMessage(offset);
   }
 
   private void writeOpenStream(OpenStream stream) {
@@ -101,7 +143,7 @@ public final class SnapshotEncoder {
             .setAssignmentVersion(stream.assignmentVersion)
             .setClockLeadNanos(stream.clockLeadNanos)
             .addAllOperations(stream.getOperations())
-            .addAllOwnershipStarts(encodePositions(stream.ownershipStarts))
+            .addAllOwnershipStarts(PositionMaps.encodePositions(stream.ownershipStarts))
             .build());
     writeRuns(Snapshot.OpenStream.SEALED_RUNS_FIELD_NUMBER, stream.sealedRuns);
     writer.endMessage(offset);
@@ -175,16 +217,5 @@ public final class SnapshotEncoder {
     writer.writeFixed64(Interval.FIRST_FIELD_NUMBER, interval.first());
     writer.writeFixed64(Interval.LAST_FIELD_NUMBER, interval.last());
     writer.endMessage(offset);
-  }
-
-  private static List<IntervalPosition> encodePositions(IntervalMap<Long> positions) {
-    return positions.getEntries().stream()
-        .map(
-            entry ->
-                IntervalPosition.newBuilder()
-                    .setInterval(entry.interval().toProto())
-                    .setPosition(entry.value())
-                    .build())
-        .toList();
   }
 }

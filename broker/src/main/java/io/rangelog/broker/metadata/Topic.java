@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The ranges, streams and sealed history of one topic. */
@@ -68,6 +69,8 @@ public final class Topic {
   private long releasedSizeBytes;
   private int archivedStreamCount;
   private int releasedStreamCount;
+  private int restoredTailCount;
+  private LongConsumer closedStreamListener = _ -> {};
 
   Topic(
       String name,
@@ -240,6 +243,11 @@ public final class Topic {
     return Collections.unmodifiableSequencedCollection(closedStreams.sequencedValues());
   }
 
+  /** Sets what receives the ID of each closed stream, while that is added, changed or removed. */
+  public void setClosedStreamListener(LongConsumer listener) {
+    closedStreamListener = listener;
+  }
+
   /** Like {@link #getClosedStreams}, without the released ones, which are mostly the oldest. */
   public SequencedCollection<ClosedStream> listStreamsWithCopies() {
     return releasedStreamCount == 0
@@ -249,6 +257,14 @@ public final class Topic {
             .limit(closedStreams.size() - releasedStreamCount)
             .toList()
             .reversed();
+  }
+
+  /** Returns the streams whose blocks are still in the backup from which the topic was restored. */
+  public List<ClosedStream> listRestoredTails() {
+    return getClosedStreams().reversed().stream()
+        .filter(stream -> stream.getArchive().isRestoredTail())
+        .limit(restoredTailCount)
+        .toList();
   }
 
   /** Returns a copy of all retained sealed runs, of open and closed streams. */
@@ -386,6 +402,7 @@ public final class Topic {
 
   /** Adds or replaces a closed stream. The caller maintains {@link #runIndex}. */
   void putClosedStream(ClosedStream stream) {
+    closedStreamListener.accept(stream.streamId());
     ClosedStream previous = closedStreams.put(stream.streamId(), stream);
     if (previous != null) {
       subtractFromTotals(previous);
@@ -395,6 +412,7 @@ public final class Topic {
   }
 
   void removeClosedStream(ClosedStream stream) {
+    closedStreamListener.accept(stream.streamId());
     closedStreams.remove(stream.streamId());
     subtractFromTotals(stream);
   }
@@ -405,6 +423,7 @@ public final class Topic {
       archivedStreamCount += sign;
       archivedSizeBytes += sign * stream.sizeBytes();
     }
+    restoredTailCount += stream.getArchive().isRestoredTail() ? sign : 0;
     if (stream.isReleased()) {
       releasedStreamCount += sign;
       releasedSizeBytes += sign * stream.sizeBytes();

@@ -3,6 +3,7 @@ package io.rangelog.broker.metadata;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
+import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.TopicRecord;
@@ -44,14 +45,20 @@ final class TopicChanges {
                 .setCreationWallClockNanos(change.getWallClockNanos())
                 .setSettings(change.getSettings())
                 .build());
+    openRanges(topic, change.getStreamsList(), /* startPosition= */ 0);
+  }
+
+  /** Gives each of {@code streams} one run with an equal share of the ranges. */
+  void openRanges(Topic topic, List<NewStream> streams, long startPosition) {
     List<HashInterval> intervals = topic.getRanges().stream().map(Range::interval).toList();
-    int streamCount = change.getStreamsCount();
+    int streamCount = streams.size();
     for (int i = 0; i < streamCount; i++) {
       int firstIndex = (int) ((long) intervals.size() * i / streamCount);
       int lastIndex = (int) ((long) intervals.size() * (i + 1) / streamCount) - 1;
       HashInterval run =
           new HashInterval(intervals.get(firstIndex).first(), intervals.get(lastIndex).last());
-      editor.openSegments(editor.createStream(topic, change.getStreams(i)), run, 0, List.of(), 0);
+      OpenStream stream = editor.createStream(topic, streams.get(i));
+      editor.openSegments(stream, run, startPosition, stream.getBrokerIds(), 0);
     }
   }
 

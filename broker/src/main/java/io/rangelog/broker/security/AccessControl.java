@@ -17,6 +17,7 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -69,6 +70,10 @@ public final class AccessControl {
   /** Returns a value that is equal on brokers with the same tokens and rights. */
   public long getTokensHash() {
     return tokens.getHash();
+  }
+
+  public List<Grant> listGrants() {
+    return tokens.listGrants();
   }
 
   public void addStream(long streamId, long topicId) {

@@ -26,6 +26,7 @@ final class AccessRules {
           FINALIZE_UPGRADE,
           DECLARE_BROKER_LOST,
           RESTORE_CLUSTER,
+          RESTORE_FROM_ARCHIVE,
           ACKNOWLEDGE_LOSS,
           INIT_CLUSTER ->
           new Requirement.ClusterAdmin();
@@ -82,6 +83,7 @@ final class AccessRules {
           BROKER_LOST,
           FEATURE_VERSION,
           RESTORE_APPLIED,
+          RESTORE_PROGRESS,
           LOSS_ACKNOWLEDGED,
           CLUSTER_STATUS,
           TOPIC_STATE,

@@ -12,11 +12,15 @@ import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.RestoreProgress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -97,10 +101,23 @@ public final class ClusterCommand {
   @Command(
       name = "restore",
       description =
-          "Declares that the brokers run on restored data directories, and accepts the loss of everything that was written after their backup. This cannot be undone.")
-  void restoreCluster(@Mixin ClusterOptions cluster) throws IOException {
+          "Fills a new cluster from an archive, or without --from declares that the brokers run on restored data directories. It accepts the loss of everything that was written after the backup, and cannot be undone.")
+  void restoreCluster(
+      @ArgGroup(exclusive = false) @Nullable RestoreOptions source, @Mixin ClusterOptions cluster)
+      throws IOException {
     try (RangelogClient client = RangelogClient.connect(cluster.createConfig())) {
-      client.getAdmin().restoreCluster();
+      if (source == null) {
+        client.getAdmin().restoreCluster();
+      } else {
+        RestoreProgress result = client.getAdmin().restoreFromArchive(source.createRequest());
+        streams
+            .error()
+            .printf(
+                "Topics from cluster %s: %d. They have every record that was acknowledged before %s.%n",
+                ClusterIds.formatId(result.getSourceClusterId()),
+                result.getTopicCount(),
+                Instant.EPOCH.plusNanos(result.getPointTimeNanos()));
+      }
     }
     streams
         .error()

@@ -11,10 +11,12 @@ import io.rangelog.server.ServerConfig;
 import io.rangelog.server.process.ProcessLimits;
 import io.rangelog.server.process.SystemMessages;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "run", description = "Runs one broker in the foreground, and logs to stderr.")
 final class RunCommand implements Callable<Integer> {
@@ -23,6 +25,13 @@ final class RunCommand implements Callable<Integer> {
   @Mixin private final HttpOptions httpOptions = new HttpOptions();
   @Mixin private final ArchiveOption archive = new ArchiveOption();
   @Mixin final SecurityOptions security = new SecurityOptions();
+
+  @Option(
+      names = "--backup-retention",
+      paramLabel = "DURATION",
+      description =
+          "How far back 'cluster restore --at' can go. Deleted records stay in the archive that long (default: 24h).")
+  private Duration backupRetention = Duration.ofDays(1);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -48,7 +57,12 @@ final class RunCommand implements Callable<Integer> {
                 options.getWriteDelayPerMebibyte()),
             new ServerConfig.Security(
                 tls, security.getCaFile(), security.getTokensFile(), clientLimits),
-            archive.openStore(),
+            archive
+                .openStore()
+                .map(
+                    store ->
+                        new ServerConfig.Archive(
+                            store, uri -> ArchiveOption.openStore("--from", uri), backupRetention)),
             deliveryThreadCount,
             options.getWarmUpDuration()),
         List.of(

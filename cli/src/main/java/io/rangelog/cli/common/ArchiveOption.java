@@ -26,12 +26,17 @@ public final class ArchiveOption {
 
   /** Checks the URI, and sends no request. */
   public Optional<ObjectStore> openStore() {
+    return getUri().map(present -> openStore("--archive", present));
+  }
+
+  /** Errors name {@code option} in place of {@code uri}. */
+  public static ObjectStore openStore(String option, String uri) {
     try {
-      return uri == null ? Optional.empty() : Optional.of(createStore(new URI(uri)));
+      return createStore(new URI(uri));
     } catch (URISyntaxException e) {
-      throw new IllegalArgumentException("--archive is not a URI: " + e.getReason());
+      throw new IllegalArgumentException(option + " is not a URI: " + e.getReason());
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("--archive is invalid: " + e.getMessage(), e);
+      throw new IllegalArgumentException(option + " is invalid: " + e.getMessage(), e);
     }
   }
 

@@ -24,6 +24,8 @@ import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.protocol.proto.ListSeals;
 import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.protocol.proto.RestoreCluster;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
@@ -153,6 +155,22 @@ public final class AdminClient implements Admin {
     return submitRequest(
         ControlRequest.newBuilder().setRestoreCluster(RestoreCluster.getDefaultInstance()),
         response -> null);
+  }
+
+  @Override
+  public CompletableFuture<RestoreProgress> restoreFromArchiveAsync(RestoreFromArchive request) {
+    return calls.submitCall(
+        future ->
+            control.sendRequest(
+                createStatusRequest(),
+                response ->
+                    new ArchiveRestore(
+                            context.loop(),
+                            control,
+                            response.getClusterStatus().getShardsCount(),
+                            future)
+                        .startRestore(request),
+                future::completeExceptionally));
   }
 
   @Override

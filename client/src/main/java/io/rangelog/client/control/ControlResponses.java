@@ -33,6 +33,7 @@ final class ControlResponses {
           case SET_BROKER_MODE -> response.hasBrokerMode();
           case DECLARE_BROKER_LOST -> response.hasBrokerLost();
           case RESTORE_CLUSTER -> response.getRestoreApplied();
+          case RESTORE_FROM_ARCHIVE -> response.hasRestoreProgress();
           case ACKNOWLEDGE_LOSS -> response.hasLossAcknowledged();
           case FINALIZE_UPGRADE -> response.hasFeatureVersion();
           case GET_HEALTH -> response.hasHealth();

@@ -6,6 +6,7 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.Interval;
 import java.util.List;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -29,6 +30,7 @@ public final class HealthReports {
           "unacknowledgedLoss",
           "retention is paused, or some groups or producers are refused, until 'rangelog cluster acknowledge-loss'");
     }
+    findRestorePointAgeSeconds(health).ifPresent(age -> report.put("restorePointAgeSeconds", age));
     ArrayNode unavailable = report.putArray("unavailable");
     ArrayNode underReplicated = report.putArray("underReplicated");
     ArrayNode lowResources = report.putArray("lowResources");
@@ -42,6 +44,14 @@ public final class HealthReports {
     ArrayNode degraded = report.putArray("degraded");
     health.getAdvisoriesList().forEach(advisory -> degraded.add(describeFinding(advisory, waits)));
     return report;
+  }
+
+  /** Returns the highest age of any shard, if the cluster has an archive. */
+  public static OptionalDouble findRestorePointAgeSeconds(Health health) {
+    return health.getShardsList().stream()
+        .filter(Health.Shard::hasRestorePointAgeMillis)
+        .mapToDouble(shard -> shard.getRestorePointAgeMillis() / 1e3)
+        .max();
   }
 
   /** Returns what {@code kind} is about, such as keys, history or metadata. */

@@ -3,6 +3,8 @@ package io.rangelog.protocol.cursor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.IntervalPosition;
+import java.util.List;
 
 /**
  * Operations on position maps: step functions from key hashes to positions, which unlike cursors
@@ -72,5 +74,23 @@ public final class PositionMaps {
         .mapToLong(IntervalMap.Entry::value)
         .min()
         .orElseThrow();
+  }
+
+  public static List<IntervalPosition> encodePositions(IntervalMap<Long> positionMap) {
+    return positionMap.getEntries().stream()
+        .map(
+            entry ->
+                IntervalPosition.newBuilder()
+                    .setInterval(entry.interval().toProto())
+                    .setPosition(entry.value())
+                    .build())
+        .toList();
+  }
+
+  public static IntervalMap<Long> decodePositions(List<IntervalPosition> positions) {
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positions.forEach(
+        each -> positionMap.put(HashInterval.fromProto(each.getInterval()), each.getPosition()));
+    return positionMap;
   }
 }

@@ -261,6 +261,13 @@ public final class BrokerMetrics {
         "unacknowledged_losses",
         "Shards that await cluster acknowledge-loss",
         shard -> shard.getLossUnacknowledged() ? 1 : 0);
+    HealthReports.findRestorePointAgeSeconds(health)
+        .ifPresent(
+            age ->
+                addGauge(
+                    "restore_point_age_seconds",
+                    "Age of the oldest of the shards' latest restore points.",
+                    age));
     addFindings(health, "unavailable", Finding.Kind.KEYS_UNAVAILABLE);
     addFindings(health, "unavailable", Finding.Kind.HISTORY_UNAVAILABLE);
     addFindings(health, "unavailable", Finding.Kind.METADATA_UNAVAILABLE);

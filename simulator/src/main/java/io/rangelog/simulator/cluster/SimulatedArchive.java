@@ -2,6 +2,7 @@ package io.rangelog.simulator.cluster;
 
 import io.rangelog.broker.archive.ArchiveRuntime;
 import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulated.SimulatedProcess;
@@ -34,7 +35,9 @@ public final class SimulatedArchive {
 
   /** Returns the keys of the manifests and data objects of all streams. */
   public List<String> listStreamKeys() {
-    return store.listKeys("").stream().filter(key -> !key.contains("/brokers/")).toList();
+    return store.listKeys("").stream()
+        .filter(key -> key.contains("/manifests/") || key.contains("/topics/"))
+        .toList();
   }
 
   /** Returns the keys of all uploads of one stream. */
@@ -44,9 +47,12 @@ public final class SimulatedArchive {
   }
 
   ArchiveRuntime createRuntime(SimulatedProcess process) {
+    ArchiveStore archiveStore = new ArchiveStore(store.createQueue(), _ -> store);
     return new ArchiveRuntime(
-        new ArchiveStore(store.createQueue()),
+        archiveStore,
         process.createLoop("upload"),
+        new Backups(
+            archiveStore, process.createLoop("backup"), plan.sizes(), plan.backupRetentionNanos()),
         List.of(process.createLoop("archive0"), process.createLoop("archive1")),
         plan.sizes(),
         PROBE_INTERVAL_NANOS);

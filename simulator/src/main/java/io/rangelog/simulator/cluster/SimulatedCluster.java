@@ -175,7 +175,7 @@ public final class SimulatedCluster {
                       config.coordinator(),
                       RangeBudget.createDefault(),
                       runtime.controlLoop(),
-                      runtime.findArchiveStore());
+                      runtime.findBackups());
               return observed
                   ? shardObserver.observeShard(brokerId, shard, topicShard)
                   : topicShard;

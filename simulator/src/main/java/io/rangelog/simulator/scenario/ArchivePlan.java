@@ -10,7 +10,8 @@ import java.util.random.RandomGenerator;
  *
  * @param maxDelayNanos of a request while the store has no fault
  */
-public record ArchivePlan(ArchiveSizes sizes, long localRetentionMillis, long maxDelayNanos) {
+public record ArchivePlan(
+    ArchiveSizes sizes, long localRetentionMillis, long maxDelayNanos, long backupRetentionNanos) {
   /** The seeds from this one up to the loss runs have an archive. */
   public static final long FIRST_SEED = 28_000_000;
 
@@ -30,6 +31,7 @@ public record ArchivePlan(ArchiveSizes sizes, long localRetentionMillis, long ma
                 Draws.drawCount(random, 4 << 10, 256 << 10),
                 Draws.drawCount(random, 4 << 10, 256 << 10)),
             Draws.drawLogUniform(random, 2_000, 20_000),
-            Draws.drawNanos(random, 1, 50)));
+            Draws.drawNanos(random, 1, 50),
+            Draws.drawNanos(random, 5_000, 15_000)));
   }
 }

@@ -121,6 +121,20 @@ class ArchiveTest {
   }
 
   @SeededTest
+  void keyReadOfALocalCopyDoesNotWaitForAHungStore(long seed) {
+    ScriptedRun run =
+        startRun(
+            new RunBuilder(ArchivePlan.FIRST_SEED + seed)
+                .setRollSizeBytes(256 << 10)
+                .setMaxReadBytes(1 << 10));
+    waitForArchive(run, closeStream(run));
+    long hangNanos = Duration.ofMinutes(1).toNanos();
+    run.getArchive().getStore().setDelayNanos(hangNanos, hangNanos);
+
+    assertThat(readKey(run, Keys.LOWER)).hasSize(50);
+  }
+
+  @SeededTest
   void storeThatTheBrokersDoNotShareIsReportedAndReleasesNothing(long seed) {
     ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
     SimulatedObjectStore store = run.getArchive().getStore();

@@ -106,6 +106,11 @@ final class ShardService<R> implements GroupService<R> {
     }
 
     @Override
+    public int getShardCount() {
+      return environment.store().getView().getShardCount();
+    }
+
+    @Override
     public List<BrokerInfo> getBrokers() {
       return environment.directory().getBrokers();
     }

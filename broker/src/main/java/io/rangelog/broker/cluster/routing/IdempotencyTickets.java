@@ -104,7 +104,7 @@ public final class IdempotencyTickets {
           true;
       case FORCE_OPERATIONS -> !request.hasProgressTopicId();
       case GROUP_REQUEST -> needsTicket(request.getGroupRequest());
-      // A repeated InitCluster has no effect on a cluster that exists.
+      // A repeated InitCluster or step of a restore has no effect.
       case GET_CLUSTER_STATUS,
           LIST_TOPICS,
           DESCRIBE_TOPIC,
@@ -113,6 +113,7 @@ public final class IdempotencyTickets {
           LIST_SEALS,
           GET_HEALTH,
           INIT_CLUSTER,
+          RESTORE_FROM_ARCHIVE,
           BODY_NOT_SET ->
           false;
     };

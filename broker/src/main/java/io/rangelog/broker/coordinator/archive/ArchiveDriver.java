@@ -1,7 +1,10 @@
 package io.rangelog.broker.coordinator.archive;
 
-import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
+import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.backup.BackupDriver;
+import io.rangelog.broker.coordinator.backup.ProducerImportDriver;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -10,6 +13,7 @@ import io.rangelog.broker.metadata.proto.ArchiveUpload;
 import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -31,23 +35,30 @@ public final class ArchiveDriver {
   private final ArchiveVerifier verifier;
   private final ReplayDriver replays;
   private final Optional<ObjectDeleter> deleter;
+  private final Optional<BackupDriver> backup;
+  private final ProducerImportDriver producerImports;
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
   private boolean enabled;
 
-  /** {@code store} is null if the coordinator's own broker has no archive. */
+  /** {@code backups} is null if the coordinator's own broker has no archive. */
   public ArchiveDriver(
       CoordinatorContext services,
       AssignmentDriver assignments,
-      @Nullable ArchiveStore store,
-      BooleanSupplier isFinalized) {
+      @Nullable Backups backups,
+      ShardContext<?> context) {
     this.services = services;
-    this.isFinalized = isFinalized;
+    this.isFinalized = () -> context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3);
     brokers = new ArchiveBrokers(services);
     releases = new ReleaseDriver(services);
     verifier = releases.getVerifier();
     uploads = new UploadDriver(services, verifier::isDamaged);
     replays = new ReplayDriver(services, assignments);
-    deleter = Optional.ofNullable(store).map(present -> new ObjectDeleter(services, present));
+    deleter =
+        Optional.ofNullable(backups)
+            .map(present -> new ObjectDeleter(services, present, this::getUnpinnedNanos));
+    backup =
+        Optional.ofNullable(backups).map(present -> new BackupDriver(services, context, present));
+    producerImports = new ProducerImportDriver(services);
   }
 
   public ArchiveRoutes createRoutes() {
@@ -59,6 +70,7 @@ public final class ArchiveDriver {
       enabled = true;
       for (Topic topic : services.metadata().getTopics()) {
         unscannedStreams.addAll(topic.listStreamsWithCopies());
+        unscannedStreams.addAll(topic.listRestoredTails());
       }
     }
     if (!enabled) {
@@ -71,7 +83,10 @@ public final class ArchiveDriver {
     verifier.onInterval();
     releases.onInterval();
     replays.onInterval();
-    if (!brokers.listWorkingIds().isEmpty()) {
+    producerImports.onInterval();
+    boolean isStoreWorking = !brokers.listWorkingIds().isEmpty();
+    backup.ifPresent(driver -> driver.onInterval(isStoreWorking));
+    if (isStoreWorking) {
       deleter.ifPresent(ObjectDeleter::startDeletions);
     }
     verifier.listDamagedStreams().forEach(this::truncateIfAccepted);
@@ -84,7 +99,12 @@ public final class ArchiveDriver {
     }
   }
 
-  public void onStatus(ArchiveStatus status) {
+  public void stop() {
+    backup.ifPresent(BackupDriver::stop);
+  }
+
+  public void onStatus(int brokerId, ArchiveStatus status) {
+    backup.ifPresent(driver -> driver.onStatus(brokerId, status));
     ClosedStream stream = services.metadata().findClosedStream(status.getStreamId());
     ArchiveUpload upload = services.metadata().getArchiveLedger().findUpload(status.getStreamId());
     if (upload != null && upload.getArchiveId() == status.getArchiveId()) {
@@ -115,7 +135,12 @@ public final class ArchiveDriver {
         .or(() -> deleter.flatMap(ObjectDeleter::findError))
         .ifPresent(findings::addJobError);
     findings.addDamage(verifier);
+    backup.ifPresent(driver -> findings.addRestorePointAge(driver.getAgeNanos()));
     return response.toBuilder().setHealth(findings.health()).build();
+  }
+
+  private long getUnpinnedNanos() {
+    return backup.orElseThrow().getUnpinnedNanos();
   }
 
   private void truncateIfAccepted(ClosedStream stream) {

@@ -10,6 +10,7 @@ import io.rangelog.broker.metadata.Run;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Health;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Adds the state of the archive to one shard's {@code health}. */
 record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
@@ -29,6 +30,13 @@ record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
     if (!failingIds.isEmpty() && services.metadata().getShard() == 0) {
       addFinding(Health.Finding.Kind.ARCHIVE_FAILING, brokers.getError(failingIds.getFirst()))
           .addAllMissingBrokerIds(failingIds);
+    }
+  }
+
+  void addRestorePointAge(long ageNanos) {
+    health.getShardsBuilder(0).setRestorePointAgeMillis(TimeUnit.NANOSECONDS.toMillis(ageNanos));
+    if (ageNanos > TimeUnit.MINUTES.toNanos(1) && !services.metadata().getTopics().isEmpty()) {
+      addJobError("the shard's latest restore point is older than a minute");
     }
   }
 

@@ -2,19 +2,21 @@ package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
+import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.protocol.Messages;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class ArchiveInventory {
   private final ArrayDeque<ArchiveRef> unreadArchives = new ArrayDeque<>();
   private final Set<Long> confirmedStreamIds = new HashSet<>();
   private final Map<ArchiveRef, CopyList.Copy> copiesByArchive = new LinkedHashMap<>();
+  private ArchiveGenerations allGenerations = new ArchiveGenerations(List.of());
   private int requestCount;
   private @Nullable String error;
 
@@ -105,6 +108,15 @@ public final class ArchiveInventory {
         .filter(copy -> copy.getLastPosition() > 0)
         .forEach(copy -> localIds.add(copy.getStream().getStreamId()));
     List<Change.Builder> changes = new ArrayList<>();
+    if (!allGenerations.equals(services.metadata().getArchiveLedger().getGenerations())) {
+      changes.add(
+          Change.newBuilder()
+              .setBackup(
+                  BackupChange.newBuilder()
+                      .setRestoreGenerations(
+                          Snapshot.Archive.newBuilder()
+                              .addAllLaterGenerations(allGenerations.laterGenerations()))));
+    }
     copiesByArchive.forEach(
         (archive, copy) -> {
           // The brokers do not list their copies of the streams that the metadata knows as closed.
@@ -138,13 +150,15 @@ public final class ArchiveInventory {
 
   private void findGenerations(List<CopyList.Copy> localCopies) {
     List<ArchiveGeneration> generations =
+        // Each list is in order, and only that of the metadata can have a generation that no copy
+        // has.
         Stream.concat(
-                services.metadata().getArchiveLedger().getLaterGenerations().stream(),
                 localCopies.stream()
-                    .flatMap(copy -> copy.getStream().getArchiveGenerationsList().stream()))
+                    .flatMap(copy -> copy.getStream().getArchiveGenerationsList().stream()),
+                services.metadata().getArchiveLedger().getLaterGenerations().stream())
             .distinct()
-            .sorted(Comparator.comparingLong(ArchiveGeneration::getRestorePosition))
             .toList();
+    allGenerations = new ArchiveGenerations(generations);
     int previousId = 0;
     for (ArchiveGeneration generation : generations) {
       endPositionsByGeneration.put(previousId, generation.getRestorePosition());
@@ -174,8 +188,10 @@ public final class ArchiveInventory {
               .requireMarkers(services.loop(), new ArchiveBrokers(services).listAliveIds())
               .thenCompose(
                   _ ->
-                      archiveStore.listArchives(
-                          services.loop(), services.metadata().getShard(), generation)),
+                      archiveStore
+                          .selectWriter(allGenerations, generation)
+                          .listArchives(
+                              services.loop(), services.metadata().getShard(), generation)),
           this::addListing,
           () -> unlistedGenerations.add(generation));
     }
@@ -184,7 +200,7 @@ public final class ArchiveInventory {
       trackRequest(
           archiveStore,
           archiveStore
-              .openStream(services.loop(), archive)
+              .openStream(services.loop(), allGenerations, archive)
               .thenApply(
                   reader ->
                       Messages.parse(
@@ -202,6 +218,7 @@ public final class ArchiveInventory {
       if (stream != null && stream.archiveId() == archive.archiveId()) {
         confirmedStreamIds.add(archive.streamId());
       } else if (archive.streamId() < metadata.getLossFloorId()
+          && !archive.isRestoredTail()
           && !metadata.isStreamDeleted(archive.streamId())
           && !metadata.getArchiveLedger().isDiscarded(archive)) {
         unreadArchives.add(archive);

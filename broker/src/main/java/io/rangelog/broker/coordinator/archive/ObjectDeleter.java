@@ -1,26 +1,36 @@
 package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.metadata.ArchiveLedger;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
+import io.rangelog.protocol.ShardIds;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Deletes the objects whose abandonment or expiry is committed. */
 final class ObjectDeleter {
   private static final int MAX_CONCURRENT_DELETION_COUNT = 4;
 
   private final CoordinatorContext services;
-  private final ArchiveStore store;
+  private final Backups backups;
+  private final LongSupplier unpinnedNanos;
   private final Set<ArchiveRef> runningDeletions = new HashSet<>();
   private String error = "";
 
-  ObjectDeleter(CoordinatorContext services, ArchiveStore store) {
+  /**
+   * {@code unpinnedNanos} returns the latest elapsed time of a deletion that no restore point pins.
+   */
+  ObjectDeleter(CoordinatorContext services, Backups backups, LongSupplier unpinnedNanos) {
     this.services = services;
-    this.store = store;
+    this.backups = backups;
+    this.unpinnedNanos = unpinnedNanos;
   }
 
   /** Returns why the latest deletion has failed, if it has. */
@@ -33,17 +43,18 @@ final class ObjectDeleter {
    */
   void startDeletions() {
     long maxElapsedNanos =
-        services.getElapsedNanos() - services.config().maintenance().repairDelayNanos();
+        Math.min(
+            unpinnedNanos.getAsLong(),
+            services.getElapsedNanos() - services.config().maintenance().repairDelayNanos());
     for (ArchiveDeletion deletion : services.metadata().getArchiveLedger().getDeletions()) {
       if (runningDeletions.size() == MAX_CONCURRENT_DELETION_COUNT
           || deletion.getElapsedNanos() > maxElapsedNanos) {
         return;
       }
       ArchiveRef archive = new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId());
-      if (runningDeletions.add(archive)) {
+      if (!isSourceBackupInUse(deletion, archive) && runningDeletions.add(archive)) {
         ArchiveStore.deliverOutcome(
-            store.deleteArchive(
-                services.loop(), deletion.getTopicName(), deletion.getTopicId(), archive),
+            deleteObjects(deletion, archive),
             services.loop(),
             _ -> finishDeletion(archive),
             failure -> {
@@ -52,6 +63,36 @@ final class ObjectDeleter {
             });
       }
     }
+  }
+
+  /** A source's backup stays until the manifests that read from it are deleted too. */
+  private boolean isSourceBackupInUse(ArchiveDeletion deletion, ArchiveRef archive) {
+    ArchiveLedger ledger = services.metadata().getArchiveLedger();
+    return deletion.getTopicName().isEmpty()
+        && archive.getGeneration() != ledger.getGeneration()
+        && (services.metadata().getTopics().stream()
+                .anyMatch(topic -> !topic.listRestoredTails().isEmpty())
+            || !ledger.getProducerImports().isEmpty()
+            || ledger.getDeletions().stream()
+                .anyMatch(
+                    other ->
+                        new ArchiveRef(other.getStreamId(), other.getArchiveId())
+                            .isRestoredTail()));
+  }
+
+  private CompletableFuture<?> deleteObjects(ArchiveDeletion deletion, ArchiveRef archive) {
+    ArchiveStore writer =
+        backups
+            .getArchive()
+            .selectWriter(
+                services.metadata().getArchiveLedger().getGenerations(), archive.getGeneration());
+    return deletion.getTopicName().isEmpty()
+        ? backups.runTask(
+            services.metadata().getShard(),
+            store ->
+                store.withArchive(writer).deleteSeries(ShardIds.getLocalId(archive.streamId())))
+        : writer.deleteArchive(
+            services.loop(), deletion.getTopicName(), deletion.getTopicId(), archive);
   }
 
   private void finishDeletion(ArchiveRef archive) {

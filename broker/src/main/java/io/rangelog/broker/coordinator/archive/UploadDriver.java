@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -92,7 +93,13 @@ final class UploadDriver {
   }
 
   private boolean needsUpload(ClosedStream stream) {
-    return !stream.isArchived() || isDamaged.test(stream);
+    return !stream.isArchived() || isDamaged.test(stream) || stream.getArchive().isRestoredTail();
+  }
+
+  private List<Integer> listUploaderIds(ClosedStream stream) {
+    return stream.getArchive().isRestoredTail() && !isDamaged.test(stream)
+        ? brokers.listAliveIds()
+        : services.brokers().listHolderIds(stream);
   }
 
   private void startUploads() {
@@ -110,7 +117,7 @@ final class UploadDriver {
       }
       candidateIds.add(stream.streamId());
       if (ledger.findUpload(stream.streamId()) == null) {
-        services.brokers().listHolderIds(stream).stream()
+        listUploaderIds(stream).stream()
             .filter(
                 id ->
                     brokers.isWorking(id)
@@ -163,6 +170,7 @@ final class UploadDriver {
                 .setAction(StreamCommand.Archive.Action.UPLOAD)
                 .setArchiveId(upload.getArchiveId())
                 .setJobId(upload.getArchiveId())
+                .setSourceArchiveId(stream.getArchive().isRestoredTail() ? stream.archiveId() : 0)
                 .setIncarnation(upload.getIncarnation())
                 .setLastRecordPosition(
                     Math.min(stream.endPosition(), stream.computeLastRecordPosition())));

@@ -74,6 +74,7 @@ public final class AdminRequests {
           FINALIZE_UPGRADE,
           DECLARE_BROKER_LOST,
           RESTORE_CLUSTER,
+          RESTORE_FROM_ARCHIVE,
           ACKNOWLEDGE_LOSS,
           GROUP_REQUEST,
           INIT_CLUSTER,

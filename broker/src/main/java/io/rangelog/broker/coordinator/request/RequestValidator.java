@@ -51,6 +51,7 @@ public final class RequestValidator {
           FINALIZE_UPGRADE,
           DECLARE_BROKER_LOST,
           RESTORE_CLUSTER,
+          RESTORE_FROM_ARCHIVE,
           ACKNOWLEDGE_LOSS,
           INIT_CLUSTER,
           GROUP_REQUEST,

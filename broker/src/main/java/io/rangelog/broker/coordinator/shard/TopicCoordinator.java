@@ -1,6 +1,6 @@
 package io.rangelog.broker.coordinator.shard;
 
-import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
@@ -84,7 +84,7 @@ final class TopicCoordinator implements ShardCoordinator {
       CoordinatorConfig config,
       ShardMetadata metadata,
       RangeBudget rangeBudget,
-      @Nullable ArchiveStore archiveStore) {
+      @Nullable Backups backups) {
     this.context = context;
     this.metadata = metadata;
     loop = new TermLoop(context.getLoop());
@@ -107,12 +107,7 @@ final class TopicCoordinator implements ShardCoordinator {
     replacer = new StreamReplacer(services, assignments, recoveries, detector, planner, scheduler);
     forcedRequests = new ForcedRequestDriver(services, planner);
     autoscaler = new Autoscaler(services, planner, scheduler);
-    archive =
-        new ArchiveDriver(
-            services,
-            assignments,
-            archiveStore,
-            () -> context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3));
+    archive = new ArchiveDriver(services, assignments, backups, context);
     routeRequests = new RouteRequests(services, archive.createRoutes());
     adminRequests =
         new AdminRequests(
@@ -164,7 +159,9 @@ final class TopicCoordinator implements ShardCoordinator {
     services.brokers().onHeard(sender);
     reports.getLeaderStatusesList().forEach(status -> onLeaderStatus(sender, status));
     reports.getReplicaStatusesList().forEach(status -> onReplicaStatus(sender, status));
-    reports.getArchiveStatusesList().forEach(archive::onStatus);
+    reports
+        .getArchiveStatusesList()
+        .forEach(status -> archive.onStatus(sender.getBrokerId(), status));
   }
 
   @Override
@@ -177,6 +174,7 @@ final class TopicCoordinator implements ShardCoordinator {
   @Override
   public void stop() {
     loop.stop();
+    archive.stop();
     services.rangeBudget().clearReservations(metadata.getShard());
   }
 

@@ -1,6 +1,6 @@
 package io.rangelog.broker.coordinator.shard;
 
-import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
@@ -40,7 +40,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
 
   private final CoordinatorConfig config;
   private final RangeBudget rangeBudget;
-  private final @Nullable ArchiveStore archiveStore;
+  private final @Nullable Backups backups;
   private final PollTimer restoreTimer;
   private final ArrayDeque<byte[]> deferredCommands = new ArrayDeque<>();
   private ShardMetadata metadata;
@@ -58,7 +58,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   /** All shards of one broker share {@code rangeBudget}. */
   public TopicShard(
       int shard, CoordinatorConfig config, RangeBudget rangeBudget, EventLoop controlLoop) {
-    this(shard, config, rangeBudget, controlLoop, /* archiveStore= */ null);
+    this(shard, config, rangeBudget, controlLoop, /* backups= */ null);
   }
 
   public TopicShard(
@@ -66,8 +66,8 @@ public final class TopicShard implements ShardStateMachine<Effects> {
       CoordinatorConfig config,
       RangeBudget rangeBudget,
       EventLoop controlLoop,
-      @Nullable ArchiveStore archiveStore) {
-    this.archiveStore = archiveStore;
+      @Nullable Backups backups) {
+    this.backups = backups;
     this.config = config;
     this.rangeBudget = rangeBudget;
     this.metadata = new ShardMetadata(shard);
@@ -155,17 +155,25 @@ public final class TopicShard implements ShardStateMachine<Effects> {
             config,
             metadata,
             rangeBudget,
-            archiveStore,
+            backups == null ? null : backups.getArchive(),
             () -> startTopicCoordinator(context));
     coordinator.start();
     return coordinator;
   }
 
   private ShardCoordinator startTopicCoordinator(ShardContext<Effects> context) {
-    TopicCoordinator coordinator =
-        new TopicCoordinator(context, config, getMetadata(), rangeBudget, archiveStore);
-    coordinator.start();
-    return coordinator;
+    return new RestorableCoordinator(
+        context,
+        config,
+        getMetadata(),
+        rangeBudget,
+        backups,
+        () -> {
+          TopicCoordinator coordinator =
+              new TopicCoordinator(context, config, getMetadata(), rangeBudget, backups);
+          coordinator.start();
+          return coordinator;
+        });
   }
 
   /** Does a bounded part of the restore, and returns whether any is left. */

@@ -6,6 +6,7 @@ import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.common.TransferClient;
 import io.rangelog.broker.dataplane.producerstate.loss.LostStateSearch;
+import io.rangelog.broker.dataplane.producerstate.loss.ProducerSnapshots;
 import io.rangelog.broker.dataplane.producerstate.loss.ScopeRebuilder;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerBudget;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerLookup;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +85,10 @@ public final class ProducerStates {
   public @Nullable ProducerState findState(long topicId) {
     CoverageFetcher fetcher = fetchersByTopicId.get(topicId);
     return fetcher == null ? null : fetcher.getState();
+  }
+
+  public Optional<ProducerSnapshots> createSnapshots(long topicId) {
+    return Optional.ofNullable(fetchersByTopicId.get(topicId)).map(ProducerSnapshots::new);
   }
 
   public void deleteTopic(long topicId) {

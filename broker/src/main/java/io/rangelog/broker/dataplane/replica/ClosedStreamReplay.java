@@ -24,6 +24,7 @@ public final class ClosedStreamReplay {
   private final StreamClosure closure;
 
   private final ProducerState producerState;
+  private final Consumer<Block> blockConsumer;
   private final Runnable onFinished;
   private long startPosition = Long.MAX_VALUE;
 
@@ -31,6 +32,7 @@ public final class ClosedStreamReplay {
       StreamReplica replica, StreamClosure closure, DataContext context, Runnable onFinished) {
     this(
         replica.getProducerState(),
+        replica.getProducerState()::addBlock,
         closure,
         (position, callback) ->
             context
@@ -46,10 +48,15 @@ public final class ClosedStreamReplay {
   }
 
   public ClosedStreamReplay(
-      ProducerState producerState, StreamClosure closure, Reader reader, Runnable onFinished) {
+      ProducerState producerState,
+      Consumer<Block> blockConsumer,
+      StreamClosure closure,
+      Reader reader,
+      Runnable onFinished) {
     this.producerState = producerState;
     this.closure = closure;
     this.reader = reader;
+    this.blockConsumer = blockConsumer;
     this.onFinished = onFinished;
   }
 
@@ -98,7 +105,9 @@ public final class ClosedStreamReplay {
   private void onRead(List<Block> blocks) {
     // After an unreadable block the coverage stays missing, and is fetched from another broker.
     if (!blocks.isEmpty()) {
-      blocks.forEach(producerState::addBlock);
+      blocks.stream()
+          .filter(block -> block.getLastPosition() <= closure.getEndPosition())
+          .forEach(blockConsumer);
       replayAfter(blocks.getLast().getLastPosition());
     } else {
       onFinished.run();

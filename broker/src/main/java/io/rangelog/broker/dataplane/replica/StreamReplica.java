@@ -175,7 +175,7 @@ public final class StreamReplica implements RepairTarget {
         : lastPosition;
   }
 
-  StoredStream getMetadata() {
+  public StoredStream getMetadata() {
     return metadata;
   }
 

@@ -16,16 +16,16 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /** A SeaweedFS process on loopback with one bucket. {@code bin/install-tools} installs it. */
-final class S3Server implements AutoCloseable {
-  static final String BUCKET = "archive";
-  static final String ACCESS_KEY = "test-access-key";
-  static final String SECRET_KEY = "test-secret-key";
+public final class S3Server implements AutoCloseable {
+  public static final String BUCKET = "archive";
+  public static final String ACCESS_KEY = "test-access-key";
+  public static final String SECRET_KEY = "test-secret-key";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
   private final Process process;
   private final URI endpoint;
 
-  S3Server(Path directory) throws IOException, InterruptedException {
+  public S3Server(Path directory) throws IOException, InterruptedException {
     Files.writeString(
         directory.resolve("s3.json"),
         """
@@ -70,10 +70,13 @@ final class S3Server implements AutoCloseable {
     createBucket(logPath);
   }
 
+  public String formatUri(String bucketAndPrefix) {
+    return "s3://" + bucketAndPrefix + "?endpoint=" + endpoint;
+  }
+
   S3ObjectStore openStore(String bucketAndPrefix, String secretKey) {
     return new S3ObjectStore(
-        S3Location.parseUri(URI.create("s3://" + bucketAndPrefix + "?endpoint=" + endpoint)),
-        createCredentials(secretKey));
+        S3Location.parseUri(URI.create(formatUri(bucketAndPrefix))), createCredentials(secretKey));
   }
 
   @Override

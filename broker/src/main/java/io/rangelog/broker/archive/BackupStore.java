@@ -1,0 +1,198 @@
+package io.rangelog.broker.archive;
+
+import io.rangelog.archive.ArchiveWriter;
+import io.rangelog.archive.PackedObject;
+import io.rangelog.archive.StoreClient;
+import io.rangelog.archive.proto.ArchiveManifest;
+import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.metadata.proto.BackupExtent;
+import io.rangelog.broker.proto.BackupTail;
+import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.runtime.EventLoop;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The keys of one shard's backup. Only {@code loop} uses it.
+ *
+ * @param objectBytes the size at which a writer starts another object
+ */
+public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int objectBytes) {
+  private static final int FORMAT_VERSION = 1;
+  private static final String CLUSTER_INDEX_PREFIX = "backups/";
+  private static final Pattern CLUSTER_KEY = Pattern.compile(".*/([0-9a-f]{16})");
+  private static final Pattern SERIES_KEY = Pattern.compile(".*/([0-9a-f]{14})/([0-9a-f]{8})");
+  private static final Pattern POINT_KEY = Pattern.compile(".*/[0-9a-f]{8}-([0-9a-f]{16})");
+
+  /**
+   * A series, which may have no restore point yet.
+   *
+   * @param branch differs between clusters that were restored from the same data directories, and
+   *     thus share an ID. Only the numbers of one branch are in the order of time.
+   */
+  public record Series(long number, int branch) {}
+
+  /** The key of a restore point, and the Unix time in that key. */
+  public record PointKey(String key, long timeNanos) {}
+
+  public BackupStore selectSource(RestoreFromArchive source) {
+    return withArchive(archive.selectSource(source));
+  }
+
+  public BackupStore withArchive(ArchiveStore otherArchive) {
+    return new BackupStore(otherArchive, loop, shard, objectBytes);
+  }
+
+  /** Returns the clusters that have a topic in a backup of this store. */
+  public CompletableFuture<List<Long>> listClusterIds() {
+    return listKeys(
+        CLUSTER_INDEX_PREFIX, CLUSTER_KEY, key -> HexFormat.fromHexDigitsToLong(key.group(1)));
+  }
+
+  public CompletableFuture<?> publishCluster() {
+    return writeObject(getClusterKey(), new byte[1]);
+  }
+
+  /** Returns the highest number first. */
+  public CompletableFuture<List<Series>> listSeries() {
+    return listKeys(
+        getPrefix() + "series/",
+        SERIES_KEY,
+        key ->
+            new Series(
+                HexFormat.fromHexDigitsToLong(key.group(1)),
+                HexFormat.fromHexDigits(key.group(2))));
+  }
+
+  public CompletableFuture<?> publishSeries(Series series) {
+    return writeObject(
+        "%s%08x".formatted(getIndexPrefix(series.number()), series.branch()), new byte[1]);
+  }
+
+  /** Returns the latest first. */
+  public CompletableFuture<List<PointKey>> listPoints(long series) {
+    return listKeys(
+        getPrefix(series) + "points/",
+        POINT_KEY,
+        key -> new PointKey(key.group(), HexFormat.fromHexDigitsToLong(key.group(1))));
+  }
+
+  /** {@code number} rises with each call for one series. */
+  public CompletableFuture<?> writePoint(long series, int number, RestorePoint.Builder point) {
+    return writeObject(
+        "%spoints/%08x-%016x".formatted(getPrefix(series), number, point.getTimeNanos()),
+        PackedObject.encodeSingleFrame(
+            point.setFormatVersion(FORMAT_VERSION).build().toByteArray()));
+  }
+
+  public CompletableFuture<RestorePoint> readPoint(String key) {
+    return PackedObject.readSingleFrame(createClient(), key)
+        .thenApply(
+            bytes -> {
+              RestorePoint point = Messages.parse(RestorePoint.parser(), bytes);
+              if (point.getFormatVersion() != FORMAT_VERSION) {
+                // This is no damage, so a restore must not fall back to an earlier point.
+                throw new IllegalArgumentException(
+                    "restore point %s has format version %d, expected %d"
+                        .formatted(key, point.getFormatVersion(), FORMAT_VERSION));
+              }
+              return point;
+            });
+  }
+
+  public CompletableFuture<byte[]> readExtent(BackupExtent extent) {
+    return PackedObject.readExtent(createClient(), getObjectKey(extent), extent.getExtent());
+  }
+
+  /** Makes the blocks of {@code tail}, which stay in {@code source}, readable as {@code target}. */
+  public CompletableFuture<?> writeTailManifest(
+      ArchiveRef target, BackupStore source, BackupTail tail) {
+    ArchiveManifest.Builder manifest =
+        ArchiveManifest.newBuilder()
+            .setKey(archive.getManifestKey(target))
+            .setStreamId(target.streamId());
+    long position = 0;
+    for (BackupTail.Part part : tail.getPartsList()) {
+      manifest
+          .addRowGroupsBuilder()
+          .setObjectIndex(manifest.getObjectsCount())
+          .setAfterPosition(position)
+          .setLastPosition(part.getLastPosition())
+          .setRawBlocks(part.getExtent().getExtent());
+      manifest.addObjectsBuilder().setBackupKey(source.getObjectKey(part.getExtent()));
+      position = part.getLastPosition();
+    }
+    return ArchiveWriter.writeManifest(createClient(), manifest);
+  }
+
+  /** Deletes one series, or with 0 the whole backup of a cluster that no longer exists. */
+  public CompletableFuture<Integer> deleteSeries(long series) {
+    return createClient()
+        .submit(
+            store -> {
+              if (series == 0) {
+                store.deleteObject(getClusterKey());
+                return ArchiveStore.deleteKeys(store, getPrefix());
+              }
+              ArchiveStore.deleteKeys(store, getIndexPrefix(series));
+              return ArchiveStore.deleteKeys(store, getPrefix(series));
+            });
+  }
+
+  /** Stores and verifies an object. An empty mount point does not count as the store. */
+  CompletableFuture<?> writeObject(String key, byte[] content) {
+    return createClient()
+        .submit(
+            store -> {
+              archive.requireAnyMarker(store);
+              return true;
+            })
+        .thenCompose(_ -> createClient().putAndReadBack(key, content));
+  }
+
+  private StoreClient createClient() {
+    return archive.createClient(loop);
+  }
+
+  String getObjectKey(BackupExtent extent) {
+    return "%sdata/%016x".formatted(getPrefix(extent.getSeries()), extent.getObjectId());
+  }
+
+  private String getClusterKey() {
+    return CLUSTER_INDEX_PREFIX + ClusterIds.formatId(archive.getClusterId());
+  }
+
+  private String getPrefix() {
+    return "%sbackup/%02x/".formatted(archive.getClusterPrefix(), shard);
+  }
+
+  private String getPrefix(long series) {
+    return "%s%014x/".formatted(getPrefix(), series);
+  }
+
+  private String getIndexPrefix(long series) {
+    return "%sseries/%014x/".formatted(getPrefix(), series);
+  }
+
+  /** Returns the matching keys in descending order. */
+  private <T> CompletableFuture<List<T>> listKeys(
+      String prefix, Pattern pattern, Function<Matcher, T> parser) {
+    return createClient()
+        .submit(
+            store ->
+                store.listKeys(prefix).stream()
+                    .sorted(Comparator.reverseOrder())
+                    .map(pattern::matcher)
+                    .filter(Matcher::matches)
+                    .map(parser)
+                    .toList());
+  }
+}

@@ -1,0 +1,81 @@
+package io.rangelog.broker.archive;
+
+import io.rangelog.archive.ArchiveSizes;
+import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.broker.security.Grant;
+import io.rangelog.broker.security.Right;
+import io.rangelog.runtime.EventLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** What the coordinators of one broker need to write and read restore points. Thread-safe. */
+public final class Backups {
+  private static final long MAX_SERIES_NANOS = TimeUnit.HOURS.toNanos(1);
+  private static final long MIN_SERIES_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final ArchiveStore archive;
+  private final EventLoop loop;
+  private final long retentionNanos;
+  private final int objectBytes;
+  private volatile Supplier<List<Grant>> grants = List::of;
+
+  /**
+   * Creates the backups of a broker.
+   *
+   * @param loop encodes and decodes their objects
+   * @param retentionNanos how far back a restore can go
+   */
+  public Backups(ArchiveStore archive, EventLoop loop, ArchiveSizes sizes, long retentionNanos) {
+    this.archive = archive;
+    this.loop = loop;
+    this.retentionNanos = retentionNanos;
+    this.objectBytes = sizes.objectBytes() / BackupJobs.QUEUE_COUNT;
+  }
+
+  /** Must precede the first coordinator. {@code grantSupplier} returns none without tokens. */
+  public void setGrantSupplier(Supplier<List<Grant>> grantSupplier) {
+    grants = grantSupplier;
+  }
+
+  public ArchiveStore getArchive() {
+    return archive;
+  }
+
+  /** Returns how long a coordinator writes to one series. */
+  public long getSeriesNanos() {
+    return Math.clamp(retentionNanos, MIN_SERIES_NANOS, MAX_SERIES_NANOS);
+  }
+
+  /** Returns how long a point keeps its objects. */
+  public long getPinNanos() {
+    return retentionNanos;
+  }
+
+  /** Returns the namespace of each token that may produce. */
+  public List<RestorePoint.Namespace> listNamespaces() {
+    List<Grant> allGrants = grants.get();
+    return allGrants.isEmpty()
+        ? List.of(RestorePoint.Namespace.getDefaultInstance())
+        : allGrants.stream()
+            .filter(grant -> !grant.getPatterns(Right.PRODUCE).isEmpty())
+            .map(
+                grant ->
+                    RestorePoint.Namespace.newBuilder()
+                        .setTokenName(grant.name())
+                        .setNamespace(Objects.toString(grant.isolation().namespace(), ""))
+                        .build())
+            .distinct()
+            .toList();
+  }
+
+  /** Runs {@code task} on the loop of the backups, with this cluster's backup of {@code shard}. */
+  public <T> CompletableFuture<T> runTask(
+      int shard, Function<BackupStore, CompletableFuture<T>> task) {
+    return ArchiveStore.runOnLoop(
+        loop, () -> task.apply(new BackupStore(archive, loop, shard, objectBytes)));
+  }
+}

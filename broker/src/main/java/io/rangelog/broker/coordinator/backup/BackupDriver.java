@@ -1,0 +1,286 @@
+package io.rangelog.broker.coordinator.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.BackupStore;
+import io.rangelog.broker.archive.Backups;
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.metadata.ArchiveLedger;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.BackupChange;
+import io.rangelog.broker.metadata.proto.BackupExtent;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.ProducerSnapshot;
+import io.rangelog.broker.proto.ArchiveStatus;
+import io.rangelog.broker.proto.BackupJob;
+import io.rangelog.broker.proto.BackupTail;
+import io.rangelog.broker.proto.RestorePoint;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes a restore point of one shard every few seconds, for one term of its leadership. */
+public final class BackupDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupDriver.class);
+
+  /** With the coordinator's interval of a second, a round starts every 3 s. */
+  private static final long MIN_ROUND_INTERVAL_NANOS = 2_500_000_000L;
+
+  private final CoordinatorContext services;
+  private final ShardContext<?> context;
+  private final Backups backups;
+  private final ArchiveLedger ledger;
+  private final Map<Topic, SnapshotIndex> snapshotsByTopic = new LinkedHashMap<>();
+  private TailIndex tails = new TailIndex();
+  private PointBase base;
+  private JobTracker jobs;
+  private RestorePoint lastPoint = RestorePoint.getDefaultInstance();
+  private long series;
+  private long publishedSeries;
+  private int pointNumber;
+  private boolean running;
+
+  // Elapsed times.
+  private long nextRoundNanos;
+  private long currentThroughNanos;
+  private long lastWriteNanos;
+
+  public BackupDriver(CoordinatorContext services, ShardContext<?> context, Backups backups) {
+    this.services = services;
+    this.context = context;
+    this.backups = backups;
+    ledger = services.metadata().getArchiveLedger();
+    base = new PointBase(services.metadata());
+    jobs = new JobTracker(services);
+    currentThroughNanos = services.getElapsedNanos();
+  }
+
+  /** Returns for how long records may have been acknowledged that no restore point has. */
+  public long getAgeNanos() {
+    return services.getElapsedNanos() - currentThroughNanos;
+  }
+
+  /** Returns the elapsed time before which an object must have expired to be in no pinned point. */
+  public long getUnpinnedNanos() {
+    return lastWriteNanos - backups.getPinNanos();
+  }
+
+  public void onInterval(boolean isStoreWorking) {
+    jobs.onInterval();
+    if (running || !isStoreWorking || services.getElapsedNanos() < nextRoundNanos) {
+      return;
+    }
+    running = true;
+    if (series == 0) {
+      resumeTails();
+    } else if (getSeriesAgeNanos(series) >= backups.getSeriesNanos() && publishedSeries == series) {
+      startSeries();
+    } else {
+      startRound(/* mayRepeat= */ true);
+    }
+  }
+
+  public void onStatus(int brokerId, ArchiveStatus status) {
+    jobs.onStatus(brokerId, status);
+  }
+
+  public void stop() {
+    base.stopTracking();
+  }
+
+  /** Spares the brokers a second upload of their open streams. */
+  private void resumeTails() {
+    List<Long> liveSeries = List.copyOf(ledger.getLiveSeries().descendingKeySet());
+    awaitResult(
+        backups.runTask(
+            services.metadata().getShard(),
+            store -> new PointLoader(store).loadLatestTails(liveSeries)),
+        loaded -> {
+          tails = loaded;
+          startSeries();
+        });
+  }
+
+  /** Nothing may keep an old series from its retirement, so all that lasts is written again. */
+  private void startSeries() {
+    proposeChange(
+        BackupChange.newBuilder().setStartSeries(BackupChange.StartSeries.getDefaultInstance()),
+        () -> {
+          series = ledger.getLiveSeries().lastKey();
+          long maxAgeNanos =
+              services.config().maintenance().rollAgeNanos() + 2 * backups.getSeriesNanos();
+          tails.removeTails(
+              tail ->
+                  tail.getPartsList().stream()
+                      .anyMatch(
+                          part -> getSeriesAgeNanos(part.getExtent().getSeries()) > maxAgeNanos));
+          snapshotsByTopic.values().forEach(SnapshotIndex::markOutdated);
+          base = new PointBase(services.metadata());
+          startRound(/* mayRepeat= */ true);
+        });
+  }
+
+  private long getSeriesAgeNanos(long number) {
+    Long startNanos = ledger.getLiveSeries().get(number);
+    return startNanos == null ? Long.MAX_VALUE : services.getElapsedNanos() - startNanos;
+  }
+
+  /** With {@code mayRepeat}, a round that gives no point is followed by another at once. */
+  private void startRound(boolean mayRepeat) {
+    long startNanos = services.getElapsedNanos();
+    long timeNanos = services.loop().getWallClockNanos();
+    services
+        .proposer()
+        .confirmLeadership(
+            () ->
+                runRound(
+                    point -> {
+                      if (point.isPresent()) {
+                        base.completePoint(point.get(), tails);
+                        writePoint(point.get().build(), startNanos, timeNanos);
+                      } else if (mayRepeat) {
+                        startRound(/* mayRepeat= */ false);
+                      } else {
+                        running = false;
+                      }
+                    }));
+  }
+
+  private void runRound(Consumer<Optional<RestorePoint.Builder>> onFinished) {
+    CompletableFuture<?> baseWrite = completedFuture(true);
+    if (base.isOutgrown()) {
+      base = new PointBase(services.metadata());
+      baseWrite = base.writeBase(backups, series, tails);
+    }
+    snapshotsByTopic
+        .keySet()
+        .removeIf(topic -> services.metadata().findTopic(topic.getTopicId()) == null);
+    BackupRound round =
+        new BackupRound(
+            services,
+            describeCluster(),
+            base,
+            tails,
+            topic -> snapshotsByTopic.computeIfAbsent(topic, SnapshotIndex::new));
+    jobs = new JobTracker(services);
+    awaitResult(
+        jobs.startJobs(series, round.getJobsByBrokerId())
+            .thenCombine(baseWrite, (results, _) -> results),
+        results -> {
+          results.forEach(round::addResult);
+          results.forEach(this::updateSnapshots);
+          onFinished.accept(round.finishPoint());
+        });
+  }
+
+  private RestorePoint.Builder describeCluster() {
+    return RestorePoint.newBuilder()
+        .setShardCount(context.getShardCount())
+        .setPinNanos(backups.getPinNanos())
+        .setGroups(context.exportGroups())
+        .addAllNamespaces(backups.listNamespaces());
+  }
+
+  private void updateSnapshots(BackupJob result) {
+    for (ProducerSnapshot snapshot : result.getProducerSnapshotsList()) {
+      Optional.ofNullable(services.metadata().findTopic(snapshot.getTopicId()))
+          .map(snapshotsByTopic::get)
+          .ifPresent(index -> index.addSnapshot(snapshot));
+    }
+    for (BackupJob.Stream stream : result.getStreamsList()) {
+      Optional.ofNullable(services.metadata().findOpenStream(stream.getTail().getStreamId()))
+          .filter(
+              _ -> stream.getTail().getLastRecordPosition() > stream.getTail().getAfterPosition())
+          .map(open -> snapshotsByTopic.get(open.getTopic()))
+          .ifPresent(SnapshotIndex::markOutdated);
+    }
+  }
+
+  /** An idle shard skips every second point. {@code point} has no times yet, so it is unchanged. */
+  private void writePoint(RestorePoint point, long startNanos, long timeNanos) {
+    if (point.equals(lastPoint) && startNanos - lastWriteNanos < 2 * MIN_ROUND_INTERVAL_NANOS) {
+      finishRound(startNanos);
+      return;
+    }
+    boolean needsIndexes =
+        publishedSeries != series
+            || (lastPoint.getTopicsCount() == 0 && point.getTopicsCount() > 0);
+    BackupStore.Series target = new BackupStore.Series(series, ledger.getGenerations().getBranch());
+    int number = ++pointNumber;
+    RestorePoint.Builder timed = point.toBuilder().setTimeNanos(timeNanos);
+    timed.getShardBuilder().setElapsedNanos(services.getElapsedNanos());
+    awaitResult(
+        backups.runTask(
+            services.metadata().getShard(),
+            store ->
+                CompletableFuture.allOf(
+                    store.writePoint(target.number(), number, timed),
+                    needsIndexes ? store.publishSeries(target) : completedFuture(true),
+                    needsIndexes && point.getTopicsCount() > 0
+                        ? store.publishCluster()
+                        : completedFuture(true))),
+        _ -> {
+          publishedSeries = series;
+          lastPoint = point;
+          lastWriteNanos = startNanos;
+          base.onPointWritten(point);
+          retireUnusedSeries(point);
+          finishRound(startNanos);
+        });
+  }
+
+  private void finishRound(long startNanos) {
+    currentThroughNanos = startNanos;
+    nextRoundNanos = startNanos + MIN_ROUND_INTERVAL_NANOS;
+    running = false;
+  }
+
+  private void retireUnusedSeries(RestorePoint point) {
+    long oldestSeries =
+        Stream.of(
+                point.getBaseIndexesList().stream(),
+                point.getTopicsList().stream()
+                    .flatMap(topic -> topic.getBaseStreamsList().stream()),
+                PointLoader.listSnapshotExtents(point),
+                tails.listTails().stream()
+                    .flatMap(tail -> tail.getPartsList().stream().limit(1))
+                    .map(BackupTail.Part::getExtent))
+            .flatMap(Function.identity())
+            .mapToLong(BackupExtent::getSeries)
+            .reduce(series, Math::min);
+    for (long number : ledger.getLiveSeries().headMap(oldestSeries).keySet()) {
+      proposeChange(BackupChange.newBuilder().setRetireSeries(number), () -> {});
+    }
+  }
+
+  private void proposeChange(BackupChange.Builder change, Runnable onApplied) {
+    services
+        .proposer()
+        .propose(Change.newBuilder().setBackup(change), () -> services.loop().execute(onApplied));
+  }
+
+  /** A failure ends the round. It may have been that of the base, which is therefore dropped. */
+  private <T> void awaitResult(CompletableFuture<T> future, Consumer<T> onResult) {
+    ArchiveStore.deliverOutcome(
+        future,
+        services.loop(),
+        onResult,
+        failure -> {
+          LOG.warn(
+              "Shard {} has written no restore point: {}",
+              services.metadata().getShard(),
+              ArchiveStore.describeFailure(failure));
+          base = new PointBase(services.metadata());
+          running = false;
+        });
+  }
+}

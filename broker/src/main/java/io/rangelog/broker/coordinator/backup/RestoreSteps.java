@@ -1,0 +1,283 @@
+package io.rangelog.broker.coordinator.backup;
+
+import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
+import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.Responses;
+import io.rangelog.broker.metadata.ArchiveLedger;
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.proto.BackupChange;
+import io.rangelog.broker.metadata.proto.Change;
+import io.rangelog.broker.metadata.proto.RestoreSource;
+import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.RestoreProgress;
+import io.rangelog.protocol.proto.StatusCode;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the steps of {@code cluster restore --from} on one shard. Each may be repeated. */
+public final class RestoreSteps {
+  private final CoordinatorContext services;
+  private final ShardContext<?> context;
+  private final Backups backups;
+  private final ShardMetadata metadata;
+  private final Consumer<Boolean> lockListener;
+
+  // The point that was last requested.
+  private RestoreFromArchive loadedRequest = RestoreFromArchive.getDefaultInstance();
+  private @Nullable CompletableFuture<LoadedPoint> load;
+  private long lastUseNanos;
+
+  private @Nullable CompletableFuture<?> topicImport;
+
+  /**
+   * {@code lockListener} gets true before the first change is proposed, and false after the last.
+   */
+  public RestoreSteps(
+      CoordinatorContext services,
+      ShardContext<?> context,
+      Backups backups,
+      Consumer<Boolean> lockListener) {
+    this.services = services;
+    this.context = context;
+    this.backups = backups;
+    this.metadata = services.metadata();
+    this.lockListener = lockListener;
+  }
+
+  public void onRequest(RestoreFromArchive request, Consumer<ControlResponse> responder) {
+    if (request.getSourceClusterId() != ClusterIds.NONE) {
+      runStep(request.toBuilder().clearStep().build(), request.getStep(), responder);
+      return;
+    }
+    awaitResult(
+        backups.runTask(
+            metadata.getShard(),
+            store -> store.selectSource(request).listClusterIds().thenApply(this::selectClusterId)),
+        responder,
+        clusterId ->
+            onRequest(request.toBuilder().setSourceClusterId(clusterId).build(), responder));
+  }
+
+  private long selectClusterId(List<Long> clusterIds) {
+    List<Long> otherIds =
+        clusterIds.stream()
+            .filter(id -> id != ClusterIds.NONE && id != backups.getArchive().getClusterId())
+            .toList();
+    if (otherIds.size() != 1) {
+      throw new IllegalArgumentException(
+          otherIds.isEmpty()
+              ? "the archive has no backup of a cluster with another ID"
+              : "the archive has backups of the clusters %s; select one with --source-cluster"
+                  .formatted(otherIds.stream().map(ClusterIds::formatId).toList()));
+    }
+    return otherIds.getFirst();
+  }
+
+  private Optional<RestoreSource> findSource() {
+    ArchiveLedger ledger = metadata.getArchiveLedger();
+    return ledger
+        .findRunningRestore()
+        .or(() -> ledger.getGenerations().findSource(ledger.getGeneration()));
+  }
+
+  private void runStep(
+      RestoreFromArchive request,
+      RestoreFromArchive.Step step,
+      Consumer<ControlResponse> responder) {
+    RestoreSource source = findSource().orElse(null);
+    if (source == null) {
+      startRestore(request, step, responder);
+    } else if (!source.getRequest().equals(request)) {
+      refuseRequest(
+          "this cluster is restored from another source or with other options; start a new cluster",
+          responder);
+    } else if (metadata.getArchiveLedger().findRunningRestore().isEmpty()) {
+      responder.accept(
+          createResponse(createProgress(source).setTopicCount(metadata.getTopics().size())));
+    } else {
+      awaitResult(
+          loadPoint(request, loader -> loader.loadPoint(source.getPointKey())),
+          responder,
+          loaded -> continueRestore(source, loaded, step, responder));
+    }
+  }
+
+  private void startRestore(
+      RestoreFromArchive request,
+      RestoreFromArchive.Step step,
+      Consumer<ControlResponse> responder) {
+    if (!metadata.isUnused()) {
+      refuseRequest("this cluster has or had a topic; start a new cluster", responder);
+    } else if (request.getSourceClusterId() == backups.getArchive().getClusterId()) {
+      refuseRequest(
+          "this cluster has the ID of the source; start a new cluster without the setting cluster-id",
+          responder);
+    } else if (step != RestoreFromArchive.Step.CHECK && step != RestoreFromArchive.Step.LOCK) {
+      responder.accept(
+          Responses.createFailure(StatusCode.UNAVAILABLE, "the coordinator knows of no restore"));
+    } else {
+      long maxTimeNanos =
+          request.getMaxTimeNanos() == 0 ? Long.MAX_VALUE : request.getMaxTimeNanos();
+      if (step == RestoreFromArchive.Step.CHECK
+          && services.getElapsedNanos() - lastUseNanos
+              > services.config().seal().prepareTimeoutNanos()) {
+        // An earlier command has left it, and a running source has later points.
+        load = null;
+      }
+      awaitResult(
+          loadPoint(request, loader -> loader.loadLatestPoint(maxTimeNanos)),
+          responder,
+          loaded -> {
+            RestoreSource source =
+                RestoreSource.newBuilder()
+                    .setRequest(request)
+                    .setPointKey(loaded.key())
+                    .setPointTimeNanos(loaded.point().getTimeNanos())
+                    .build();
+            Optional<String> mismatch = findMismatch(request, loaded.point());
+            if (mismatch.isPresent()) {
+              refuseRequest(mismatch.get(), responder);
+            } else if (step == RestoreFromArchive.Step.CHECK) {
+              responder.accept(createResponse(createProgress(source)));
+            } else {
+              lockShard(source, () -> runStep(request, step, responder));
+            }
+          });
+    }
+  }
+
+  private void lockShard(RestoreSource source, Runnable onApplied) {
+    if (findSource().isPresent()) {
+      onApplied.run();
+      return;
+    }
+    lockListener.accept(true);
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder().setBackup(BackupChange.newBuilder().setStartRestore(source)),
+            () -> {
+              Optional<RestoreSource> running = metadata.getArchiveLedger().findRunningRestore();
+              if (!running.equals(Optional.of(source))) {
+                load = null;
+              }
+              lockListener.accept(running.isPresent());
+              onApplied.run();
+            });
+  }
+
+  private void continueRestore(
+      RestoreSource source,
+      LoadedPoint loaded,
+      RestoreFromArchive.Step step,
+      Consumer<ControlResponse> responder) {
+    RestoreProgress.Builder progress = createProgress(source);
+    if (metadata.getArchiveLedger().findRunningRestore().isEmpty()) {
+      runStep(source.getRequest(), step, responder);
+    } else if (step == RestoreFromArchive.Step.IMPORT_GROUPS) {
+      context.importGroups(
+          loaded.point().getGroups(), () -> responder.accept(createResponse(progress)));
+    } else if (step != RestoreFromArchive.Step.IMPORT_TOPICS) {
+      responder.accept(createResponse(progress));
+    } else if (topicImport != null && topicImport.isCompletedExceptionally()) {
+      responder.accept(
+          Responses.createFailure(
+              StatusCode.ACCEPTANCE_TIMEOUT,
+              "the restore is interrupted; repeat the command: "
+                  + ArchiveStore.describeFailure(topicImport.exceptionNow())));
+      topicImport = null;
+    } else {
+      if (topicImport == null) {
+        topicImport = new ShardImporter(services, backups, source, loaded).importTopics();
+        ArchiveStore.deliverOutcome(
+            topicImport,
+            services.loop(),
+            _ -> {
+              load = null;
+              lockListener.accept(false);
+            },
+            _ -> {});
+      }
+      responder.accept(createResponse(progress.setPending(true)));
+    }
+  }
+
+  private Optional<String> findMismatch(RestoreFromArchive request, RestorePoint point) {
+    if (point.getShardCount() != context.getShardCount()) {
+      return Optional.of(
+          "the source has %d shards, and this cluster has %d; start a new cluster with cluster.shardCount=%1$d"
+              .formatted(point.getShardCount(), context.getShardCount()));
+    }
+    List<RestorePoint.Namespace> present = backups.listNamespaces();
+    return point.getNamespacesList().stream()
+        .filter(expected -> !request.getIgnoreNamespaces() && isMissing(expected, present))
+        .findFirst()
+        .map(
+            expected ->
+                "%s had %s in the source, but not here, so resent records would be stored twice; install the source's tokens file, or pass --ignore-namespaces"
+                    .formatted(
+                        expected.getTokenName().isEmpty()
+                            ? "each client"
+                            : "token '" + expected.getTokenName() + "'",
+                        expected.getNamespace().isEmpty()
+                            ? "producer IDs without a namespace"
+                            : "the producer namespace " + expected.getNamespace()));
+  }
+
+  private static boolean isMissing(
+      RestorePoint.Namespace expected, List<RestorePoint.Namespace> present) {
+    List<RestorePoint.Namespace> sameName =
+        present.stream()
+            .filter(each -> each.getTokenName().equals(expected.getTokenName()))
+            .toList();
+    return (sameName.isEmpty() ? present : sameName)
+        .stream().noneMatch(each -> each.getNamespace().equals(expected.getNamespace()));
+  }
+
+  /** Repeated requests share one load, which may take longer than each of them. */
+  private CompletableFuture<LoadedPoint> loadPoint(
+      RestoreFromArchive request, Function<PointLoader, CompletableFuture<LoadedPoint>> task) {
+    if (load == null || load.isCompletedExceptionally() || !request.equals(loadedRequest)) {
+      loadedRequest = request;
+      load =
+          backups.runTask(
+              metadata.getShard(),
+              store -> task.apply(new PointLoader(store.selectSource(request))));
+    }
+    lastUseNanos = services.getElapsedNanos();
+    return load;
+  }
+
+  private <T> void awaitResult(
+      CompletableFuture<T> future, Consumer<ControlResponse> responder, Consumer<T> onResult) {
+    ArchiveStore.deliverOutcome(
+        future,
+        services.loop(),
+        onResult,
+        failure -> refuseRequest(ArchiveStore.describeFailure(failure), responder));
+  }
+
+  private static void refuseRequest(String reason, Consumer<ControlResponse> responder) {
+    responder.accept(
+        Responses.createFailure(StatusCode.INVALID_ARGUMENT, "cannot restore: " + reason));
+  }
+
+  private static RestoreProgress.Builder createProgress(RestoreSource source) {
+    return RestoreProgress.newBuilder()
+        .setSourceClusterId(source.getRequest().getSourceClusterId())
+        .setPointTimeNanos(source.getPointTimeNanos());
+  }
+
+  private static ControlResponse createResponse(RestoreProgress.Builder progress) {
+    return ControlResponse.newBuilder().setRestoreProgress(progress).build();
+  }
+}

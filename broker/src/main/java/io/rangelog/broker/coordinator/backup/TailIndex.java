@@ -1,0 +1,91 @@
+package io.rangelog.broker.coordinator.backup;
+
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.proto.BackupTail;
+import io.rangelog.protocol.MalformedDataException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Where a backup has the blocks of the streams that are not archived. */
+final class TailIndex {
+  private final Map<Long, BackupTail> tailsByStreamId = new LinkedHashMap<>();
+
+  static long getEndPosition(BackupTail tail) {
+    return tail.getPartsCount() == 0
+        ? tail.getAfterPosition()
+        : tail.getPartsList().getLast().getLastPosition();
+  }
+
+  /** Returns the uncompressed size of the blocks. */
+  static long computeSizeBytes(BackupTail tail) {
+    return tail.getPartsList().stream()
+        .mapToLong(part -> part.getExtent().getExtent().getUncompressedBytes())
+        .sum();
+  }
+
+  /** An accepted loss may replace blocks with a filler, so a tail of another epoch is outdated. */
+  static long getLossEpoch(ClosedStream stream) {
+    return stream.runs().stream().anyMatch(Run::lost) ? stream.lossEpoch() : 0;
+  }
+
+  BackupTail getTail(long streamId) {
+    return tailsByStreamId.getOrDefault(streamId, BackupTail.getDefaultInstance());
+  }
+
+  List<BackupTail> listTails() {
+    return List.copyOf(tailsByStreamId.values());
+  }
+
+  /** Returns an empty tail that starts where the stream's usable one ends. */
+  BackupTail createContinuation(long streamId, long lossEpoch) {
+    BackupTail empty =
+        BackupTail.newBuilder().setStreamId(streamId).setLossEpoch(lossEpoch).build();
+    BackupTail usable =
+        tailsByStreamId.merge(
+            streamId, empty, (present, _) -> present.getLossEpoch() == lossEpoch ? present : empty);
+    return empty.toBuilder().setAfterPosition(getEndPosition(usable)).build();
+  }
+
+  /** Takes a tail that starts at position 0, or at the end of the present one. */
+  void addTail(BackupTail tail) {
+    BackupTail present = getTail(tail.getStreamId());
+    if (tail.getAfterPosition() == 0) {
+      tailsByStreamId.put(tail.getStreamId(), tail);
+    } else if (tail.getAfterPosition() == getEndPosition(present)) {
+      tailsByStreamId.put(
+          tail.getStreamId(), present.toBuilder().mergeFrom(tail).setAfterPosition(0).build());
+    } else {
+      throw new MalformedDataException(
+          "the backup of stream %016x has a gap".formatted(tail.getStreamId()));
+    }
+  }
+
+  void removeTails(Predicate<BackupTail> isUnneeded) {
+    tailsByStreamId.values().removeIf(isUnneeded);
+  }
+
+  /** Returns, for each tail, what {@code base} lacks of it. */
+  List<BackupTail> listChanges(TailIndex base) {
+    return tailsByStreamId.values().stream()
+        .map(
+            tail -> {
+              BackupTail earlier = base.getTail(tail.getStreamId());
+              int count = earlier.getPartsCount();
+              boolean isContinuation =
+                  count > 0
+                      && count <= tail.getPartsCount()
+                      && earlier.getParts(count - 1).equals(tail.getParts(count - 1));
+              return isContinuation
+                  ? tail.toBuilder()
+                      .setAfterPosition(getEndPosition(earlier))
+                      .clearParts()
+                      .addAllParts(tail.getPartsList().subList(count, tail.getPartsCount()))
+                      .build()
+                  : tail;
+            })
+        .toList();
+  }
+}

@@ -1,0 +1,59 @@
+package io.rangelog.cli.admin;
+
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code cluster restore --from}. */
+final class RestoreOptions {
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "URI",
+      description = "Fill this new cluster from the backup in another cluster's archive.")
+  private String uri = "";
+
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      description = "Use the last restore point up to an ISO time, such as 2027-01-09T12:00:00Z.")
+  private @Nullable Instant maxTime;
+
+  @Option(
+      names = "--take-ownership",
+      description =
+          "The source cluster is gone for good, so this one deletes its objects when they expire.")
+  private boolean takesOwnership;
+
+  @Option(
+      names = "--source-cluster",
+      paramLabel = "ID",
+      description = "The cluster to restore, if the archive has backups of several.")
+  private @Nullable String sourceClusterId;
+
+  @Option(
+      names = "--ignore-namespaces",
+      description =
+          "Restore without the source's tokens file. Resent records are then stored twice.")
+  private boolean ignoresNamespaces;
+
+  RestoreFromArchive createRequest() {
+    RestoreFromArchive.Builder request =
+        RestoreFromArchive.newBuilder()
+            .setUri(uri)
+            .setTakeOwnership(takesOwnership)
+            .setIgnoreNamespaces(ignoresNamespaces);
+    if (sourceClusterId != null) {
+      request.setSourceClusterId(ClusterIds.parseId(sourceClusterId));
+    }
+    if (maxTime != null) {
+      request.setMaxTimeNanos(
+          Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, maxTime))));
+    }
+    return request.build();
+  }
+}
