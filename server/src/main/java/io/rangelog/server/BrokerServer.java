@@ -108,6 +108,11 @@ public final class BrokerServer {
                 .archive()
                 .map(archive -> createArchiveRuntime(archive, runtime, memory))
                 .orElse(null));
+    if (tokens != null) {
+      NamespaceFile namespaces = new NamespaceFile(config.dataDirectory());
+      namespaces.requireSameNamespaces(tokens);
+      namespaces.addNamespaces(tokens);
+    }
     LogStorage storage = openStorage(config.broker(), brokerRuntime);
     warmUp.join();
     Broker broker =
@@ -152,7 +157,10 @@ public final class BrokerServer {
         List.of(file),
         () -> {
           TokenTable tokens = TokensFile.readTokens(file);
+          NamespaceFile namespaces = new NamespaceFile(config.dataDirectory());
+          namespaces.requireSameNamespaces(tokens);
           broker.replaceTokens(tokens);
+          namespaces.addNamespaces(tokens);
           listeners.forEach(listener -> listener.replaceTokens(tokens));
           LoggerFactory.getLogger(BrokerServer.class)
               .info("Loaded {} tokens from {}", tokens.getTokenCount(), file);

@@ -30,7 +30,10 @@ record LossChecker(
         && records.stream()
             .filter(SentRecord::isAcknowledged)
             .flatMap(record -> ledger.getAppearances(record).stream())
-            .filter(stored -> !finalRead.hasReceived(stored) && finalRead.isReportedLost(stored))
+            .filter(
+                stored ->
+                    !finalRead.hasReceived(stored)
+                        && (finalRead.isReportedLost(stored) || wasDelivered(stored)))
             .allMatch(
                 stored ->
                     (mayBeDropped(stored)
@@ -44,6 +47,10 @@ record LossChecker(
         .anyMatch(
             incident ->
                 incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored));
+  }
+
+  private boolean wasDelivered(StoredRecord stored) {
+    return runningReads.stream().anyMatch(read -> read.hasReceived(stored));
   }
 
   /** Checks the topic's {@code records}, and returns how many of them were lost or dropped. */
@@ -158,8 +165,7 @@ record LossChecker(
     }
     boolean missing = false;
     for (StoredRecord stored : appearances) {
-      if (!surviving.contains(stored)
-          && runningReads.stream().anyMatch(read -> read.hasReceived(stored))) {
+      if (!surviving.contains(stored) && wasDelivered(stored)) {
         checkMissing(List.of(stored), stored.appendNanos(), "delivered");
         missing = true;
       }
