@@ -10,7 +10,7 @@ It is one measure per broker, because a measure per stream would restart at each
 | 50 Mbit/s outbound | 586 ms | `degraded` after 20 s, and it names the leader |
 | 30 Mbit/s inbound, with a queue of 50 or 400 ms | 53 and 63 ms | `ok` for all of 48 s |
 
-**Wrong guess, and what remains.** A slow inbound link was expected to delay the followers' acknowledgements as much as the records. The backlog instead stays in the client and its socket, where no broker sees it.
-A threshold of 40 ms would be within the delays of a healthy, busy cluster. A report from clients would let one client's slow link degrade the cluster's health, unless several clients had to agree.
+**Wrong guess.** A slow inbound link was expected to delay the followers' acknowledgements as much as the records. The backlog instead stays in the client and its socket, where no broker sees it.
+A threshold of 40 ms would be within the delays of a healthy, busy cluster. A report from clients would let one client's slow link degrade the cluster's health, unless several clients had to agree. The broker now [checks its own link](../saturated-leaders.md).
 
 **Test.** `CommitDelayHealthTest`, with a distant leader and with slow disks. With a slow outbound link, the simulated leader was failed over instead.

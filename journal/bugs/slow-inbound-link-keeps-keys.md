@@ -26,3 +26,5 @@ While checks of a loaded broker run below 16 Mbit/s, each of its checkers sends 
 
 **What remains,** by reading. A slow link with so few connections that no check times out still counts as overload. With more than three brokers, an impaired broker also stops following.
 Its idle link then passes the checks if it carries 4 Mbit/s, so keys return to it until the next verdict.
+
+**Later.** [A broker's check of its own link](../saturated-leaders.md) replaced this fix, and the first two tests now expect a leader weight of 0.

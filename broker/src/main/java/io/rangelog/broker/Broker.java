@@ -365,24 +365,33 @@ public final class Broker {
       delivery.setPeerSaturation(
           peers.size(),
           peers.stream().filter(peer -> peer.load().checks().getDeliverySaturated()).count());
-      leaderWeight.setClusterLoads(
-          brokers.stream().filter(BrokerInfo::alive).map(BrokerInfo::load).toList());
+      leaderWeight.setPeerLoads(peers.stream().map(BrokerInfo::load).toList());
       runtime.dataLoop().execute(() -> Objects.requireNonNull(dataNode).onBrokers(brokers));
     }
 
     @Override
-    public BrokerLoad getLoad() {
+    public boolean hasBacklog() {
+      DataNode node = dataNode;
+      return node != null && node.hasBacklog();
+    }
+
+    @Override
+    public BrokerLoad getLoad(int failedBandwidthCheckCount) {
       DataNode node = dataNode;
       return node == null
           ? BrokerLoad.NONE
           : leaderWeight.addLeaderWeight(
-              node.getLoad().withDelays(delays).withChecks(createChecks(node)));
+              node.getLoad()
+                  .withDelays(delays)
+                  .withChecks(createChecks(node, failedBandwidthCheckCount)),
+              node.hasBacklog());
     }
 
-    private BrokerChecks createChecks(DataNode node) {
+    private BrokerChecks createChecks(DataNode node, int failedBandwidthCheckCount) {
       BrokerChecks.Builder checks = BrokerChecks.newBuilder();
       node.findArchiveCheck().ifPresent(checks::setArchive);
       return checks
+          .setFailedBandwidthCheckCount(failedBandwidthCheckCount)
           .setDeliverySaturated(delivery.isSaturated())
           .setTokensHash(accessControl == null ? 0 : accessControl.getTokensHash())
           .setImpairment(

@@ -128,6 +128,11 @@ final class DataNode {
     return loadSampler.getLoad();
   }
 
+  /** Any thread may call this. */
+  boolean hasBacklog() {
+    return loadSampler.hasBacklog();
+  }
+
   DataStatistics getStatistics() {
     LeaderTotals totals = leaderServices.totals();
     return new DataStatistics(
@@ -290,6 +295,6 @@ final class DataNode {
     produceService.onTick();
     producerStates.onTick();
     transferClient.onTick();
-    loadSampler.onTick();
+    loadSampler.onTick(produceService.hasQueuedRecords());
   }
 }

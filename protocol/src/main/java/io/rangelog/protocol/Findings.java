@@ -118,6 +118,7 @@ public final class Findings {
           BROKER_IMPAIRED,
           RACK_DOWN,
           COMMITS_SLOW,
+          LINK_SATURATED,
           DELIVERY_SATURATED,
           PRODUCER_IDS_EXHAUSTED ->
           false;

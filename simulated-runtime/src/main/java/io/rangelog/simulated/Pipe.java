@@ -21,7 +21,8 @@ final class Pipe {
   private final Runnable resetAction;
   private final ArrayDeque<Transit> transits = new ArrayDeque<>();
   private final Runnable arrivalTask = this::deliverArrivals;
-  private final @Nullable Uplink uplink;
+  private @Nullable Uplink uplink;
+  private int bandwidthVersion;
   private final ArrayDeque<Departure> departures = new ArrayDeque<>(0);
   private long writtenBytes;
   private long transmittedBytes;
@@ -39,13 +40,22 @@ final class Pipe {
     this.network = network;
     this.scheduler = network.getScheduler();
     this.source = source;
-    this.uplink = source.getUplink() != null ? source.getUplink() : destination.getDownlink();
+
     this.destination = destination;
     this.receiver = receiver;
     this.resetAction = resetAction;
+    selectUplink();
+  }
+
+  private void selectUplink() {
+    uplink = source.getUplink() != null ? source.getUplink() : destination.getDownlink();
+    bandwidthVersion = network.getBandwidthVersion();
   }
 
   void write(Packet packet) {
+    if (bandwidthVersion != network.getBandwidthVersion() && departures.isEmpty()) {
+      selectUplink();
+    }
     if (uplink == null) {
       startTransit(packet);
     } else {

@@ -40,6 +40,7 @@ public final class SimulatedNetwork {
   private final List<FrameObserver> observers = new ArrayList<>();
   private @Nullable FrameInterceptor interceptor;
   private long nextConnectionId = 1;
+  private int bandwidthVersion;
 
   public SimulatedNetwork(Scheduler scheduler) {
     this(scheduler, NetworkConfig.createDefault());
@@ -67,6 +68,15 @@ public final class SimulatedNetwork {
   /** Like {@link #setBandwidth}, for what {@code host} receives from hosts without a limit. */
   public void setIncomingBandwidth(String host, long bytesPerSecond) {
     getHost(host).setDownlink(new Uplink(scheduler, bytesPerSecond));
+  }
+
+  /** Makes each open connection use the present limits, once it has transmitted its backlog. */
+  public void applyBandwidthsToOpenConnections() {
+    bandwidthVersion++;
+  }
+
+  int getBandwidthVersion() {
+    return bandwidthVersion;
   }
 
   /** Delays each later packet from or to {@code host} by a further {@code latencyNanos}. */

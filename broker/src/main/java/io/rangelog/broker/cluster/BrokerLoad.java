@@ -33,6 +33,9 @@ public record BrokerLoad(
   /** The default write delay below which no disk counts as slow. */
   public static final long MIN_SLOW_WRITE_DELAY_NANOS = 40_000_000;
 
+  /** A link counts as saturated from this many failed bandwidth checks. */
+  public static final int SATURATED_LINK_CHECK_COUNT = 3;
+
   private static final int OUTLIER_FACTOR = 4;
 
   /** Creates the load of a broker with sufficient disk space and file descriptors. */
@@ -70,6 +73,22 @@ public record BrokerLoad(
             .toArray();
     long medianDelay = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
     return Math.max(minDelayNanos, OUTLIER_FACTOR * medianDelay);
+  }
+
+  public boolean isLinkSaturated() {
+    return checks.getFailedBandwidthCheckCount() >= SATURATED_LINK_CHECK_COUNT;
+  }
+
+  /** Returns whether the broker has given up its keys, and its link is saturated all the same. */
+  public boolean hasSlowLink() {
+    return isLinkSaturated() && utilization.leaderWeightPercent() == 0;
+  }
+
+  /**
+   * Returns whether there is any evidence, however brief, that the CPU or the link is saturated.
+   */
+  public boolean mayBeSaturated() {
+    return utilization.isSaturated() || checks.getFailedBandwidthCheckCount() > 0;
   }
 
   public BrokerLoad withDraining() {

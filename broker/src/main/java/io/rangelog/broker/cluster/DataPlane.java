@@ -15,7 +15,11 @@ public interface DataPlane {
   /** Called only after {@link #start}. */
   void onCommands(StreamCommands commands);
 
-  BrokerLoad getLoad();
+  /** Returns the load, whose leader weight allows for {@code failedBandwidthCheckCount}. */
+  BrokerLoad getLoad(int failedBandwidthCheckCount);
+
+  /** Returns whether records have lately waited for their admission or commit. */
+  boolean hasBacklog();
 
   /** Receives the registered brokers periodically. Called only after {@link #start}. */
   void onBrokers(List<BrokerInfo> brokers);

@@ -9,6 +9,8 @@ import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +41,8 @@ public final class LeaderWeightController {
   private static final double SEVERE_DELAY_RATIO = 8;
   private static final double MIN_SEVERE_SECONDS = 2.5;
 
-  /** A broker that leads more of the mean load may only be working off another's backlog. */
-  private static final double MAX_BALANCED_SHARE = 1.3;
+  /** The brokers that took over this one's keys have this long to work off their backlog. */
+  private static final long REVIEW_DELAY_NANOS = SECONDS.toNanos(8);
 
   private static final double SAMPLE_SECONDS = 0.5;
 
@@ -51,8 +53,13 @@ public final class LeaderWeightController {
   /** A broker without streams gives no evidence of its speed, so it waits this much longer. */
   private static final int EXCLUSION_DELAY_FACTOR = 6;
 
+  /** The state before this broker gave up its keys, and when to compare the outcome with it. */
+  private record Review(long dueNanos, int weightPercent, long saturatedPeerCount) {}
+
   private final EventLoop loop;
   private final Backoff increaseBackoff;
+  private final SaturationRule saturationRule = new SaturationRule();
+  private List<BrokerLoad> peerLoads = List.of();
   private List<BrokerLoad> busyLoads = List.of();
   private int weightPercent = 100;
 
@@ -62,21 +69,31 @@ public final class LeaderWeightController {
   private double severeSeconds;
 
   private long increaseNanos;
+  private long nextSheddingNanos = Long.MIN_VALUE;
   private long increaseDelayNanos;
+  private @Nullable Review review;
 
   public LeaderWeightController(EventLoop loop) {
     this.loop = loop;
     this.increaseBackoff = new Backoff(loop, 2 * STEP_INTERVAL_NANOS, MINUTES.toNanos(5));
   }
 
-  /** Takes the gossiped loads of the live brokers, this one included. */
-  public void setClusterLoads(List<BrokerLoad> loads) {
-    busyLoads = loads.stream().filter(load -> load.replicatedBytesPerSecond() > 0).toList();
+  /** Takes the gossiped loads of the other live brokers. */
+  public void setPeerLoads(List<BrokerLoad> loads) {
+    peerLoads = loads;
   }
 
-  /** Takes this broker's latest load, twice a second, and returns it with the weight. */
-  public BrokerLoad addLeaderWeight(BrokerLoad load) {
+  /**
+   * Takes this broker's latest load, twice a second, and returns it with the weight. {@code
+   * hasBacklog} is whether records wait for their admission or commit.
+   */
+  public BrokerLoad addLeaderWeight(BrokerLoad load, boolean hasBacklog) {
+    busyLoads =
+        Stream.concat(Stream.of(load), peerLoads.stream())
+            .filter(each -> each.replicatedBytesPerSecond() > 0)
+            .toList();
     int percent = load.utilization().percent();
+
     int targetPercent = computeTargetPercent();
     boolean arePeersSaturated = targetPercent >= BrokerUtilization.SATURATED_PERCENT;
     double delayRatio =
@@ -88,11 +105,27 @@ public final class LeaderWeightController {
         Math.max(0, excessSeconds + (delayRatio - TOLERATED_DELAY_RATIO) * SAMPLE_SECONDS);
     // Saturated peers need even a slow broker's help.
     boolean isNeeded = increaseDelayNanos > 0 && arePeersSaturated;
-    if (excessSeconds >= REQUIRED_EXCESS_SECONDS) {
+    if (saturationRule.shouldShed(load, hasBacklog, peerLoads)
+        && weightPercent > 0
+        && loop.getMonotonicNanos() >= nextSheddingNanos) {
+      review =
+          new Review(
+              loop.getMonotonicNanos() + REVIEW_DELAY_NANOS, weightPercent, countSaturatedPeers());
+      excessSeconds = 0;
+      lowerWeight(0, percent, targetPercent);
+    } else if (review != null && loop.getMonotonicNanos() >= review.dueNanos()) {
+      if (hasSaturationMoved(review)) {
+        setWeight(review.weightPercent(), percent, targetPercent);
+        nextSheddingNanos = increaseNanos;
+        increaseDelayNanos = 0;
+      }
+      review = null;
+    } else if (excessSeconds >= REQUIRED_EXCESS_SECONDS) {
       excessSeconds = 0;
       decreaseWeight(load, percent, targetPercent);
     } else if (weightPercent < 100
         && excessSeconds == 0
+        && !load.isLinkSaturated()
         && (loop.getMonotonicNanos() >= increaseNanos || isNeeded)) {
       increaseWeight(load, percent, targetPercent);
     }
@@ -136,18 +169,32 @@ public final class LeaderWeightController {
     int supportedPercent = computeSupportedPercent(load, percent, targetPercent);
     int newPercent =
         severeSeconds >= MIN_SEVERE_SECONDS
-                && computeShare(load, BrokerLoad::ledRecordsPerSecond) <= MAX_BALANCED_SHARE
+                && computeShare(load, BrokerLoad::ledRecordsPerSecond)
+                    <= SaturationRule.MAX_BALANCED_SHARE
             ? 0
             : Math.max(supportedPercent, Math.max(STEP_PERCENT, weightPercent / 2));
     if (newPercent < weightPercent - MIN_CHANGE_PERCENT) {
-      setWeight(newPercent, percent, targetPercent);
-      if (increaseDelayNanos == 0) {
-        increaseDelayNanos = increaseBackoff.computeNextDelayNanos();
-      }
-      increaseNanos =
-          loop.getMonotonicNanos()
-              + increaseDelayNanos * (newPercent == 0 ? EXCLUSION_DELAY_FACTOR : 1);
+      lowerWeight(newPercent, percent, targetPercent);
     }
+  }
+
+  /** If so, the load was too much for any broker, and this one is needed. */
+  private boolean hasSaturationMoved(Review before) {
+    return countSaturatedPeers() > before.saturatedPeerCount();
+  }
+
+  private long countSaturatedPeers() {
+    return peerLoads.stream().filter(BrokerLoad::mayBeSaturated).count();
+  }
+
+  private void lowerWeight(int newPercent, int percent, int targetPercent) {
+    setWeight(newPercent, percent, targetPercent);
+    if (increaseDelayNanos == 0) {
+      increaseDelayNanos = increaseBackoff.computeNextDelayNanos();
+    }
+    increaseNanos =
+        loop.getMonotonicNanos()
+            + increaseDelayNanos * (newPercent == 0 ? EXCLUSION_DELAY_FACTOR : 1);
   }
 
   private double computeShare(BrokerLoad load, ToLongFunction<BrokerLoad> getRate) {

@@ -154,7 +154,12 @@ final class TestBroker implements DataPlane {
   public void onBrokers(List<BrokerInfo> brokers) {}
 
   @Override
-  public BrokerLoad getLoad() {
+  public boolean hasBacklog() {
+    return false;
+  }
+
+  @Override
+  public BrokerLoad getLoad(int failedBandwidthCheckCount) {
     return load;
   }
 

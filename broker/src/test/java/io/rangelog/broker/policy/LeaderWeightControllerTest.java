@@ -20,6 +20,7 @@ class LeaderWeightControllerTest {
       new LeaderWeightController(scheduler.createProcess("broker").createLoop("control"));
   private final List<Integer> weightPercents = new ArrayList<>(List.of(100));
   private int peerPercent = PEER_PERCENT;
+  private boolean hasBacklog;
 
   @Test
   void slowMachineSettlesAtOneWeight() {
@@ -114,12 +115,46 @@ class LeaderWeightControllerTest {
     assertThat(weightPercents).containsExactly(100);
   }
 
+  @Test
+  void saturatedBrokerWhoseRecordsWaitGivesUpEverythingWithinTwoSeconds() {
+    hasBacklog = true;
+    runSeconds(1, _ -> createLoad(1, 1, 100));
+    assertThat(weightPercents).containsExactly(100);
+
+    runSeconds(1, _ -> createLoad(1, 1, 100));
+    assertThat(weightPercents).containsExactly(100, 0);
+  }
+
+  @Test
+  void backlogOnAllBrokersChangesNothing() {
+    hasBacklog = true;
+    peerPercent = 90;
+    runSeconds(600, _ -> createLoad(1, 1, 100));
+
+    assertThat(weightPercents).containsExactly(100);
+  }
+
+  @Test
+  void loadThatAlsoSaturatesItsNextLeaderRestoresTheWeight() {
+    hasBacklog = true;
+    runSeconds(9, _ -> createLoadAtSpeed(4, 1));
+    assertThat(weightPercents).doesNotContain(0);
+    int previousPercent = weightPercents.getLast();
+    runSeconds(1, _ -> createLoadAtSpeed(4, 1));
+
+    peerPercent = 90;
+    runSeconds(9, _ -> createLoad(0, 1, 20));
+
+    assertThat(weightPercents).contains(0).endsWith(previousPercent);
+  }
+
   private void runSeconds(int seconds, DoubleFunction<BrokerLoad> createLoadForWeight) {
     for (int step = 0; step < 2 * seconds; step++) {
       scheduler.runFor(500_000_000);
-      controller.setClusterLoads(Collections.nCopies(9, createLoad(1, 1, peerPercent)));
+      controller.setPeerLoads(Collections.nCopies(9, createLoad(1, 1, peerPercent)));
       BrokerLoad load = createLoadForWeight.apply(weightPercents.getLast() / 100.0);
-      int weightPercent = controller.addLeaderWeight(load).utilization().leaderWeightPercent();
+      int weightPercent =
+          controller.addLeaderWeight(load, hasBacklog).utilization().leaderWeightPercent();
       if (weightPercent != weightPercents.getLast()) {
         weightPercents.add(weightPercent);
       }

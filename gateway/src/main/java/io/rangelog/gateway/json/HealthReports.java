@@ -66,6 +66,7 @@ public final class HealthReports {
       case BROKER_IMPAIRED -> "broker";
       case RACK_DOWN -> "rack";
       case COMMITS_SLOW -> "commits";
+      case LINK_SATURATED -> "link";
       case DELIVERY_SATURATED -> "delivery";
       case DESCRIPTORS_LOW -> "descriptors";
       case PRODUCER_IDS_EXHAUSTED -> "producers";

@@ -277,7 +277,11 @@ public final class BrokerMetrics {
     addFindings(health, "under_replicated", Finding.Kind.HISTORY_UNDER_REPLICATED);
     addFindings(health, "under_replicated", Finding.Kind.METADATA_UNDER_REPLICATED);
     for (Finding.Kind kind :
-        List.of(Finding.Kind.RACK_DOWN, Finding.Kind.COMMITS_SLOW, Finding.Kind.ARCHIVE_FAILING)) {
+        List.of(
+            Finding.Kind.RACK_DOWN,
+            Finding.Kind.COMMITS_SLOW,
+            Finding.Kind.LINK_SATURATED,
+            Finding.Kind.ARCHIVE_FAILING)) {
       addGauge(
           "degraded",
           "1 while a shard that this broker coordinates reports the subject as degraded.",

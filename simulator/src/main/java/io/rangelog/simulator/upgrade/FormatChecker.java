@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.DiscoveryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.ReplicaStatus;
@@ -52,6 +53,8 @@ final class FormatChecker implements FrameObserver {
           "rangelog.cluster.DiscoveryResponse.Founder."
               + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.BrokerChecks." + BrokerChecks.DELIVERY_SATURATED_FIELD_NUMBER,
+          "rangelog.cluster.BrokerChecks." + BrokerChecks.FAILED_BANDWIDTH_CHECK_COUNT_FIELD_NUMBER,
+          "rangelog.cluster.PeerFrame." + PeerFrame.REQUESTED_PADDING_BYTES_FIELD_NUMBER,
           "rangelog.Redirect." + Redirect.SATURATED_FIELD_NUMBER,
           "rangelog.DiskWait." + DiskWait.DISKS_FIELD_NUMBER,
           "rangelog.DiskWait." + DiskWait.MINORITY_FIELD_NUMBER,

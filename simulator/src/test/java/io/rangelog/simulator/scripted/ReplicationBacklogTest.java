@@ -2,7 +2,12 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.broker.cluster.proto.PeerFrame;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
+import io.rangelog.simulated.Frame;
+import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.ProtocolStep;
 import java.time.Duration;
@@ -58,18 +63,33 @@ class ReplicationBacklogTest {
     assertThat(run.getStepCount(ProtocolStep.FENCE_COMMAND)).as("fence commands").isZero();
   }
 
-  /** A stall drops the waiting acknowledgements, so their records would be resent as duplicates. */
+  /** A leader reports a stall at once, as the lack of a quorum. */
   @Test
   void burstAboveHalfOfTheMemoryLimitCausesNoStall() {
     ScriptedRun run = startCluster(2 << 20);
 
+    List<LeaderStatus> statuses = new ArrayList<>();
+    run.getNetwork()
+        .addObserver(
+            new FrameObserver() {
+              @Override
+              public void onSend(Frame frame) {
+                if (frame.type() == FrameType.PEER_CONTROL) {
+                  statuses.addAll(
+                      Messages.parse(PeerFrame.parser(), frame.payload())
+                          .getLeaderMessage()
+                          .getReports()
+                          .getLeaderStatusesList());
+                }
+              }
+            });
+
     List<TestProducer> producers = sendBursts(run, 8);
     producers.forEach(TestProducer::waitForSends);
 
-    assertThat(producers)
-        .flatMap(TestProducer::getRecords)
-        .map(record -> record.getSends().getLast().outcome())
-        .containsOnly(SentRecord.Outcome.APPENDED);
+    assertThat(statuses).isNotEmpty().allMatch(LeaderStatus::getHasQuorum);
+    assertThat(run.getStepCount(ProtocolStep.FENCE_COMMAND)).as("fence commands").isZero();
+    assertThat(run.finish()).hasSize(producers.size() * RECORD_COUNT_PER_PRODUCER);
   }
 
   /** Lets the backlog grow for 1 s, and returns the duration of a change of leader. */

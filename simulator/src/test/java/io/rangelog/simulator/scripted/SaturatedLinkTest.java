@@ -73,12 +73,14 @@ class SaturatedLinkTest {
 
     startSaturatingProducers(run);
 
-    assertThat(collectImpairedBrokerIds(run)).containsExactly(0);
+    run.runFor(Duration.ofSeconds(DURATION_SECONDS));
+
+    assertThat(getLeaderWeightPercent(run, 0)).isZero();
     assertThat(run.getReplicaIds(Keys.UPPER).getFirst()).isNotEqualTo(0);
   }
 
   @Test
-  void checksThatPassSlowlyOnALoadedLinkEndNoImpairment() {
+  void checksThatPassAgainReturnNoKeysAtOnce() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start();
     // The limit applies only to new connections, which a former follower opens as the leader.
     List<Integer> replicaIds = run.getReplicaIds(Keys.UPPER).reversed();
@@ -89,16 +91,14 @@ class SaturatedLinkTest {
     TestProducer producer = run.startProducer("producer");
     producer.setValueBytes(VALUE_BYTES);
     producer.startTraffic(List.of(Keys.UPPER), Duration.ofMillis(60));
-    run.pollUntil("a broker is impaired", () -> !listImpairedBrokerIds(run).isEmpty());
+    run.pollUntil("the leader weight 0", () -> getLeaderWeightPercent(run, followerId) == 0);
 
-    // A check now ends before its timeout, but takes too long for a fast transfer.
+    // The link now carries the load, but has little to spare.
     run.getNetwork().setIncomingBandwidth(host, LINK_BYTES_PER_SECOND);
+    run.getNetwork().applyBandwidthsToOpenConnections();
     run.runFor(Duration.ofSeconds(15));
-    assertThat(listImpairedBrokerIds(run)).containsExactly(followerId);
 
-    run.getNetwork().setIncomingBandwidth(host, 50 * LINK_BYTES_PER_SECOND);
-    run.runFor(Duration.ofSeconds(10));
-    assertThat(listImpairedBrokerIds(run)).isEmpty();
+    assertThat(getLeaderWeightPercent(run, followerId)).isZero();
   }
 
   @Test
@@ -125,6 +125,12 @@ class SaturatedLinkTest {
     }
 
     assertThat(collectImpairedBrokerIds(run)).containsExactly(0, 1, 2);
+  }
+
+  private static int getLeaderWeightPercent(ScriptedRun run, int brokerId) {
+    return run.await(run.getAdmin().getClusterStatusAsync())
+        .getBrokers(brokerId)
+        .getLeaderWeightPercent();
   }
 
   private static void startSaturatingProducers(ScriptedRun run) {

@@ -12,7 +12,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A broker whose CPU is saturated is slow, and not dead. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -40,9 +39,6 @@ class SlowCpuTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/topic-stays-on-saturated-leader.md",
-      withExceptions = AssertionError.class)
   void topicWithoutAutoscalingLeavesTheLeaderThatItSaturates() {
     ScriptedRun run = new RunBuilder(1).start();
     int slowId = run.handOff(Keys.UPPER, run.selectReplicas(1)).getInitialBrokerIds().getFirst();

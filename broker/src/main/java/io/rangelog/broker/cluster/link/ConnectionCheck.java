@@ -23,7 +23,7 @@ public final class ConnectionCheck implements ConnectionHandler {
   private static final long MIN_TRANSFER_TIMEOUT_NANOS = 2_000_000_000L;
 
   /** Connections that share a saturated link get unequal rates, but rarely by this factor. */
-  public static final int FAST_TRANSFER_FACTOR = 4;
+  private static final int FAST_TRANSFER_FACTOR = 4;
 
   /** The rate that a large check requires. */
   public static final long REQUIRED_BYTES_PER_SECOND =
@@ -46,11 +46,10 @@ public final class ConnectionCheck implements ConnectionHandler {
   private final Connection connection;
   private final boolean isLarge;
   private final long startNanos;
+  private final long startMonotonicNanos;
   private long minHandshakeNanos;
   private long deadlineNanos;
   private long durationNanos;
-  private long transferStartMonotonicNanos;
-  private long transferBytesPerSecond;
   private boolean hasSmallFrameArrived;
   private boolean isFastTransfer;
   private State state = State.CONNECTING;
@@ -64,6 +63,7 @@ public final class ConnectionCheck implements ConnectionHandler {
     this.local = local;
     this.isLarge = isLarge;
     this.startNanos = local.getUptimeNanos();
+    this.startMonotonicNanos = local.getLoop().getMonotonicNanos();
     this.deadlineNanos = startNanos + HANDSHAKE_TIMEOUT_NANOS;
     this.connection = connector.apply(this);
     sendFrame(PeerFrame.newBuilder().setSender(local.getSender()));
@@ -93,24 +93,16 @@ public final class ConnectionCheck implements ConnectionHandler {
     return isFastTransfer;
   }
 
-  /**
-   * Returns the rate of a large check that has passed, otherwise 0. It is a lower bound of the
-   * bandwidth of this broker's outbound link and of the peer's inbound link.
-   */
-  public long getTransferBytesPerSecond() {
-    return transferBytesPerSecond;
-  }
-
   @Override
   public void onFrame(FrameType type, byte[] payload) {
     if (state == State.CONNECTING) {
       state = State.SENDING;
-      minHandshakeNanos = Math.min(minHandshakeNanos, local.getUptimeNanos() - startNanos);
+      minHandshakeNanos =
+          Math.min(minHandshakeNanos, local.getLoop().getMonotonicNanos() - startMonotonicNanos);
       deadlineNanos =
           local.getUptimeNanos()
               + MIN_TRANSFER_TIMEOUT_NANOS
               + HANDSHAKES_PER_TRANSFER * minHandshakeNanos;
-      transferStartMonotonicNanos = local.getLoop().getMonotonicNanos();
       sendPadding(SMALL_PADDING_BYTES);
       if (isLarge) {
         sendPadding(LARGE_PADDING_BYTES);
@@ -123,10 +115,6 @@ public final class ConnectionCheck implements ConnectionHandler {
           isLarge
               && MIN_TRANSFER_TIMEOUT_NANOS - remainingNanos
                   <= MIN_TRANSFER_TIMEOUT_NANOS / FAST_TRANSFER_FACTOR;
-      // The uptime advances in ticks, which are longer than a transfer on a fast link.
-      long transferNanos = local.getLoop().getMonotonicNanos() - transferStartMonotonicNanos;
-      transferBytesPerSecond =
-          isLarge ? LARGE_PADDING_BYTES * 1_000_000_000L / Math.max(transferNanos, 1) : 0;
       finishCheck(State.PASSED);
     }
   }

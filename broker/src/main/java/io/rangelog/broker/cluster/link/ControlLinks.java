@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Sends and receives {@link PeerFrame}s. Links are dialled on first use and closed when idle. */
@@ -68,12 +69,16 @@ public final class ControlLinks {
 
   /** Starts a check of {@code address} on a connection of its own, which affects no link. */
   public ConnectionCheck startCheck(String address, boolean isLarge, long minHandshakeNanos) {
-    return new ConnectionCheck(
-        local,
-        handler ->
-            network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler),
-        isLarge,
-        minHandshakeNanos);
+    return new ConnectionCheck(local, createConnector(address), isLarge, minHandshakeNanos);
+  }
+
+  public BandwidthCheck startBandwidthCheck(String address, long sentBytes, long requestedBytes) {
+    return new BandwidthCheck(local, createConnector(address), sentBytes, requestedBytes);
+  }
+
+  private Function<ConnectionHandler, Connection> createConnector(String address) {
+    return handler ->
+        network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler);
   }
 
   /**
@@ -173,7 +178,10 @@ public final class ControlLinks {
       hasReceivedFrame = true;
       lastFrameNanos = local.getUptimeNanos();
       acknowledgementDue = true;
-      if (first || frame.getBodyCase() == PeerFrame.BodyCase.BODY_NOT_SET) {
+      if (first && frame.getRequestedPaddingBytes() > 0) {
+        acknowledgementDue = false;
+        channel.send(BandwidthCheck.createPaddedFrame(frame.getRequestedPaddingBytes()));
+      } else if (first || frame.getBodyCase() == PeerFrame.BodyCase.BODY_NOT_SET) {
         acknowledgeFrames();
       }
       if (local.isForeign(sender)) {

@@ -28,6 +28,7 @@ public final class PeerTrafficMeter {
   private final LongAdder transferBytes = new LongAdder();
   private final LongAdder clientBytes = new LongAdder();
   private final LongAdder receivedDataBytes = new LongAdder();
+  private final LongAdder partialFrameNanos = new LongAdder();
 
   /** Returns a view of {@code network} whose connections count toward this meter. */
   public Network wrapNetwork(Network network) {
@@ -36,7 +37,7 @@ public final class PeerTrafficMeter {
       public Connection connect(
           EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
         return wrapConnection(
-            hello, network.connect(loop, address, hello, wrapHandler(hello, handler)));
+            hello, network.connect(loop, address, hello, wrapHandler(loop, hello, handler)));
       }
 
       @Override
@@ -73,13 +74,20 @@ public final class PeerTrafficMeter {
     return receivedDataBytes.sum();
   }
 
+  /** Returns the sum of the times for which data connections have awaited the rest of a frame. */
+  public long getPartialFrameNanos() {
+    return partialFrameNanos.sum();
+  }
+
   private Network.Admission wrapAdmission(Hello hello, Network.Admission admission) {
     return admission instanceof Network.Accept accept
         ? new Network.Accept(
             accept.loop(),
             connection ->
                 wrapHandler(
-                    hello, accept.handlerFactory().apply(wrapConnection(hello, connection))),
+                    accept.loop(),
+                    hello,
+                    accept.handlerFactory().apply(wrapConnection(hello, connection))),
             accept.tokenName())
         : admission;
   }
@@ -93,14 +101,23 @@ public final class PeerTrafficMeter {
     };
   }
 
-  private ConnectionHandler wrapHandler(Hello hello, ConnectionHandler handler) {
+  private ConnectionHandler wrapHandler(EventLoop loop, Hello hello, ConnectionHandler handler) {
     return hello.getKind() == ConnectionKind.PEER_CONTROL
         ? handler
-        : new MeteredHandler(handler, receivedDataBytes);
+        : new MeteredHandler(loop, handler);
   }
 
-  private record MeteredHandler(ConnectionHandler handler, LongAdder receivedBytes)
-      implements ConnectionHandler {
+  private final class MeteredHandler implements ConnectionHandler {
+    private final EventLoop loop;
+    private final ConnectionHandler handler;
+    private boolean hasPartialFrame;
+    private long lastInputNanos;
+
+    MeteredHandler(EventLoop loop, ConnectionHandler handler) {
+      this.loop = loop;
+      this.handler = handler;
+    }
+
     @Override
     public void onOpen() {
       handler.onOpen();
@@ -108,13 +125,26 @@ public final class PeerTrafficMeter {
 
     @Override
     public void onFrame(FrameType type, byte[] payload) {
-      receivedBytes.add(FRAME_HEADER_BYTES + (long) payload.length);
+      receivedDataBytes.add(FRAME_HEADER_BYTES + (long) payload.length);
+      if (hasPartialFrame) {
+        recordInput(/* isPartial= */ false);
+      }
       handler.onFrame(type, payload);
     }
 
     @Override
     public void onPartialFrame() {
+      recordInput(/* isPartial= */ true);
       handler.onPartialFrame();
+    }
+
+    private void recordInput(boolean isPartial) {
+      long nowNanos = loop.getMonotonicNanos();
+      if (hasPartialFrame) {
+        partialFrameNanos.add(nowNanos - lastInputNanos);
+      }
+      hasPartialFrame = isPartial;
+      lastInputNanos = nowNanos;
     }
 
     @Override

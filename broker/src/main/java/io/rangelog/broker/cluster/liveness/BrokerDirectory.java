@@ -226,6 +226,7 @@ public final class BrokerDirectory {
     return entry != null
         && entry.alive
         && !entry.load.draining()
+        && !entry.load.hasSlowLink()
         && entry.registration.getMode() == BrokerMode.ACTIVE
         && !hasSlowDisk(brokerId)
         && local.getUptimeNanos() - entry.changedNanos >= durationNanos;

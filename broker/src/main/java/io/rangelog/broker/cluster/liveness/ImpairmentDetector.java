@@ -39,6 +39,7 @@ public final class ImpairmentDetector {
   private final LocalBroker local;
   private final ControlLinks links;
   private final DataRates dataRates;
+  private final LinkMonitor linkMonitor;
 
   /** By the incarnation of the checked process. */
   private final Map<Long, PeerChecker> checkers = new LinkedHashMap<>();
@@ -52,10 +53,17 @@ public final class ImpairmentDetector {
     this.local = local;
     this.links = links;
     this.dataRates = new DataRates(local);
+    this.linkMonitor = new LinkMonitor(local, links, this::listNeighbors);
   }
 
-  public void tick() {
+  public int getFailedBandwidthCheckCount() {
+    return linkMonitor.getFailedCount();
+  }
+
+  /** {@code hasBacklog} is whether records wait on this broker for their admission or commit. */
+  public void tick(boolean hasBacklog) {
     dataRates.onTick();
+    linkMonitor.tick(hasBacklog);
     checkers
         .entrySet()
         .removeIf(
@@ -63,21 +71,12 @@ public final class ImpairmentDetector {
                 targets.stream().noneMatch(target -> target.incarnation() == entry.getKey())
                     && !entry.getValue().pollCheck());
     boolean needsComparison =
-        checkers.entrySet().stream()
-            .anyMatch(
-                entry ->
-                    entry.getValue().wasLastCheckSlow()
-                        && (dataRates.isBusy() || receivesRequiredRate(entry.getKey())));
+        dataRates.isBusy() && checkers.values().stream().anyMatch(PeerChecker::wasLastCheckSlow);
     for (BrokerInfo target : targets) {
       PeerChecker checker =
           checkers.computeIfAbsent(
               target.incarnation(),
-              incarnation ->
-                  new PeerChecker(
-                      local,
-                      links,
-                      () -> isSlownessExplained(incarnation),
-                      () -> receivesRequiredRate(incarnation)));
+              incarnation -> new PeerChecker(local, links, () -> isSlownessExplained(incarnation)));
       // A check that ends here must get the request before the next one starts.
       if (!checker.pollCheck() && needsComparison) {
         checker.requestLargeCheck();
@@ -131,36 +130,34 @@ public final class ImpairmentDetector {
 
   /**
    * A check gets only one connection's share of a saturated link. That may be the target's inbound
-   * link unless it is much slower than another peer's, or this broker's outbound link unless a
-   * transfer to another peer is fast.
+   * link, or this broker's outbound link unless a transfer to another peer is fast.
    */
   private boolean isSlownessExplained(long incarnation) {
-    return (receivesRequiredRate(incarnation) && !hasSlowerInboundLink(incarnation))
+    return receivesRequiredRate(incarnation)
         || (dataRates.isBusy()
             && checkers.values().stream().noneMatch(PeerChecker::wasLastTransferFast));
   }
 
-  /**
-   * A saturated link receives at its bandwidth, which no transfer over an equal link can exceed.
-   */
-  private boolean hasSlowerInboundLink(long incarnation) {
-    long limitBytesPerSecond =
-        ConnectionCheck.FAST_TRANSFER_FACTOR * getReceivedBytesPerSecond(incarnation);
-    return checkers.values().stream()
-        .anyMatch(checker -> checker.getLastTransferBytesPerSecond() > limitBytesPerSecond);
-  }
-
   private boolean receivesRequiredRate(long incarnation) {
-    return getReceivedBytesPerSecond(incarnation) >= ConnectionCheck.REQUIRED_BYTES_PER_SECOND;
+    return targets.stream()
+        .anyMatch(
+            target ->
+                target.incarnation() == incarnation
+                    && target.load().checks().getReceivedBytesPerSecond()
+                        >= ConnectionCheck.REQUIRED_BYTES_PER_SECOND);
   }
 
-  /** Returns the rate that the target gossips, or 0 if {@code incarnation} is no target. */
-  private long getReceivedBytesPerSecond(long incarnation) {
-    return targets.stream()
-        .filter(target -> target.incarnation() == incarnation)
-        .mapToLong(target -> target.load().checks().getReceivedBytesPerSecond())
-        .findAny()
-        .orElse(0);
+  private List<LinkMonitor.Neighbor> listNeighbors() {
+    List<LinkMonitor.Neighbor> neighbors = new ArrayList<>();
+    for (BrokerInfo target : targets) {
+      PeerChecker checker = checkers.get(target.incarnation());
+      if (checker != null && checker.getMinHandshakeNanos() != Long.MAX_VALUE) {
+        neighbors.add(
+            new LinkMonitor.Neighbor(
+                target.endpoint().getAddress(), checker.getMinHandshakeNanos()));
+      }
+    }
+    return neighbors;
   }
 
   private void selectTargets(List<BrokerInfo> peers) {

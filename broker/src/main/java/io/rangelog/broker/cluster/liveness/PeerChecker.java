@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
  * Repeats a {@link ConnectionCheck} of one process of another broker. A small check finds a closed
  * port, a bad certificate or a wrong MTU. If it fails or is slow, large checks decide. A large
  * check that is only slow counts as passed if load explains that.
- *
- * <p>A check's share of a saturated link varies, so some checks end just before their timeout. They
- * are repeated, and after a timeout they count as slow too.
  */
 final class PeerChecker {
   private static final long INTERVAL_NANOS = 5_000_000_000L;
@@ -27,17 +24,13 @@ final class PeerChecker {
   private final LocalBroker local;
   private final ControlLinks links;
   private final BooleanSupplier isSlownessExplained;
-  private final BooleanSupplier isTargetReceiving;
+
   private @Nullable ConnectionCheck check;
   private boolean usesLargePadding;
   private boolean wasLastCheckLarge;
   private boolean wasLastCheckSlow;
   private boolean wasLastTransferFast;
 
-  /** Whether a check of the current series of slow checks has timed out. */
-  private boolean hasTimedOut;
-
-  private long lastTransferBytesPerSecond;
   private int largeFailureCount;
   private ConnectionCheck.@Nullable State lastResult;
 
@@ -47,12 +40,8 @@ final class PeerChecker {
   private long nextCheckNanos;
   private long nextLargeCheckNanos;
 
-  PeerChecker(
-      LocalBroker local,
-      ControlLinks links,
-      BooleanSupplier isSlownessExplained,
-      BooleanSupplier isTargetReceiving) {
-    this.isTargetReceiving = isTargetReceiving;
+  PeerChecker(LocalBroker local, ControlLinks links, BooleanSupplier isSlownessExplained) {
+
     this.isSlownessExplained = isSlownessExplained;
     this.local = local;
     this.links = links;
@@ -68,16 +57,16 @@ final class PeerChecker {
     return lastResult;
   }
 
+  long getMinHandshakeNanos() {
+    return minHandshakeNanos;
+  }
+
   boolean wasLastCheckSlow() {
     return wasLastCheckSlow;
   }
 
   boolean wasLastTransferFast() {
     return wasLastTransferFast;
-  }
-
-  long getLastTransferBytesPerSecond() {
-    return lastTransferBytesPerSecond;
   }
 
   /** Makes the next check large, and starts it at once unless the last one was large too. */
@@ -110,16 +99,11 @@ final class PeerChecker {
   private void finishCheck(ConnectionCheck.State result, ConnectionCheck finished) {
     wasLastCheckLarge = usesLargePadding;
     wasLastTransferFast = finished.isFastTransfer();
-    lastTransferBytesPerSecond = finished.getTransferBytesPerSecond();
-    boolean isMarginalPass =
-        result == ConnectionCheck.State.PASSED
-            && wasLastCheckLarge
-            && !wasLastTransferFast
-            && isTargetReceiving.getAsBoolean();
-    wasLastCheckSlow = result == ConnectionCheck.State.SLOW || isMarginalPass;
-    hasTimedOut = result == ConnectionCheck.State.SLOW || (isMarginalPass && hasTimedOut);
+    wasLastCheckSlow = result == ConnectionCheck.State.SLOW;
     boolean passed =
-        hasTimedOut ? isSlownessExplained.getAsBoolean() : result == ConnectionCheck.State.PASSED;
+        wasLastCheckSlow
+            ? isSlownessExplained.getAsBoolean()
+            : result == ConnectionCheck.State.PASSED;
     lastResult = passed ? ConnectionCheck.State.PASSED : ConnectionCheck.State.FAILED;
     long durationNanos = finished.getDurationNanos();
     minHandshakeNanos = finished.getMinHandshakeNanos();
@@ -131,7 +115,6 @@ final class PeerChecker {
     }
     usesLargePadding =
         result != ConnectionCheck.State.PASSED
-            || isMarginalPass
             || (durationNanos >= SLOW_CHECK_NANOS && nowNanos >= nextLargeCheckNanos);
     if (hasFailed() || (passed && wasLastCheckSlow)) {
       nextCheckNanos = nowNanos + INTERVAL_NANOS;

@@ -3,7 +3,9 @@ package io.rangelog.broker.cluster.liveness;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.broker.cluster.link.ConnectionCheck;
 import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.proto.BrokerGossip;
 import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.PeerFrame;
@@ -60,7 +62,8 @@ public final class SwimDriver implements SwimHost {
 
   /**
    * Publishes this broker's state. A change of anything but the measured load is urgent, and so is
-   * the start or end of a slow disk: routine gossip takes 22 s among 1,000 brokers.
+   * the start or end of a slow disk or of saturation: routine gossip takes 22 s among 1,000
+   * brokers.
    */
   public void publishState(BrokerLoad load, List<GroupLeader> ledGroups) {
     BrokerGossip gossip = createGossip(load, ledGroups);
@@ -70,7 +73,10 @@ public final class SwimDriver implements SwimHost {
           slowDisk != publishedSlowDisk
               || gossip.getServing() != published.getServing()
               || load.draining() != published.getLoad().getDraining()
-              || !load.checks().equals(published.getLoad().getChecks())
+              || !removeRate(load.checks()).equals(removeRate(published.getLoad().getChecks()))
+              || load.utilization().isSaturated()
+                  != (published.getLoad().getUtilizationPercent()
+                      >= BrokerUtilization.SATURATED_PERCENT)
               || load.diskSpace() != published.getLoad().getDiskSpace()
               || gossip.getLoad().getLeaderWeightReductionPercent()
                   != published.getLoad().getLeaderWeightReductionPercent()
@@ -86,6 +92,13 @@ public final class SwimDriver implements SwimHost {
         load,
         local.getFeatures().getSupportedVersion());
     directory.observeSender(local.getSender());
+  }
+
+  /** The rate changes every second. Only whether it explains a slow connection check is urgent. */
+  private static BrokerChecks removeRate(BrokerChecks checks) {
+    boolean hasRequiredRate =
+        checks.getReceivedBytesPerSecond() >= ConnectionCheck.REQUIRED_BYTES_PER_SECOND;
+    return checks.toBuilder().setReceivedBytesPerSecond(hasRequiredRate ? 1 : 0).build();
   }
 
   public void receive(ByteString encoded) {

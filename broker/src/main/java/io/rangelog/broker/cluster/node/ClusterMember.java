@@ -220,10 +220,12 @@ final class ClusterMember implements ControlPlane {
     if (swim != null) {
       swim.tick();
       checkDisk();
-      impairmentDetector.tick();
+      impairmentDetector.tick(dataPlane.hasBacklog());
       if (local.isIntervalDue(LOAD_INTERVAL_NANOS)) {
         load =
-            impairmentDetector.addChecks(dataPlane.getLoad(), environment.directory().getBrokers());
+            impairmentDetector.addChecks(
+                dataPlane.getLoad(impairmentDetector.getFailedBandwidthCheckCount()),
+                environment.directory().getBrokers());
         publishState();
         dataPlane.onBrokers(environment.directory().getBrokers());
       }
@@ -233,6 +235,7 @@ final class ClusterMember implements ControlPlane {
     } else if (local.isIntervalDue(RECONCILE_INTERVAL_NANOS)) {
       boolean shouldNotLead =
           environment.directory().hasSlowDisk(local.getBrokerId())
+              || load.hasSlowLink()
               || getView().getMode(local.getBrokerId()) != BrokerMode.ACTIVE;
       boolean isHandingOver = shouldNotLead && groups.handOverLeaderships();
       if (!isHandingOver) {

@@ -252,6 +252,7 @@ public final class StreamReplacer {
     // An operator may have chosen a set with a poor rack spread.
     if (failedIds.isEmpty()
         && stream.getBrokerIds().stream().allMatch(cluster::isUsable)
+        && !cluster.isShedding(stream.getLeaderId())
         && ForcedRequestDriver.isChosenByOperator(services, stream)) {
       return Optional.empty();
     }

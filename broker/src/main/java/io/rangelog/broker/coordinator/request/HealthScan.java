@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.request;
 
+import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.raft.RackOutages;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.coordinator.CoordinatorContext;
@@ -207,14 +208,28 @@ final class HealthScan {
             services.brokers().getGossip(), broker -> cluster.isAlive(broker.getBrokerId()))
         .ifPresent(health::addAdvisories);
     for (int brokerId : slowLeaderIds) {
-      health
-          .addAdvisoriesBuilder()
-          .setKind(Finding.Kind.COMMITS_SLOW)
-          .setShard(ClusterView.ROOT_GROUP)
-          .addMissingBrokerIds(brokerId)
-          .setError(
-              "its records wait long for their commit: check its load, links and disk, or drain it");
+      addBrokerAdvisory(
+          Finding.Kind.COMMITS_SLOW,
+          brokerId,
+          "its records wait long for their commit: check its load, links and disk, or drain it");
     }
+    for (BrokerInfo broker : services.brokers().getGossip()) {
+      if (broker.alive() && broker.load().isLinkSaturated()) {
+        addBrokerAdvisory(
+            Finding.Kind.LINK_SATURATED,
+            broker.getBrokerId(),
+            "records wait for its saturated network link: check its bandwidth, or add brokers");
+      }
+    }
+  }
+
+  private void addBrokerAdvisory(Finding.Kind kind, int brokerId, String error) {
+    health
+        .addAdvisoriesBuilder()
+        .setKind(kind)
+        .setShard(ClusterView.ROOT_GROUP)
+        .addMissingBrokerIds(brokerId)
+        .setError(error);
   }
 
   /** Returns whether, after an accepted loss, a stream needs a recovery that awaits no disk. */

@@ -42,6 +42,7 @@ final class StreamHealth {
   private long gossipDeadlineNanos = NEVER;
   private long unansweredNanos;
   private boolean replicaStopped;
+  private boolean hasCompletedOperation;
 
   StreamHealth(OpenStream stream, SealConfig config, EventLoop loop) {
     this.loop = loop;
@@ -99,10 +100,9 @@ final class StreamHealth {
     }
     status = newStatus.toBuilder().clearCompletions().clearLoad().build();
     statusNanos = nowNanos;
-    // A new leader reports a quorum before any follower knows the stream.
-    boolean hasFollowers =
-        status.getHasQuorum()
-            && nowNanos - stream.getOpenElapsedNanos() >= 2 * config.quorumTimeoutNanos();
+    // A new leader reports a quorum before any follower knows the stream, but completes nothing.
+    hasCompletedOperation |= newStatus.getCompletionsCount() > 0;
+    boolean hasFollowers = status.getHasQuorum() && (hasCompletedOperation || !isNew(nowNanos));
     monitoredUntilNanos = hasFollowers ? nowNanos + MONITORED_NANOS : Long.MIN_VALUE;
     quorumDeadlineNanos =
         status.getHasQuorum() || !hasLiveMajority(cluster)
@@ -126,7 +126,10 @@ final class StreamHealth {
    * confirm a real failure as fast as the gossip finds it.
    */
   long recordLeaderDown(PlacementView cluster, long nowNanos) {
-    int delayFactor = isLeaderMonitored(cluster, nowNanos) ? MONITORED_TIMEOUT_FACTOR - 1 : 0;
+    int delayFactor =
+        isLeaderMonitored(cluster, nowNanos) && !isNew(statusNanos)
+            ? MONITORED_TIMEOUT_FACTOR - 1
+            : 0;
     long delayNanos = delayFactor * config.responseTimeoutNanos() + loop.getTimeoutExtensionNanos();
     gossipDeadlineNanos = Math.min(gossipDeadlineNanos, nowNanos + delayNanos);
     return delayNanos;
@@ -139,6 +142,10 @@ final class StreamHealth {
   /** Sets for how long the leader has left an Assign unanswered. */
   void setUnansweredNanos(long durationNanos) {
     unansweredNanos = durationNanos;
+  }
+
+  private boolean isNew(long nowNanos) {
+    return nowNanos - stream.getOpenElapsedNanos() < 2 * config.quorumTimeoutNanos();
   }
 
   /** Without a live majority, no fence could succeed, and the leader resumes when one returns. */

@@ -2,17 +2,14 @@ package io.rangelog.broker.dataplane.leader;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 
-/**
- * Finds a lasting delay of a broker's commits, whatever its cause. Only the health report depends
- * on it.
- */
+/** Finds a lasting delay of a broker's commits, whatever its cause. */
 public final class CommitDelayMonitor {
   /** Clients keep their backlog once a record queues for twice this long, which hides the rest. */
   private static final long SLOW_COMMIT_NANOS = 100_000_000;
 
   private static final long MIN_DURATION_NANOS = 10_000_000_000L;
 
-  private boolean isTickSlow;
+  private long tickDelayNanos;
 
   /** The time of the slow ticks, less that of the others. */
   private long excessNanos;
@@ -21,14 +18,22 @@ public final class CommitDelayMonitor {
 
   /** Takes the time for which a block has waited for its commit at this tick. */
   void recordDelay(long delayNanos) {
-    isTickSlow |= delayNanos >= SLOW_COMMIT_NANOS;
+    tickDelayNanos = Math.max(tickDelayNanos, delayNanos);
+  }
+
+  /** Returns the longest delay that was recorded since the last {@link #onTick}. */
+  public long getTickDelayNanos() {
+    return tickDelayNanos;
   }
 
   public void onTick() {
-    long stepNanos = isTickSlow ? DataPlaneConfig.TICK_NANOS : -DataPlaneConfig.TICK_NANOS;
+    long stepNanos =
+        tickDelayNanos >= SLOW_COMMIT_NANOS
+            ? DataPlaneConfig.TICK_NANOS
+            : -DataPlaneConfig.TICK_NANOS;
     excessNanos = Math.clamp(excessNanos + stepNanos, 0, MIN_DURATION_NANOS);
     slow = excessNanos >= (slow ? MIN_DURATION_NANOS / 2 : MIN_DURATION_NANOS);
-    isTickSlow = false;
+    tickDelayNanos = 0;
   }
 
   boolean isSlow() {

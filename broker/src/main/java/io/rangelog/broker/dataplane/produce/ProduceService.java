@@ -80,6 +80,10 @@ public final class ProduceService {
     return accepted;
   }
 
+  public boolean hasQueuedRecords() {
+    return admissionQueue.getQueuedBytes() > 0;
+  }
+
   public void onTick() {
     admissionBudget.onTick();
     chargeBufferedBytes();

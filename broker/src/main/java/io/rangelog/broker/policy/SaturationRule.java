@@ -1,0 +1,121 @@
+package io.rangelog.broker.policy;
+
+import io.rangelog.broker.cluster.BrokerLoad;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
+
+/**
+ * Decides when a broker whose records wait for its CPU or its link gives up its keys at once
+ * (journal/saturated-leaders.md). That helps only if the broker is the cause, and not its load.
+ */
+final class SaturationRule {
+  /** Samples are 500 ms apart. A link's verdict has already taken three checks. */
+  private static final int REQUIRED_CPU_SAMPLES = 3;
+
+  /** A data loop at this utilization has no reserve left, even if no record waits long yet. */
+  private static final int MIN_PERCENT_WITHOUT_BACKLOG = 92;
+
+  /** The autoscaler has this long to divide a load that has grown. */
+  private static final int TRIAL_SAMPLES = 20;
+
+  /** An episode of saturation ends after this many samples without any. */
+  private static final int CALM_SAMPLES = 20;
+
+  /** A broker that leads more than this multiple of a rate may be saturated by the difference. */
+  static final double MAX_BALANCED_SHARE = 1.3;
+
+  /** The led rates of the last samples without saturation. */
+  private final Deque<Long> calmRates = new ArrayDeque<>();
+
+  /** The led rates of the present series of saturated samples. */
+  private LongSummaryStatistics saturatedRates = new LongSummaryStatistics();
+
+  private int backlogSampleCount;
+  private int calmSampleCount;
+  private long reducedPeerCount;
+
+  /** Whether some broker has given up keys in this episode, so that no trial is left. */
+  private boolean hasLoadMoved;
+
+  /**
+   * Takes one sample, and returns whether the broker should lead nothing.
+   *
+   * @param hasBacklog whether records wait for their admission or commit
+   * @param peers the loads of the other live brokers
+   */
+  boolean shouldShed(BrokerLoad load, boolean hasBacklog, List<BrokerLoad> peers) {
+    recordPeerWeights(peers);
+    backlogSampleCount =
+        hasBacklog && load.utilization().isSaturated() ? backlogSampleCount + 1 : 0;
+    if (!load.isLinkSaturated()
+        && backlogSampleCount == 0
+        && load.utilization().percent() < MIN_PERCENT_WITHOUT_BACKLOG) {
+      recordCalmSample(load);
+      return false;
+    }
+    calmSampleCount = 0;
+    saturatedRates.accept(load.ledRecordsPerSecond());
+    double rate = saturatedRates.getAverage() / MAX_BALANCED_SHARE;
+    boolean isUrgent = load.isLinkSaturated() || backlogSampleCount >= REQUIRED_CPU_SAMPLES;
+    // Without a peer that carries as much, only a move can show whether another broker is faster.
+    boolean isTrialDue =
+        (isUrgent && rate <= computeMedian(calmRates.stream()))
+            || saturatedRates.getCount() >= TRIAL_SAMPLES;
+    boolean sheds =
+        isInMinority(peers)
+            && ((isUrgent && rate < computePeerRate(peers)) || (isTrialDue && !hasLoadMoved));
+    hasLoadMoved |= sheds;
+    return sheds;
+  }
+
+  private void recordPeerWeights(List<BrokerLoad> peers) {
+    long count =
+        peers.stream().filter(peer -> peer.utilization().leaderWeightPercent() < 100).count();
+    if (count > reducedPeerCount) {
+      hasLoadMoved = true;
+      calmSampleCount = 0;
+    }
+    reducedPeerCount = count;
+  }
+
+  private void recordCalmSample(BrokerLoad load) {
+    saturatedRates = new LongSummaryStatistics();
+    if (load.mayBeSaturated()) {
+      return;
+    }
+    calmSampleCount = Math.min(CALM_SAMPLES, calmSampleCount + 1);
+    hasLoadMoved &= calmSampleCount < CALM_SAMPLES;
+    calmRates.add(load.ledRecordsPerSecond());
+    if (calmRates.size() > CALM_SAMPLES) {
+      calmRates.remove();
+    }
+  }
+
+  /** Returns whether this broker is saturated alone, or with at most a third of the busy ones. */
+  private static boolean isInMinority(List<BrokerLoad> peers) {
+    long busyCount = 1 + peers.stream().filter(peer -> peer.replicatedBytesPerSecond() > 0).count();
+    long saturatedCount =
+        1 + peers.stream().filter(peer -> peer.mayBeSaturated() || isShedding(peer)).count();
+    return saturatedCount <= Math.max(1, busyCount / 3);
+  }
+
+  private static long computePeerRate(List<BrokerLoad> peers) {
+    return computeMedian(
+        peers.stream()
+            .filter(peer -> peer.replicatedBytesPerSecond() > 0 && !peer.mayBeSaturated())
+            .map(BrokerLoad::ledRecordsPerSecond));
+  }
+
+  /** Returns -1 if {@code rates} is empty. */
+  private static long computeMedian(Stream<Long> rates) {
+    List<Long> sorted = rates.sorted().toList();
+    return sorted.isEmpty() ? -1 : sorted.get(sorted.size() / 2);
+  }
+
+  private static boolean isShedding(BrokerLoad load) {
+    return load.utilization().leaderWeightPercent() == 0;
+  }
+}
