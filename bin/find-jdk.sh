@@ -3,6 +3,7 @@
 # Where bin/install-tools puts a JDK.
 cached_jdk_prefix=${XDG_CACHE_HOME:-${HOME:-}/.cache}/rangelog/openjdk-25
 # Where it puts Helm and Prometheus.
+link_checker_prefix=${cached_jdk_prefix%/*}/lychee
 deployment_tools_prefix=${cached_jdk_prefix%/*}/deployment-tools
 deployment_tools_path=$deployment_tools_prefix/bin:$deployment_tools_prefix/usr/bin
 

@@ -16,7 +16,10 @@ Java caches a resolved address for 30 s, and a replaced pod keeps its name. The 
 that setting.
 
 `packaging/tests/pods.py` stands in for the kubelet. It takes the arguments, variables, user, mounts and probes from the rendered
-StatefulSet, so a mistake in those fails the test. Scheduling, services, the disruption budget and cgroup limits are only rendered.
+StatefulSet, so a mistake in those fails the test. Scheduling, services and the disruption budget are only rendered.
+
+Three brokers also ran once in memory cgroups of 768, 1,024 and 2,048 MiB, with default settings. They took 4 M records at full speed, and then served 24 event streams and two consumers.
+None was killed, and their peak resident sizes were 642, 838 and 945 MiB. A broker in a cgroup of 512 MiB refused to start.
 
 conda-forge's Prometheus has no `promtool`, and installing Debian's package starts a service, so `bin/install-tools` extracts the latter. Its
 binary defaults to `/etc/prometheus/prometheus.yml`, which failed the first run of the test. The dashboard's queries run against that Prometheus, but
