@@ -25,10 +25,28 @@ class TypeScriptTest(unittest.TestCase):
 
     def test_package_installs_outside_the_checkout(self) -> None:
         directory = create_temporary_directory()
+        pack = ["npm", "--silent", "--ignore-scripts", "pack", str(PACKAGE_DIRECTORY)]
+        archive_name = subprocess.check_output(pack, cwd=directory, text=True).strip()
+
+        self.assert_installs(str(directory / archive_name))
+
+    def test_package_installs_from_a_git_url(self) -> None:
+        repository = create_temporary_directory()
+        git = ["git", "-C", str(repository), "-c", "user.name=test", "-c", "user.email=test@test"]
+        subprocess.run(
+            [*git, "clone", "-q", "--bare", str(CLIENTS_DIRECTORY.parent), "."], check=True
+        )
+        create_commit = [*git, "commit-tree", "-m", "client", "HEAD:clients/typescript"]
+        commit = subprocess.check_output(create_commit, text=True).strip()
+        subprocess.run([*git, "tag", "-f", "npm", commit], check=True)
+
+        self.assert_installs(f"git+{repository.as_uri()}#npm")
+
+    def assert_installs(self, package: str) -> None:
+        directory = create_temporary_directory()
         (directory / "package.json").write_text("{}")
-        npm = ["npm", "--silent", "--ignore-scripts", "--no-audit", "--prefer-offline"]
-        archive = subprocess.check_output([*npm, "pack", str(PACKAGE_DIRECTORY)], cwd=directory)
-        subprocess.run([*npm, "install", archive.decode().strip()], cwd=directory, check=True)
+        install = ["npm", "--silent", "--no-audit", "--prefer-offline", "install", package]
+        subprocess.run(install, cwd=directory, check=True)
 
         script = "import('rangelog').then(({Client}) => console.log(Client.name))"
         self.assertEqual(

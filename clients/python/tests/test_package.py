@@ -11,9 +11,15 @@ PACKAGE_DIRECTORY = CLIENTS_DIRECTORY / "python"
 
 class PackageTest(unittest.TestCase):
     def test_wheel_installs_outside_the_checkout(self) -> None:
+        self.assert_installs(str(PACKAGE_DIRECTORY))
+
+    def test_package_installs_from_a_git_url(self) -> None:
+        self.assert_installs(f"git+{CLIENTS_DIRECTORY.parent.as_uri()}#subdirectory=clients/python")
+
+    def assert_installs(self, package: str) -> None:
         directory = create_temporary_directory()
         pip_options = ["--quiet", "--no-index", "--no-deps", "--no-build-isolation"]
-        install = ["-m", "pip", "install", *pip_options, "--target=.", str(PACKAGE_DIRECTORY)]
+        install = ["-m", "pip", "install", *pip_options, "--target=.", package]
         subprocess.run([sys.executable, *install], cwd=directory, check=True)
 
         script = "import rangelog.postgres; print(rangelog.__file__)"
