@@ -23,6 +23,7 @@
     <module>simulated-runtime</module>
     <module>client</module>
     <module>gateway</module>
+    <module>kafka</module>
     <module>consensus</module>
     <module>storage</module>
     <module>archive</module>
@@ -46,6 +47,7 @@
     <output.directory>target</output.directory>
     <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-sources/.*</errorprone.options>
+    <kafka.version>4.4.0</kafka.version>
   </properties>
 
   <dependencyManagement>
@@ -120,6 +122,11 @@
       <dependency>
         <groupId>io.rangelog</groupId>
         <artifactId>rangelog-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

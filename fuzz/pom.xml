@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-kafka</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-broker</artifactId>
       <scope>test</scope>
     </dependency>

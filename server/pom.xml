@@ -26,6 +26,10 @@
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
+      <artifactId>rangelog-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.rangelog</groupId>
       <artifactId>rangelog-simulated-runtime</artifactId>
     </dependency>
     <!-- BoringSSL. Where it does not load, TLS falls back to the JDK's implementation. -->

@@ -1,5 +1,6 @@
 package io.rangelog.gateway;
 
+import io.rangelog.client.assembly.SharedClientThreads;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.gateway.api.Api;
@@ -32,7 +33,7 @@ public final class Gateway implements AutoCloseable {
   /** How long it then waits for the running requests. */
   private static final Duration REQUEST_DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
-  private final ClientThreads clientThreads;
+  private final SharedClientThreads clientThreads;
   private final HttpServer server;
   private final Api api;
 
@@ -50,7 +51,7 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     this.server = new HttpServer(address, tls, limits.createHttpLimits(), originPolicy);
     this.clientThreads =
-        new ClientThreads(tls == null ? null : tls.getAnonymousContext(), this::abortClients);
+        new SharedClientThreads("gateway", tls, this::abortClients);
     ApiLimits apiLimits = limits.createApiLimits();
     this.api =
         new Api(

@@ -83,6 +83,9 @@ public final class BrokerLauncher {
     properties.setProperty("http-listen", LoopbackAddresses.HOST + ":0");
     Path clusterDirectory = file.resolveSibling("..").normalize();
     properties.putAll(new LocalCredentials(clusterDirectory).getBrokerProperties());
+    if (Files.exists(clusterDirectory.resolve(LocalCluster.KAFKA_BOOTSTRAP_FILE_NAME))) {
+      properties.setProperty("kafka-listen", cluster.listKafkaAddresses().get(brokerId));
+    }
     properties.putAll(cluster.settings().brokerProperties());
     properties.setProperty("id", Integer.toString(brokerId));
     properties.setProperty("rack", "rack-" + brokerId % cluster.settings().rackCount());

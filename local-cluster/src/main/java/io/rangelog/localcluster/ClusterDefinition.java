@@ -100,4 +100,8 @@ record ClusterDefinition(
     return new ClusterDefinition(
         version, settings, newSeedCount, newAddresses, clusterId, isFormed);
   }
+
+  List<String> listKafkaAddresses() {
+    return addresses.stream().map(address -> LoopbackAddresses.getKafkaAddress(address, settings.basePort())).toList();
+  }
 }

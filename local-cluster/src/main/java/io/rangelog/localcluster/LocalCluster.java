@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
  * }</pre>
  */
 public final class LocalCluster implements AutoCloseable {
+  static final String KAFKA_BOOTSTRAP_FILE_NAME = "kafka-bootstrap";
   private static final String DEFINITION_FILE_NAME = "cluster.json";
   private static final Duration BASE_READY_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration READY_TIMEOUT_PER_BROKER = Duration.ofSeconds(2);
@@ -107,6 +108,23 @@ public final class LocalCluster implements AutoCloseable {
           "the cluster in " + directory + " runs without TLS: stop it before securing it");
     }
     getCredentials().createFiles();
+  }
+
+  /** Gives the brokers that start from now on a Kafka listener. */
+  public void enableKafka() throws IOException {
+    if (findKafkaBootstrap().isEmpty() && !listRunningBrokerIds().isEmpty()) {
+      throw new IllegalArgumentException("the cluster in " + directory + " runs without Kafka listeners: stop it before adding them");
+    }
+    writeKafkaBootstrap();
+  }
+
+  /** Returns the comma-separated addresses of the Kafka listeners, if the cluster has them. */
+  public Optional<String> findKafkaBootstrap() {
+    return Files.exists(directory.resolve(KAFKA_BOOTSTRAP_FILE_NAME)) ? Optional.of(String.join(",", definition.listKafkaAddresses())) : Optional.empty();
+  }
+
+  private void writeKafkaBootstrap() throws IOException {
+    Files.writeString(directory.resolve(KAFKA_BOOTSTRAP_FILE_NAME), String.join(",", definition.listKafkaAddresses()) + "\n");
   }
 
   /** Applies to the brokers that this object starts from now on. */
@@ -275,6 +293,9 @@ public final class LocalCluster implements AutoCloseable {
     definition = newDefinition;
     definition.writeFile(directory.resolve(DEFINITION_FILE_NAME));
     Files.writeString(directory.resolve("bootstrap"), getBootstrap() + "\n");
+    if (findKafkaBootstrap().isPresent()) {
+      writeKafkaBootstrap();
+    }
     createBrokerObjects();
     List<String> addresses = listAdvertisedAddresses();
     for (int id = 0; id < addresses.size(); id++) {

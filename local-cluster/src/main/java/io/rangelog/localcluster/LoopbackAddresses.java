@@ -19,6 +19,10 @@ public final class LoopbackAddresses {
   // Some systems start them far below Linux's default of 32768.
   private static final int MIN_FREE_PORT = 10_000;
   private static final int MAX_FREE_PORT = 16_000;
+  // It exceeds the range of the free ports, so no broker gets a Kafka port of another.
+  private static final int KAFKA_PORT_OFFSET = -6000;
+  private static final int KAFKA_BASE_PORT_OFFSET = 500;
+
   private static final int MAX_PORT_ATTEMPTS = 1000;
 
   /**
@@ -39,6 +43,12 @@ public final class LoopbackAddresses {
     }
   }
 
+  /** Returns the address of the Kafka listener of the broker that listens on {@code address}. */
+  static String getKafkaAddress(String address, int basePort) {
+    int offset = basePort == 0 ? KAFKA_PORT_OFFSET : KAFKA_BASE_PORT_OFFSET;
+    return new HostAndPort(HOST, HostAndPort.parse(address).port() + offset).toString();
+  }
+
   public static String findFreeAddress(List<String> usedAddresses) throws IOException {
     IOException lastFailure = null;
     for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
@@ -46,6 +56,7 @@ public final class LoopbackAddresses {
       String address = new HostAndPort(HOST, port).toString();
       try {
         requireFreeAddress(address);
+        requireFreeAddress(getKafkaAddress(address, /* basePort= */ 0));
         if (!usedAddresses.contains(address)) {
           RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
           return address;

@@ -1,11 +1,15 @@
 package io.rangelog.protocol;
 
+import java.util.concurrent.TimeUnit;
 /** Size limits of the protocol, which clients and brokers both enforce. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 1 << 10;
 
   /** Bounds the sum of a record's key, value and encoded headers. */
   public static final int MAX_RECORD_BYTES = 1 << 20;
+
+  public static final long MAX_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(36_500);
+  public static final int MAX_KAFKA_PARTITION_COUNT = 4096;
 
   /** Bounds the payload of any frame after the handshake. */
   public static final int MAX_FRAME_BYTES = 16 << 20;

@@ -9,6 +9,10 @@ public final class TopicDefaults {
 
   private TopicDefaults() {}
 
+  public static int getKafkaPartitionCount(TopicSettings settings) {
+    return settings.hasKafkaPartitionCount() ? settings.getKafkaPartitionCount() : 1;
+  }
+
   public static long getLocalRetentionMillis(TopicSettings settings) {
     return settings.hasLocalRetentionMillis()
         ? settings.getLocalRetentionMillis()

@@ -133,6 +133,11 @@ public record MemoryBudgets(
     return directBytes / 4 * 3;
   }
 
+  /** The optional Kafka listener has no row, and takes only what {@code sharedHeap} has free. */
+  public long getKafkaRequestBytes() {
+    return getBaseBytes() / 4;
+  }
+
   public long getTailCacheBytes() {
     return Math.min(64 << 20, directBytes / 4);
   }

@@ -77,6 +77,9 @@ final class LaunchOptions {
       description = "Create a certificate and a token in DIR/security, and require TLS and tokens.")
   private boolean secure;
 
+  @Option(names = "--kafka", description = "Start Kafka listeners, and write their addresses to DIR/kafka-bootstrap.")
+  private boolean kafka;
+
   @Mixin private final ArchiveOption archive = new ArchiveOption();
 
   LocalCluster openCluster() throws IOException, InterruptedException {
@@ -107,6 +110,9 @@ final class LaunchOptions {
                 properties));
     if (secure) {
       cluster.enableSecurity();
+    }
+    if (kafka) {
+      cluster.enableKafka();
     }
     return cluster;
   }

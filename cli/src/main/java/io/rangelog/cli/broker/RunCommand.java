@@ -23,6 +23,7 @@ final class RunCommand implements Callable<Integer> {
 
   @Mixin final BrokerOptions options = new BrokerOptions();
   @Mixin private final HttpOptions httpOptions = new HttpOptions();
+  @Mixin private final KafkaOptions kafkaOptions = new KafkaOptions();
   @Mixin private final ArchiveOption archive = new ArchiveOption();
   @Mixin final SecurityOptions security = new SecurityOptions();
 
@@ -66,7 +67,7 @@ final class RunCommand implements Callable<Integer> {
             deliveryThreadCount,
             options.getWarmUpDuration()),
         List.of(
-            clients -> httpOptions.openListener(config.cluster(), security, tls, memory, clients)));
+            clients -> httpOptions.openListener(config.cluster(), security, tls, memory, clients), clients -> kafkaOptions.openListener(config.cluster(), security, tls, memory, clients)));
     return 0;
   }
 }

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.runtime.ProduceBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -71,7 +72,9 @@ final class ProduceEndpoint {
       do {
         reservation.shrinkTo(OVERHEAD_BYTES_PER_REQUEST + unacknowledgedBytes.get());
       } while (!outcomes.waitForOutcomes(INPUT_RETENTION));
-    }
+    } catch (ProduceBudget.ExhaustedException e) {
+ throw HttpException.createOverloaded(String.valueOf(e.getMessage()));
+}
     for (ErrorCode code : outcomes.getFailureCodes()) {
       session.reportFailure(code);
       if (code == ErrorCode.PERMISSION_DENIED) {

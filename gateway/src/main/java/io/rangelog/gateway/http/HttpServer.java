@@ -1,5 +1,6 @@
 package io.rangelog.gateway.http;
 
+import io.rangelog.runtime.netty.ListenerSocket;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -40,16 +41,12 @@ public final class HttpServer implements AutoCloseable {
   /** Until then, an evicted connection keeps its unsent bytes. */
   private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 10;
 
-  private final Transport transport = Transport.selectBest();
-  private final EventLoopGroup loop =
-      new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("gateway-http", true), transport.createIoHandlerFactory());
   private final @Nullable TlsContext tls;
   private final HttpLimits limits;
   private final OriginPolicy originPolicy;
   private final ConnectionBudgets budgets;
   private final ExchangeTracker exchanges = new ExchangeTracker();
-  private final Channel listener;
+  private final ListenerSocket socket;
   private volatile Router router;
 
   /** Binds {@code address}. Connections wait in the backlog until {@link #serveRoutes}. */
@@ -64,43 +61,21 @@ public final class HttpServer implements AutoCloseable {
     this.originPolicy = originPolicy;
     this.budgets = new ConnectionBudgets(limits);
     this.router = new Router(List.of(), originPolicy);
-    ChannelFactory<ServerChannel> channelFactory = transport::createServerChannel;
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(loop)
-            .channelFactory(channelFactory)
-            .option(ChannelOption.AUTO_READ, false)
-            .childHandler(
-                new ChannelInitializer<SocketChannel>() {
-                  @Override
-                  protected void initChannel(SocketChannel channel) {
-                    addHandlers(channel);
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    this.listener = binding.channel();
-    if (!binding.isSuccess()) {
-      close();
-      throw new IOException(
-          "cannot listen for HTTP on %s:%d: %s"
-              .formatted(address.getHostString(), address.getPort(), binding.cause()),
-          binding.cause());
-    }
+    this.socket = new ListenerSocket("HTTP", "gateway-http", address, this::addHandlers);
   }
 
   public void serveRoutes(List<Route> routes) {
     router = new Router(routes, originPolicy);
-    listener.config().setAutoRead(true);
+    socket.startAccepting();
   }
 
   public int getPort() {
-    return ((InetSocketAddress) listener.localAddress()).getPort();
+    return socket.getPort();
   }
 
   /** Returns the server's thread, for timers whose tasks do not block. */
   public ScheduledExecutorService getScheduler() {
-    return loop;
+    return socket.getScheduler();
   }
 
   /** Returns how many responses have had each status code. */
@@ -116,17 +91,10 @@ public final class HttpServer implements AutoCloseable {
   /** Closes all connections. */
   @Override
   public void close() {
-    loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    socket.close();
   }
 
   private void addHandlers(SocketChannel channel) {
-    if (!SocketBudget.PROCESS.tryAddSocket(channel)
-        || channel.remoteAddress() == null
-        || !SocketBudget.PROCESS.tryAdmitClient(
-            channel, "HTTP " + channel.remoteAddress().getAddress())) {
-      var _ = channel.close();
-      return;
-    }
     Transport.limitUnsentBytes(channel);
     HttpConnection connection = new HttpConnection(channel, router, limits, budgets, exchanges);
     channel.pipeline().addLast(new WriteProgressHandler(connection::onWriteProgress));

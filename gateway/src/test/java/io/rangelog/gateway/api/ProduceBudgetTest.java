@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.runtime.ProduceBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.gateway.GatewayLimits;
@@ -75,8 +76,8 @@ class ProduceBudgetTest {
     try {
       budget.reserveBytes(owner, sizeBytes);
       return true;
-    } catch (HttpException e) {
-      assertThat(e.getCode()).isEqualTo("OVERLOADED");
+    } catch (ProduceBudget.ExhaustedException e) {
+      assertThat(e).hasMessageContaining("may now hold");
       return false;
     }
   }

@@ -1,5 +1,8 @@
 package io.rangelog.broker.coordinator.request;
 
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.TopicDefaults;
+import static io.rangelog.protocol.Limits.MAX_RETENTION_MILLIS;
 import io.rangelog.broker.metadata.Location;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
@@ -21,7 +24,6 @@ import java.util.regex.Pattern;
 public final class RequestValidator {
   private static final int MAX_NAME_LENGTH = 249;
   private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]*");
-  private static final long MAX_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(36_500);
   private static final int MAX_LOCATE_POSITION_COUNT = 1 << 16;
 
   /** A request cannot be cancelled, and it suspends the topic's automatic moves and merges. */
@@ -134,6 +136,10 @@ public final class RequestValidator {
     if (settings.getRetentionBytes() < 0) {
       return Optional.of(
           "retention of %d bytes is negative".formatted(settings.getRetentionBytes()));
+    }
+    int partitionCount = TopicDefaults.getKafkaPartitionCount(settings);
+    if (partitionCount < 1 || partitionCount > Limits.MAX_KAFKA_PARTITION_COUNT) {
+      return Optional.of("Kafka partition count of %d is not between 1 and %d".formatted(partitionCount, Limits.MAX_KAFKA_PARTITION_COUNT));
     }
     double splitRate = settings.getSplitRecordsPerSecond();
     if (settings.hasSplitRecordsPerSecond() && !(Double.isFinite(splitRate) && splitRate > 0)) {

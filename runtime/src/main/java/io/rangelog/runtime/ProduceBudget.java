@@ -1,7 +1,5 @@
-package io.rangelog.gateway.api;
+package io.rangelog.runtime;
 
-import io.rangelog.gateway.http.HttpException;
-import io.rangelog.runtime.SharedHeapBudget;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -13,7 +11,7 @@ import java.util.Map;
  * everything. While a fraction f of the limit is free, one owner may hold f * f of it. However much
  * N stalled owners send, another can then still hold about 1 / (N * N) of the limit.
  */
-final class ProduceBudget {
+public final class ProduceBudget {
   /** This part of the capacity is available however full the heap is. */
   private static final int MIN_LIMIT_DIVISOR = 6;
 
@@ -22,13 +20,22 @@ final class ProduceBudget {
   private final Map<Object, Long> bytesByOwner = new HashMap<>();
   private long limitBytes;
 
-  ProduceBudget(long capacityBytes, SharedHeapBudget heapBudget) {
+  public ProduceBudget(long capacityBytes, SharedHeapBudget heapBudget) {
     this.capacityBytes = capacityBytes;
     this.account = heapBudget.createAccount(1);
   }
 
+  /** A request does not fit now, and can be repeated. */
+  public static final class ExhaustedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private ExhaustedException(String message) {
+      super(message);
+    }
+  }
+
   /** The bytes of one request. */
-  final class Reservation implements AutoCloseable {
+  public final class Reservation implements AutoCloseable {
     private final Object owner;
     private long sizeBytes;
 
@@ -36,7 +43,7 @@ final class ProduceBudget {
       this.owner = owner;
     }
 
-    void shrinkTo(long maxSizeBytes) {
+    public void shrinkTo(long maxSizeBytes) {
       setSizeBytes(Math.min(sizeBytes, maxSizeBytes));
     }
 
@@ -55,8 +62,8 @@ final class ProduceBudget {
     }
   }
 
-  /** Throws OVERLOADED if {@code owner} would hold too much. */
-  synchronized Reservation reserveBytes(Object owner, long sizeBytes) {
+  /** Throws {@link ExhaustedException} if {@code owner} would hold too much. */
+  public synchronized Reservation reserveBytes(Object owner, long sizeBytes) {
     long usedBytes = account.getUsedBytes();
     long heapLimitBytes =
         Math.max(account.computeLimitBytes(capacityBytes), capacityBytes / MIN_LIMIT_DIVISOR);
@@ -66,7 +73,7 @@ final class ProduceBudget {
     long allowedBytes = (long) (freeBytes * freeBytes / limitBytes);
     long heldBytes = bytesByOwner.getOrDefault(owner, 0L);
     if (heldBytes + sizeBytes > allowedBytes) {
-      throw HttpException.createOverloaded(
+      throw new ExhaustedException(
           "the request needs %d bytes of memory; this token's requests to the topic hold %d, and may now hold %d"
               .formatted(sizeBytes, heldBytes, allowedBytes));
     }

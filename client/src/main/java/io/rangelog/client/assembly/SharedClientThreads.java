@@ -1,4 +1,4 @@
-package io.rangelog.gateway;
+package io.rangelog.client.assembly;
 
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.RangelogClient;
@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The I/O threads that the clients of all tokens share. Each starts with its first client. */
-final class ClientThreads implements AutoCloseable {
+/** The I/O threads that a listener's clients share. Each starts with its first client. */
+public final class SharedClientThreads implements AutoCloseable {
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
@@ -20,11 +20,12 @@ final class ClientThreads implements AutoCloseable {
   private final List<EventLoop> loops = new ArrayList<>();
   private int nextLoopIndex;
 
-  ClientThreads(@Nullable TlsContext tls, Consumer<Throwable> fatalErrorHandler) {
-    runtime = new NettyRuntime("gateway", fatalErrorHandler, tls, ClientLimits.createDefault());
+  /** The clients trust the CA of {@code tls}, and do not present its certificate. */
+  public SharedClientThreads(String name, @Nullable TlsContext tls, Consumer<Throwable> fatalErrorHandler) {
+    runtime = new NettyRuntime(name, fatalErrorHandler, tls == null ? null : tls.getAnonymousContext(), ClientLimits.createDefault());
   }
 
-  synchronized RangelogClient createClient(ClientConfig config) {
+  public synchronized RangelogClient createClient(ClientConfig config) {
     if (nextLoopIndex == loops.size()) {
       loops.add(runtime.createLoop("client-" + nextLoopIndex));
     }

@@ -1,0 +1,48 @@
+package io.rangelog.kafka;
+
+import java.util.Map;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.assembly.SharedClientThreads;
+import java.util.HashMap;
+
+/** One client for each token that has a connection. Thread-safe. */
+final class TokenClients implements AutoCloseable {
+  /** A full buffer stops the reading of requests, before the memory budget refuses any. */
+  private static final long SEND_BUFFER_BYTES = 16 << 20;
+
+  private final KafkaServerConfig config;
+  private final SharedClientThreads threads;
+  private final Map<String, RangelogClient> clientsByToken = new HashMap<>();
+  private final Map<RangelogClient, Integer> referenceCounts = new HashMap<>();
+
+  TokenClients(KafkaServerConfig config) {
+    this.config = config;
+    this.threads = new SharedClientThreads("kafka", config.tls(), this::abortClients);
+  }
+
+  synchronized RangelogClient acquireClient(String token) {
+    RangelogClient client =
+        clientsByToken.computeIfAbsent(token, _ -> threads.createClient(
+            config.clientConfigFactory().apply(token).setSendBufferBytes(SEND_BUFFER_BYTES).build()));
+    referenceCounts.merge(client, 1, Integer::sum);
+    return client;
+  }
+
+  synchronized void releaseClient(String token, RangelogClient client) {
+    if (referenceCounts.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1) == null) {
+      clientsByToken.remove(token, client);
+      // Closing waits for the client's sends.
+      Thread.startVirtualThread(client::close);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.close();
+  }
+
+  private synchronized void abortClients(Throwable error) {
+    clientsByToken.values().forEach(client -> client.abortAfterFatalError(error));
+    clientsByToken.clear();
+  }
+}
