@@ -157,13 +157,8 @@ final class KafkaConnection {
       case CreateTopicsRequestData request -> openSession.topics().createTopics(request);
       case DescribeConfigsRequestData request -> openSession.topics().describeConfigs(request);
       case InitProducerIdRequestData request -> ProduceHandler.createProducerId(request);
-      case FindCoordinatorRequestData request ->
-          new FindCoordinatorResponseData().setNodeId(-1).setPort(-1)
-              .setErrorCode(Errors.INVALID_REQUEST.code())
-              .setErrorMessage(request.keyType() == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()
-                  ? KafkaErrors.NO_TRANSACTIONS_MESSAGE : KafkaErrors.NO_CONSUMERS_MESSAGE);
-      case FetchRequestData request ->
-          new FetchRequest(request, version).getErrorResponse(new UnsupportedVersionException(KafkaErrors.NO_CONSUMERS_MESSAGE)).data();
+      case FindCoordinatorRequestData request -> KafkaErrors.refuseCoordinator(request);
+ case FetchRequestData request -> KafkaErrors.refuseFetch(new FetchRequest(request, version));
       default -> throw new InvalidRequestException("API " + body.apiKey() + " has no handler");
     };
   }

@@ -1,5 +1,13 @@
 package io.rangelog.kafka;
 
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.requests.FetchRequest;
+
 import org.apache.kafka.common.errors.ApiException;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.protocol.Errors;
@@ -10,9 +18,21 @@ import io.rangelog.runtime.ProduceBudget;
 /** Converts failures into Kafka's error codes. */
 final class KafkaErrors {
   static final String NO_TRANSACTIONS_MESSAGE = "Rangelog has no transactions; remove transactional.id from the producer";
-  static final String NO_CONSUMERS_MESSAGE = "Rangelog's Kafka listener only takes records in; read them with a Rangelog client";
+  private static final String NO_CONSUMERS_MESSAGE = "Rangelog's Kafka listener only takes records in; read them with a Rangelog client";
 
   private KafkaErrors() {}
+
+  static FindCoordinatorResponseData refuseCoordinator(FindCoordinatorRequestData request) {
+    boolean isTransactional = request.keyType() == FindCoordinatorRequest.CoordinatorType.TRANSACTION.id();
+    return new FindCoordinatorResponseData().setNodeId(-1).setPort(-1).setErrorCode(Errors.INVALID_REQUEST.code())
+        .setErrorMessage(isTransactional ? NO_TRANSACTIONS_MESSAGE : NO_CONSUMERS_MESSAGE);
+  }
+
+  /** A consumer reports the error of a partition, but silently retries after one of the whole response. */
+  static FetchResponseData refuseFetch(FetchRequest request) {
+    AbstractResponse response = request.getErrorResponse(new UnsupportedVersionException(NO_CONSUMERS_MESSAGE));
+    return ((FetchResponseData) response.data()).setErrorCode(Errors.NONE.code());
+  }
 
   /** Rethrows a failure after which the connection or its client is unusable. */
   static ApiError convertFailure(Throwable failure) {

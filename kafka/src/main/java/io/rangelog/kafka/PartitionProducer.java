@@ -1,5 +1,7 @@
 package io.rangelog.kafka;
 
+import io.rangelog.client.ProducerOptions;
+
 import org.apache.kafka.common.errors.ApiException;
 import java.util.List;
 import io.rangelog.client.RangelogClient;

@@ -3,7 +3,7 @@ package io.rangelog.kafka;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import java.util.List;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.clients.admin.DescribeConfigsResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.config.TopicConfig;

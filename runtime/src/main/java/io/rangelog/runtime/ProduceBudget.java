@@ -80,7 +80,7 @@ public final class ProduceBudget {
     Reservation reservation = new Reservation(owner);
     reservation.setSizeBytes(sizeBytes);
     // In a small heap, one request can take the whole limit.
-    limitBytes = Math.clamp(sizeBytes + sizeBytes / 4, limitBytes, capacityBytes);
+    limitBytes = Math.min(Math.max(sizeBytes + sizeBytes / 4, limitBytes), capacityBytes);
     return reservation;
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The I/O threads that a listener's clients share. Each starts with its first client. */
 public final class SharedClientThreads implements AutoCloseable {
   private static final int THREAD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+      Math.max(1, Math.min(Runtime.getRuntime().availableProcessors() / 2, 4));
 
   private final NettyRuntime runtime;
   private final List<EventLoop> loops = new ArrayList<>();

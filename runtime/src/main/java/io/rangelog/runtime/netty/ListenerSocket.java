@@ -45,7 +45,7 @@ public final class ListenerSocket implements AutoCloseable {
                         && SocketBudget.PROCESS.tryAdmitClient(channel, protocolName + " " + channel.remoteAddress().getAddress())) {
                       initializer.accept(channel);
                     } else {
-                      var _ = channel.close();
+                      var unused = channel.close();
                     }
                   }
                 })

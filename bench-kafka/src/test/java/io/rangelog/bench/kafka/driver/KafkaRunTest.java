@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 class KafkaRunTest {
-  private static final String SCENARIO =
+  static final String SCENARIO =
       """
       {
         "name": "test", "duration": "2s",
