@@ -1,35 +1,36 @@
 package io.rangelog.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.rangelog.client.Header;
+import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.Limits;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.protocol.Errors;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
-import com.code_intelligence.jazzer.junit.FuzzTest;
-import org.apache.kafka.common.record.internal.BaseRecords;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import io.rangelog.protocol.HeaderCodec;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.apache.kafka.common.protocol.ApiKeys;
-import java.util.List;
-import java.util.zip.CRC32C;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.compress.Compression;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 class KafkaRequestFuzzTest {
   private static final int CHECKSUMMED_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
@@ -39,7 +40,10 @@ class KafkaRequestFuzzTest {
         Stream.of("none", "gzip", "snappy", "lz4", "zstd")
             .map(KafkaRequestFuzzTest::createProduceRequest)
             .flatMap(request -> Stream.of(encodeRequest(request, 3), encodeRequest(request, 9))),
-        Stream.of(new MetadataRequestData(), new CreateTopicsRequestData(), new DescribeConfigsRequestData())
+        Stream.of(
+                new MetadataRequestData(),
+                new CreateTopicsRequestData(),
+                new DescribeConfigsRequestData())
             .map(request -> encodeRequest(request, 4)));
   }
 
@@ -48,8 +52,13 @@ class KafkaRequestFuzzTest {
   @FuzzTest
   void parseRequest(byte[] frame) {
     try {
-      if (RequestParser.parseRequest(ByteBuffer.wrap(frame.clone())).body() instanceof ProduceRequestData request) {
-        request.topicData().forEach(topic -> topic.partitionData().forEach(partition -> checkBatch(partition.records())));
+      if (RequestParser.parseRequest(ByteBuffer.wrap(frame.clone())).body()
+          instanceof ProduceRequestData request) {
+        request
+            .topicData()
+            .forEach(
+                topic ->
+                    topic.partitionData().forEach(partition -> checkBatch(partition.records())));
       }
     } catch (ApiException e) {
       assertThat(Errors.forException(e)).isNotEqualTo(Errors.UNKNOWN_SERVER_ERROR);
@@ -68,21 +77,37 @@ class KafkaRequestFuzzTest {
       byte[] headers = HeaderCodec.encode(entry.headers, Header::getName, Header::getValue);
       int keyBytes = entry.key == null ? 0 : entry.key.length;
       assertThat(keyBytes).isLessThanOrEqualTo(Limits.MAX_KEY_BYTES);
-      assertThat(keyBytes + entry.value.length + headers.length).isLessThanOrEqualTo(Limits.MAX_RECORD_BYTES);
+      assertThat(keyBytes + entry.value.length + headers.length)
+          .isLessThanOrEqualTo(Limits.MAX_RECORD_BYTES);
     }
   }
 
   private static ProduceRequestData createProduceRequest(String codec) {
     byte[] text = "parcel parcel parcel".getBytes(UTF_8);
-    SimpleRecord record = new SimpleRecord(1, text, text, new RecordHeader[] {new RecordHeader("name", text)});
-    MemoryRecords records = MemoryRecords.withIdempotentRecords(Compression.of(codec).build(), 1, (short) 0, 0, record, new SimpleRecord((byte[]) null));
+    SimpleRecord record =
+        new SimpleRecord(1, text, text, new RecordHeader[] {new RecordHeader("name", text)});
+    MemoryRecords records =
+        MemoryRecords.withIdempotentRecords(
+            Compression.of(codec).build(),
+            1,
+            (short) 0,
+            0,
+            record,
+            new SimpleRecord((byte[]) null));
     ProduceRequestData request = new ProduceRequestData();
-    request.topicData().add(new TopicProduceData().setName("parcels").setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+    request
+        .topicData()
+        .add(
+            new TopicProduceData()
+                .setName("parcels")
+                .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
     return request;
   }
 
   private static byte[] encodeRequest(ApiMessage body, int version) {
-    RequestHeader header = new RequestHeader(ApiKeys.forId(body.apiKey()), (short) version, "fuzzer", 1);
-    return Utils.toArray(RequestUtils.serialize(header.data(), header.headerVersion(), body, (short) version));
+    RequestHeader header =
+        new RequestHeader(ApiKeys.forId(body.apiKey()), (short) version, "fuzzer", 1);
+    return Utils.toArray(
+        RequestUtils.serialize(header.data(), header.headerVersion(), body, (short) version));
   }
 }

@@ -1,8 +1,8 @@
 package io.rangelog.gateway;
 
-import io.rangelog.client.assembly.SharedClientThreads;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.assembly.SharedClientThreads;
 import io.rangelog.gateway.api.Api;
 import io.rangelog.gateway.api.ApiLimits;
 import io.rangelog.gateway.http.HttpException;
@@ -50,8 +50,7 @@ public final class Gateway implements AutoCloseable {
       Function<String, ClientConfig.Builder> clientConfigFactory)
       throws IOException {
     this.server = new HttpServer(address, tls, limits.createHttpLimits(), originPolicy);
-    this.clientThreads =
-        new SharedClientThreads("gateway", tls, this::abortClients);
+    this.clientThreads = new SharedClientThreads("gateway", tls, this::abortClients);
     ApiLimits apiLimits = limits.createApiLimits();
     this.api =
         new Api(

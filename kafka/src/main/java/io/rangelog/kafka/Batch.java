@@ -1,8 +1,8 @@
 package io.rangelog.kafka;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.rangelog.client.Header;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated record batch of a Kafka producer.
@@ -10,7 +10,8 @@ import io.rangelog.client.Header;
  * @param producerId is negative unless the producer is idempotent
  * @param heapBytes an upper estimate of what its records occupy until they are acknowledged
  */
-record Batch(long producerId, short producerEpoch, int baseSequence, List<Entry> entries, long heapBytes) {
+record Batch(
+    long producerId, short producerEpoch, int baseSequence, List<Entry> entries, long heapBytes) {
   /** A record as Rangelog stores it. */
   static final class Entry {
     final byte @Nullable [] key;

@@ -1,31 +1,31 @@
 package io.rangelog.kafka;
 
-import org.apache.kafka.common.errors.ApiException;
-import java.util.List;
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import org.xerial.snappy.SnappyError;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.utils.internals.ByteUtils;
-import org.xerial.snappy.Snappy;
 import io.rangelog.client.Header;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.util.Objects;
-import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.xerial.snappy.SnappyCodec;
-import java.io.InputStream;
-import org.apache.kafka.common.record.internal.BaseRecords;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import io.rangelog.protocol.Limits;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
-import java.nio.charset.StandardCharsets;
-import org.apache.kafka.common.errors.UnsupportedCompressionTypeException;
-import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.DefaultRecord;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.UnsupportedCompressionTypeException;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+import org.xerial.snappy.Snappy;
+import org.xerial.snappy.SnappyCodec;
+import org.xerial.snappy.SnappyError;
 
 /** Validates a whole record batch, and converts its records. */
 final class BatchDecoder {
@@ -51,20 +51,27 @@ final class BatchDecoder {
   static Batch decodeBatch(@Nullable BaseRecords records) {
     try {
       DefaultRecordBatch batch = extractBatch(records);
-      ByteBuffer bytes = decompressRecords(batch, ((MemoryRecords) Objects.requireNonNull(records)).buffer());
+      ByteBuffer bytes =
+          decompressRecords(batch, ((MemoryRecords) Objects.requireNonNull(records)).buffer());
       List<Batch.Entry> entries = new ArrayList<>();
       long heapBytes = bytes.remaining();
       while (bytes.hasRemaining()) {
         requireAtMost("a record", ByteUtils.readVarint(bytes.duplicate()), Limits.MAX_RECORD_BYTES);
-        Batch.Entry entry = convertRecord(DefaultRecord.readFrom(bytes, 0, batch.baseTimestamp(), batch.baseSequence(), null));
+        Batch.Entry entry =
+            convertRecord(
+                DefaultRecord.readFrom(
+                    bytes, 0, batch.baseTimestamp(), batch.baseSequence(), null));
         entries.add(entry);
         heapBytes += RECORD_OVERHEAD_BYTES + (long) HEADER_OVERHEAD_BYTES * entry.headers.size();
         requireAtMost("the decoded batch", heapBytes, MAX_BATCH_BYTES);
       }
       if (entries.isEmpty() || entries.size() != batch.countOrNull()) {
-        throw new InvalidRecordException("the batch declares %d records, and has %d".formatted(batch.countOrNull(), entries.size()));
+        throw new InvalidRecordException(
+            "the batch declares %d records, and has %d"
+                .formatted(batch.countOrNull(), entries.size()));
       }
-      return new Batch(batch.producerId(), batch.producerEpoch(), batch.baseSequence(), entries, heapBytes);
+      return new Batch(
+          batch.producerId(), batch.producerEpoch(), batch.baseSequence(), entries, heapBytes);
     } catch (ApiException e) {
       throw e;
     } catch (IOException | RuntimeException e) {
@@ -78,7 +85,8 @@ final class BatchDecoder {
     if (!(records instanceof MemoryRecords memory
         && memory.firstBatch() instanceof DefaultRecordBatch batch
         && batch.sizeInBytes() == memory.sizeInBytes())) {
-      throw new InvalidRecordException("a partition must have exactly one batch, of format version 2");
+      throw new InvalidRecordException(
+          "a partition must have exactly one batch, of format version 2");
     }
     batch.ensureValid();
     if (batch.isTransactional() || batch.isControlBatch()) {
@@ -91,8 +99,10 @@ final class BatchDecoder {
   }
 
   /** Kafka's own iterators allocate whatever size a record declares. */
-  private static ByteBuffer decompressRecords(DefaultRecordBatch batch, ByteBuffer batchBytes) throws IOException {
-    ByteBuffer payload = batchBytes.position(batchBytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+  private static ByteBuffer decompressRecords(DefaultRecordBatch batch, ByteBuffer batchBytes)
+      throws IOException {
+    ByteBuffer payload =
+        batchBytes.position(batchBytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
     if (!batch.isCompressed()) {
       return payload;
     }
@@ -107,28 +117,36 @@ final class BatchDecoder {
   }
 
   /**
-   * Java clients send a header and blocks with length prefixes, and librdkafka sends one bare block.
-   * SnappyInputStream allocates whatever size a block declares.
+   * Java clients send a header and blocks with length prefixes, and librdkafka sends one bare
+   * block. SnappyInputStream allocates whatever size a block declares.
    */
   private static ByteBuffer decompressSnappy(byte[] payload) throws IOException {
-    boolean isFramed = payload.length >= SnappyCodec.HEADER_SIZE && SnappyCodec.hasMagicHeaderPrefix(payload);
+    boolean isFramed =
+        payload.length >= SnappyCodec.HEADER_SIZE && SnappyCodec.hasMagicHeaderPrefix(payload);
     ByteBuffer input = ByteBuffer.wrap(payload).position(isFramed ? SnappyCodec.HEADER_SIZE : 0);
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     while (input.hasRemaining()) {
       int blockBytes = isFramed ? input.getInt() : input.remaining();
       byte[] block = Utils.toArray(input.slice(input.position(), blockBytes));
       input.position(input.position() + blockBytes);
-      requireAtMost("the decompressed batch", output.size() + Integer.toUnsignedLong(Snappy.uncompressedLength(block)), MAX_BATCH_BYTES);
+      requireAtMost(
+          "the decompressed batch",
+          output.size() + Integer.toUnsignedLong(Snappy.uncompressedLength(block)),
+          MAX_BATCH_BYTES);
       output.write(Snappy.uncompress(block));
     }
     return ByteBuffer.wrap(output.toByteArray());
   }
 
-  /** The added headers come first, and end with the timestamp, so a producer's own cannot imitate them. */
+  /**
+   * The added headers come first, and end with the timestamp, so a producer's own cannot imitate
+   * them.
+   */
   private static Batch.Entry convertRecord(DefaultRecord record) {
     var kafkaHeaders = record.headers();
     List<Header> headers = new ArrayList<>(kafkaHeaders.length + 1);
-    long sizeBytes = RESERVED_RECORD_BYTES + Math.max(0L, record.keySize()) + Math.max(0, record.valueSize());
+    long sizeBytes =
+        RESERVED_RECORD_BYTES + Math.max(0L, record.keySize()) + Math.max(0, record.valueSize());
     if (!record.hasKey()) {
       sizeBytes += addTextHeader(headers, NULL_HEADER, "key");
     }
@@ -142,13 +160,19 @@ final class BatchDecoder {
     }
     sizeBytes += addTextHeader(headers, TIMESTAMP_HEADER, Long.toString(record.timestamp()));
     for (var header : kafkaHeaders) {
-      sizeBytes += addHeader(headers, header.key(), Objects.requireNonNullElse(header.value(), NO_BYTES));
+      sizeBytes +=
+          addHeader(headers, header.key(), Objects.requireNonNullElse(header.value(), NO_BYTES));
     }
     if (record.keySize() > Limits.MAX_KEY_BYTES) {
-      throw new InvalidRecordException("a key has %d bytes, and the limit is %d".formatted(record.keySize(), Limits.MAX_KEY_BYTES));
+      throw new InvalidRecordException(
+          "a key has %d bytes, and the limit is %d"
+              .formatted(record.keySize(), Limits.MAX_KEY_BYTES));
     }
     requireAtMost("a record with its added headers", sizeBytes, Limits.MAX_RECORD_BYTES);
-    return new Batch.Entry(Utils.toNullableArray(record.key()), record.hasValue() ? Utils.toArray(record.value()) : NO_BYTES, headers);
+    return new Batch.Entry(
+        Utils.toNullableArray(record.key()),
+        record.hasValue() ? Utils.toArray(record.value()) : NO_BYTES,
+        headers);
   }
 
   private static int addTextHeader(List<Header> headers, String name, String text) {
@@ -163,7 +187,8 @@ final class BatchDecoder {
 
   private static void requireAtMost(String subject, long sizeBytes, int maxBytes) {
     if (sizeBytes > maxBytes) {
-      throw new RecordTooLargeException("%s exceeds the limit of %d bytes".formatted(subject, maxBytes));
+      throw new RecordTooLargeException(
+          "%s exceeds the limit of %d bytes".formatted(subject, maxBytes));
     }
   }
 }

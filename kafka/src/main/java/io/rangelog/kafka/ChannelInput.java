@@ -1,16 +1,16 @@
 package io.rangelog.kafka;
 
-import java.util.Queue;
 import io.netty.buffer.ByteBuf;
-import org.slf4j.LoggerFactory;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.nio.ByteBuffer;
-import io.netty.channel.Channel;
-import java.time.Duration;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
 
 /** Lets one thread read a channel with blocking calls. The socket is read only while it waits. */
 final class ChannelInput extends ChannelInboundHandlerAdapter {
@@ -24,7 +24,8 @@ final class ChannelInput extends ChannelInboundHandlerAdapter {
   }
 
   /** Throws if the channel closes or {@code timeout} passes first. */
-  synchronized ByteBuffer readBytes(int sizeBytes, Duration timeout) throws IOException, InterruptedException {
+  synchronized ByteBuffer readBytes(int sizeBytes, Duration timeout)
+      throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     byte[] bytes = new byte[sizeBytes];
     for (int offset = 0; offset < sizeBytes; ) {

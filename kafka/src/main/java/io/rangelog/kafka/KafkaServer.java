@@ -1,17 +1,17 @@
 package io.rangelog.kafka;
 
-import java.util.function.Predicate;
 import io.netty.channel.socket.SocketChannel;
-import java.util.Map;
-import java.util.Set;
-import io.rangelog.runtime.netty.TlsContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
 import io.rangelog.runtime.netty.ListenerSocket;
+import io.rangelog.runtime.netty.TlsContext;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts Kafka connections, and runs each on a virtual thread. Thread-safe. */
 public final class KafkaServer implements AutoCloseable {
@@ -28,7 +28,8 @@ public final class KafkaServer implements AutoCloseable {
   public KafkaServer(KafkaServerConfig config) throws IOException {
     this.config = config;
     this.clients = new TokenClients(config);
-    this.socket = new ListenerSocket("Kafka", "kafka", config.listenAddress(), this::openConnection);
+    this.socket =
+        new ListenerSocket("Kafka", "kafka", config.listenAddress(), this::openConnection);
   }
 
   public void start() {
@@ -48,7 +49,10 @@ public final class KafkaServer implements AutoCloseable {
 
   /** Answers the running requests, and then closes all connections. */
   public void drainRequests() {
-    CompletableFuture.allOf(connections.stream().map(KafkaConnection::startDrain).toArray(CompletableFuture<?>[]::new))
+    CompletableFuture.allOf(
+            connections.stream()
+                .map(KafkaConnection::startDrain)
+                .toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> true)
         .completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .join();
@@ -67,7 +71,11 @@ public final class KafkaServer implements AutoCloseable {
       channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
     }
     KafkaConnection connection =
-        new KafkaConnection(channel, config, clients, new SaslExchange(() -> Optional.ofNullable(isKnownToken)),
+        new KafkaConnection(
+            channel,
+            config,
+            clients,
+            new SaslExchange(() -> Optional.ofNullable(isKnownToken)),
             error -> batchCountsByError.merge(error.name(), 1L, Long::sum));
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));

@@ -1,12 +1,12 @@
 package io.rangelog.kafka;
 
-import io.rangelog.runtime.netty.TlsContext;
-import org.jspecify.annotations.Nullable;
-import java.net.InetSocketAddress;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.runtime.HostAndPort;
-import java.util.function.Function;
 import io.rangelog.runtime.ProduceBudget;
+import io.rangelog.runtime.netty.TlsContext;
+import java.net.InetSocketAddress;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a listener.

@@ -1,28 +1,28 @@
 package io.rangelog.kafka;
 
-import org.apache.kafka.common.errors.ApiException;
-import java.util.List;
-import java.util.ArrayList;
 import io.rangelog.client.RangelogClient;
-import java.util.LinkedHashMap;
-import org.apache.kafka.common.requests.ApiError;
+import io.rangelog.runtime.ProduceBudget;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.ProduceResponseData;
-import java.util.function.Consumer;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
-import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
 import java.util.Queue;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import io.rangelog.runtime.ProduceBudget;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 
 /** Answers the Produce requests of one connection, within the memory budget. */
 final class ProduceHandler implements AutoCloseable {
@@ -43,7 +43,8 @@ final class ProduceHandler implements AutoCloseable {
   private final ProduceBudget budget;
   private final Consumer<Errors> batchListener;
   private final Queue<PartitionData> unsentPartitions = new ArrayDeque<>();
-  private final LinkedHashMap<PartitionProducer.Key, CachedProducer> producers = new LinkedHashMap<>();
+  private final LinkedHashMap<PartitionProducer.Key, CachedProducer> producers =
+      new LinkedHashMap<>();
 
   ProduceHandler(RangelogClient client, ProduceBudget budget, Consumer<Errors> batchListener) {
     this.client = client;
@@ -65,7 +66,9 @@ final class ProduceHandler implements AutoCloseable {
         CompletableFuture<ReservedBatch> decoded = new CompletableFuture<>();
         try {
           Batch batch = BatchDecoder.decodeBatch(partition.records());
-          decoded.complete(new ReservedBatch(batch, budget.reserveBytes(new Owner(client, topic.name()), batch.heapBytes())));
+          decoded.complete(
+              new ReservedBatch(
+                  batch, budget.reserveBytes(new Owner(client, topic.name()), batch.heapBytes())));
         } catch (ApiException | ProduceBudget.ExhaustedException e) {
           decoded.completeExceptionally(e);
         }
@@ -81,19 +84,36 @@ final class ProduceHandler implements AutoCloseable {
     while (!unsentPartitions.isEmpty()) {
       PartitionData partition = unsentPartitions.remove();
       // Records have no offsets. Without a log start, the Java client never starts a new epoch.
-      PartitionProduceResponse response = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1).setLogStartOffset(0);
-      topics.computeIfAbsent(partition.topic(), name -> new TopicProduceResponse().setName(name)).partitionResponses().add(response);
-      outcomes.add(partition.decoded().thenCompose(decoded -> sendBatch(partition, decoded)).handle((_, failure) -> {
-        ApiError error = failure == null ? ApiError.NONE : KafkaErrors.convertFailure(failure);
-        batchListener.accept(error.error());
-        return response.setErrorCode(error.error().code()).setErrorMessage(error.message());
-      }));
+      PartitionProduceResponse response =
+          new PartitionProduceResponse()
+              .setIndex(partition.index())
+              .setBaseOffset(-1)
+              .setLogStartOffset(0);
+      topics
+          .computeIfAbsent(partition.topic(), name -> new TopicProduceResponse().setName(name))
+          .partitionResponses()
+          .add(response);
+      outcomes.add(
+          partition
+              .decoded()
+              .thenCompose(decoded -> sendBatch(partition, decoded))
+              .handle(
+                  (_, failure) -> {
+                    ApiError error =
+                        failure == null ? ApiError.NONE : KafkaErrors.convertFailure(failure);
+                    batchListener.accept(error.error());
+                    return response
+                        .setErrorCode(error.error().code())
+                        .setErrorMessage(error.message());
+                  }));
     }
-    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> {
-      ProduceResponseData response = new ProduceResponseData();
-      response.responses().addAll(topics.values());
-      return response;
-    });
+    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              ProduceResponseData response = new ProduceResponseData();
+              response.responses().addAll(topics.values());
+              return response;
+            });
   }
 
   /** Releases the connection's memory. Records that were sent still complete. */
@@ -109,7 +129,9 @@ final class ProduceHandler implements AutoCloseable {
     Batch batch = decoded.batch();
     ProduceBudget.Reservation memory = decoded.memory();
     try {
-      return getOrCreateProducer(new PartitionProducer.Key(partition.topic(), partition.index(), batch.producerId(), batch.producerEpoch()))
+      return getOrCreateProducer(
+              new PartitionProducer.Key(
+                  partition.topic(), partition.index(), batch.producerId(), batch.producerEpoch()))
           .sendBatch(batch)
           .whenComplete((_, _) -> memory.close());
     } catch (RuntimeException e) {
@@ -125,7 +147,9 @@ final class ProduceHandler implements AutoCloseable {
       cached = null;
     }
     if (cached == null) {
-      cached = new CachedProducer(new PartitionProducer(client, key), budget.reserveBytes(client, PRODUCER_HEAP_BYTES));
+      cached =
+          new CachedProducer(
+              new PartitionProducer(client, key), budget.reserveBytes(client, PRODUCER_HEAP_BYTES));
     }
     producers.putLast(key, cached);
     if (producers.size() > MAX_PRODUCER_COUNT) {

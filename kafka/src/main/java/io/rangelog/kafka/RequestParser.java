@@ -1,17 +1,17 @@
 package io.rangelog.kafka;
 
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.Map;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.errors.InvalidRequestException;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.requests.RequestHeader;
-import java.util.EnumMap;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the requests of the supported API versions, in bounded time and memory. */
 final class RequestParser {
@@ -23,17 +23,18 @@ final class RequestParser {
    * librdkafka derives its record format and its codecs from their versions.
    */
   private static final Map<ApiKeys, Integer> MAX_VERSIONS =
-      new EnumMap<>(Map.of(
-          ApiKeys.PRODUCE, 9,
-          ApiKeys.FETCH, 10,
-          ApiKeys.METADATA, 9,
-          ApiKeys.FIND_COORDINATOR, 3,
-          ApiKeys.SASL_HANDSHAKE, 1,
-          ApiKeys.API_VERSIONS, 4,
-          ApiKeys.CREATE_TOPICS, 4,
-          ApiKeys.INIT_PRODUCER_ID, 4,
-          ApiKeys.DESCRIBE_CONFIGS, 4,
-          ApiKeys.SASL_AUTHENTICATE, 2));
+      new EnumMap<>(
+          Map.of(
+              ApiKeys.PRODUCE, 9,
+              ApiKeys.FETCH, 10,
+              ApiKeys.METADATA, 9,
+              ApiKeys.FIND_COORDINATOR, 3,
+              ApiKeys.SASL_HANDSHAKE, 1,
+              ApiKeys.API_VERSIONS, 4,
+              ApiKeys.CREATE_TOPICS, 4,
+              ApiKeys.INIT_PRODUCER_ID, 4,
+              ApiKeys.DESCRIBE_CONFIGS, 4,
+              ApiKeys.SASL_AUTHENTICATE, 2));
 
   /** {@code body} is null for an ApiVersions request of a later version. */
   record Request(RequestHeader header, @Nullable ApiMessage body) {}
@@ -47,7 +48,8 @@ final class RequestParser {
       short version = frame.getShort(Short.BYTES);
       BoundedReader reader = new BoundedReader(frame);
       short headerVersion = key.requestHeaderVersion(version);
-      RequestHeader header = new RequestHeader(new RequestHeaderData(reader, headerVersion), headerVersion);
+      RequestHeader header =
+          new RequestHeader(new RequestHeaderData(reader, headerVersion), headerVersion);
       if (version >= key.oldestVersion() && version <= MAX_VERSIONS.getOrDefault(key, -1)) {
         ApiMessage body = key.messageType.newRequest();
         body.read(reader, version);
@@ -56,7 +58,8 @@ final class RequestParser {
       if (key == ApiKeys.API_VERSIONS) {
         return new Request(header, null);
       }
-      throw new UnsupportedVersionException("version " + version + " of " + key + " is not supported");
+      throw new UnsupportedVersionException(
+          "version " + version + " of " + key + " is not supported");
     } catch (RuntimeException e) {
       throw new InvalidRequestException("cannot parse the request: " + e, e);
     }
@@ -64,16 +67,23 @@ final class RequestParser {
 
   static ApiVersionsResponseData createVersionsResponse() {
     ApiVersionsResponseData response = new ApiVersionsResponseData();
-    MAX_VERSIONS.forEach((key, maxVersion) ->
-        response.apiKeys().add(new ApiVersionsResponseData.ApiVersion()
-            .setApiKey(key.id)
-            // Older librdkafka compresses only if version 0 is listed. Kafka does the same.
-            .setMinVersion(key == ApiKeys.PRODUCE ? 0 : key.oldestVersion())
-            .setMaxVersion(maxVersion.shortValue())));
+    MAX_VERSIONS.forEach(
+        (key, maxVersion) ->
+            response
+                .apiKeys()
+                .add(
+                    new ApiVersionsResponseData.ApiVersion()
+                        .setApiKey(key.id)
+                        // Older librdkafka compresses only if version 0 is listed. Kafka does the
+                        // same.
+                        .setMinVersion(key == ApiKeys.PRODUCE ? 0 : key.oldestVersion())
+                        .setMaxVersion(maxVersion.shortValue())));
     return response;
   }
 
-  /** An array element of one byte becomes an object, so the frame's size is not a sufficient bound. */
+  /**
+   * An array element of one byte becomes an object, so the frame's size is not a sufficient bound.
+   */
   private static final class BoundedReader extends ByteBufferAccessor {
     private int integerCount;
 

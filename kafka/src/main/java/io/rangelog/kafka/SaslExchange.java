@@ -1,18 +1,21 @@
 package io.rangelog.kafka;
 
-import java.util.function.Predicate;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.SaslAuthenticateResponseData;
-import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
-import org.apache.kafka.common.errors.InvalidRequestException;
-import java.nio.charset.StandardCharsets;
+import org.apache.kafka.common.protocol.Errors;
 
-/** The SASL/PLAIN authentication of one connection. The password is a token; the user name is ignored. */
+/**
+ * The SASL/PLAIN authentication of one connection. The password is a token; the user name is
+ * ignored.
+ */
 final class SaslExchange {
   private static final String MECHANISM = "PLAIN";
 
@@ -44,7 +47,8 @@ final class SaslExchange {
     expectsCredentials = mechanisms.contains(request.mechanism());
     return new SaslHandshakeResponseData()
         .setMechanisms(mechanisms)
-        .setErrorCode((expectsCredentials ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM).code());
+        .setErrorCode(
+            (expectsCredentials ? Errors.NONE : Errors.UNSUPPORTED_SASL_MECHANISM).code());
   }
 
   SaslAuthenticateResponseData handleCredentials(SaslAuthenticateRequestData request) {

@@ -1,8 +1,8 @@
 package io.rangelog.kafka;
 
-
 /**
- * Decides whether the batch of an idempotent producer can be sent without overtaking an earlier one.
+ * Decides whether the batch of an idempotent producer can be sent without overtaking an earlier
+ * one.
  *
  * <p>A producer that changes its listener sends new batches while earlier ones are still in flight
  * at the former listener. Kafka detects that from its log, which this listener does not have. But a

@@ -1,9 +1,9 @@
 package io.rangelog.kafka;
 
-import java.util.Map;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.assembly.SharedClientThreads;
 import java.util.HashMap;
+import java.util.Map;
 
 /** One client for each token that has a connection. Thread-safe. */
 final class TokenClients implements AutoCloseable {
@@ -22,14 +22,22 @@ final class TokenClients implements AutoCloseable {
 
   synchronized RangelogClient acquireClient(String token) {
     RangelogClient client =
-        clientsByToken.computeIfAbsent(token, _ -> threads.createClient(
-            config.clientConfigFactory().apply(token).setSendBufferBytes(SEND_BUFFER_BYTES).build()));
+        clientsByToken.computeIfAbsent(
+            token,
+            _ ->
+                threads.createClient(
+                    config
+                        .clientConfigFactory()
+                        .apply(token)
+                        .setSendBufferBytes(SEND_BUFFER_BYTES)
+                        .build()));
     referenceCounts.merge(client, 1, Integer::sum);
     return client;
   }
 
   synchronized void releaseClient(String token, RangelogClient client) {
-    if (referenceCounts.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1) == null) {
+    if (referenceCounts.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1)
+        == null) {
       clientsByToken.remove(token, client);
       // Closing waits for the client's sends.
       Thread.startVirtualThread(client::close);

@@ -1,29 +1,29 @@
 package io.rangelog.kafka;
 
-import org.apache.kafka.common.message.CreateTopicsResponseData;
+import io.rangelog.client.Admin;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.TopicDefaults;
+import io.rangelog.protocol.proto.TopicSettings;
 import java.util.List;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
-import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import java.util.Map;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
-import java.util.TreeMap;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.requests.CreateTopicsRequest;
-import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
-import org.apache.kafka.common.config.ConfigResource;
-import io.rangelog.protocol.TopicDefaults;
-import io.rangelog.protocol.Limits;
-import org.apache.kafka.common.message.DescribeConfigsRequestData;
-import io.rangelog.client.Admin;
-import io.rangelog.protocol.proto.TopicSettings;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** Answers CreateTopics and DescribeConfigs requests. */
 record TopicHandler(Admin admin) {
@@ -40,7 +40,13 @@ record TopicHandler(Admin admin) {
       } catch (RuntimeException e) {
         error = KafkaErrors.convertFailure(e);
       }
-      response.topics().add(new CreatableTopicResult().setName(topic.name()).setErrorCode(error.error().code()).setErrorMessage(error.message()));
+      response
+          .topics()
+          .add(
+              new CreatableTopicResult()
+                  .setName(topic.name())
+                  .setErrorCode(error.error().code())
+                  .setErrorMessage(error.message()));
     }
     return response;
   }
@@ -49,7 +55,10 @@ record TopicHandler(Admin admin) {
   DescribeConfigsResponseData describeConfigs(DescribeConfigsRequestData request) {
     DescribeConfigsResponseData response = new DescribeConfigsResponseData();
     for (DescribeConfigsResource resource : request.resources()) {
-      DescribeConfigsResult result = new DescribeConfigsResult().setResourceType(resource.resourceType()).setResourceName(resource.resourceName());
+      DescribeConfigsResult result =
+          new DescribeConfigsResult()
+              .setResourceType(resource.resourceType())
+              .setResourceName(resource.resourceName());
       try {
         if (resource.resourceType() == ConfigResource.Type.TOPIC.id()) {
           result.setConfigs(listConfigs(resource));
@@ -64,25 +73,40 @@ record TopicHandler(Admin admin) {
   }
 
   private List<DescribeConfigsResourceResult> listConfigs(DescribeConfigsResource resource) {
-    TopicSettings settings = admin.describeTopic(resource.resourceName(), /* includeRanges= */ false).getSettings();
-    long partitionBytes = Math.ceilDiv(settings.getRetentionBytes(), TopicDefaults.getKafkaPartitionCount(settings));
-    Map<String, Object> values = new TreeMap<>(Map.of(
-        TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE,
-        TopicConfig.RETENTION_MS_CONFIG, settings.getRetentionMillis(),
-        TopicConfig.RETENTION_BYTES_CONFIG, partitionBytes == 0 ? -1 : partitionBytes,
-        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Limits.MAX_RECORD_BYTES));
+    TopicSettings settings =
+        admin.describeTopic(resource.resourceName(), /* includeRanges= */ false).getSettings();
+    long partitionBytes =
+        Math.ceilDiv(settings.getRetentionBytes(), TopicDefaults.getKafkaPartitionCount(settings));
+    Map<String, Object> values =
+        new TreeMap<>(
+            Map.of(
+                TopicConfig.CLEANUP_POLICY_CONFIG,
+                TopicConfig.CLEANUP_POLICY_DELETE,
+                TopicConfig.RETENTION_MS_CONFIG,
+                settings.getRetentionMillis(),
+                TopicConfig.RETENTION_BYTES_CONFIG,
+                partitionBytes == 0 ? -1 : partitionBytes,
+                TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+                Limits.MAX_RECORD_BYTES));
     List<String> names = resource.configurationKeys();
     return values.entrySet().stream()
         .filter(entry -> names == null || names.isEmpty() || names.contains(entry.getKey()))
-        .map(entry -> new DescribeConfigsResourceResult().setName(entry.getKey()).setValue(entry.getValue().toString())
-            .setConfigSource(DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id()))
+        .map(
+            entry ->
+                new DescribeConfigsResourceResult()
+                    .setName(entry.getKey())
+                    .setValue(entry.getValue().toString())
+                    .setConfigSource(DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id()))
         .toList();
   }
 
   /** Ignores the replication factor and the settings that tune Kafka's storage. */
   private static TopicSettings convertSettings(CreatableTopic topic) {
     TopicSettings.Builder settings = TopicSettings.newBuilder();
-    int partitionCount = topic.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS ? Math.max(1, topic.assignments().size()) : topic.numPartitions();
+    int partitionCount =
+        topic.numPartitions() == CreateTopicsRequest.NO_NUM_PARTITIONS
+            ? Math.max(1, topic.assignments().size())
+            : topic.numPartitions();
     if (partitionCount != 1) {
       settings.setKafkaPartitionCount(partitionCount);
     }
@@ -92,18 +116,26 @@ record TopicHandler(Admin admin) {
         switch (config.name()) {
           case TopicConfig.CLEANUP_POLICY_CONFIG -> {
             if (!value.equals(TopicConfig.CLEANUP_POLICY_DELETE)) {
-              throw new InvalidConfigurationException("cleanup.policy must be delete, because Rangelog does not compact topics");
+              throw new InvalidConfigurationException(
+                  "cleanup.policy must be delete, because Rangelog does not compact topics");
             }
           }
           case TopicConfig.RETENTION_MS_CONFIG ->
-              settings.setRetentionMillis(value.equals("-1") ? Limits.MAX_RETENTION_MILLIS : Math.min(Long.parseLong(value), Limits.MAX_RETENTION_MILLIS));
+              settings.setRetentionMillis(
+                  value.equals("-1")
+                      ? Limits.MAX_RETENTION_MILLIS
+                      : Math.min(Long.parseLong(value), Limits.MAX_RETENTION_MILLIS));
           // Kafka's limit applies to each partition.
           case TopicConfig.RETENTION_BYTES_CONFIG ->
-              settings.setRetentionBytes(value.equals("-1") ? 0 : Math.multiplyExact(Long.parseLong(value), partitionCount));
+              settings.setRetentionBytes(
+                  value.equals("-1")
+                      ? 0
+                      : Math.multiplyExact(Long.parseLong(value), partitionCount));
           default -> {}
         }
       } catch (NumberFormatException | ArithmeticException e) {
-        throw new InvalidConfigurationException(config.name() + " is not an integer, or is too large", e);
+        throw new InvalidConfigurationException(
+            config.name() + " is not an integer, or is too large", e);
       }
     }
     return settings.build();

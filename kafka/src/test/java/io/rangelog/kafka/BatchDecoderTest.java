@@ -1,17 +1,18 @@
 package io.rangelog.kafka;
 
-import org.apache.kafka.common.errors.RecordTooLargeException;
-import java.util.Collections;
-import io.rangelog.protocol.Limits;
-import org.apache.kafka.common.compress.Compression;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.errors.CorruptRecordException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.protocol.Limits;
+import java.util.Collections;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchDecoderTest {
   @ParameterizedTest
@@ -27,7 +28,10 @@ class BatchDecoderTest {
 
   @Test
   void countsTheHeapOfEmptyRecords() {
-    assertThatThrownBy(() -> BatchDecoder.decodeBatch(createBatch("zstd", new SimpleRecord(new byte[0]), 100_000)))
+    assertThatThrownBy(
+            () ->
+                BatchDecoder.decodeBatch(
+                    createBatch("zstd", new SimpleRecord(new byte[0]), 100_000)))
         .hasMessageContaining("decoded batch");
   }
 
@@ -44,10 +48,13 @@ class BatchDecoderTest {
     MemoryRecords batch = createBatch("none", new SimpleRecord(new byte[10]), 1);
     batch.buffer().put(batch.sizeInBytes() - 3, (byte) 1);
 
-    assertThatThrownBy(() -> BatchDecoder.decodeBatch(batch)).isInstanceOf(CorruptRecordException.class);
+    assertThatThrownBy(() -> BatchDecoder.decodeBatch(batch))
+        .isInstanceOf(CorruptRecordException.class);
   }
 
   private static MemoryRecords createBatch(String codec, SimpleRecord record, int recordCount) {
-    return MemoryRecords.withRecords(Compression.of(codec).build(), Collections.nCopies(recordCount, record).toArray(SimpleRecord[]::new));
+    return MemoryRecords.withRecords(
+        Compression.of(codec).build(),
+        Collections.nCopies(recordCount, record).toArray(SimpleRecord[]::new));
   }
 }

@@ -1,7 +1,8 @@
 package io.rangelog.kafka;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class SequenceCheckTest {
   private final SequenceCheck check = new SequenceCheck();

@@ -102,6 +102,8 @@ record ClusterDefinition(
   }
 
   List<String> listKafkaAddresses() {
-    return addresses.stream().map(address -> LoopbackAddresses.getKafkaAddress(address, settings.basePort())).toList();
+    return addresses.stream()
+        .map(address -> LoopbackAddresses.getKafkaAddress(address, settings.basePort()))
+        .toList();
   }
 }

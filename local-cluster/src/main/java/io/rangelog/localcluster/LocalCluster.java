@@ -113,18 +113,25 @@ public final class LocalCluster implements AutoCloseable {
   /** Gives the brokers that start from now on a Kafka listener. */
   public void enableKafka() throws IOException {
     if (findKafkaBootstrap().isEmpty() && !listRunningBrokerIds().isEmpty()) {
-      throw new IllegalArgumentException("the cluster in " + directory + " runs without Kafka listeners: stop it before adding them");
+      throw new IllegalArgumentException(
+          "the cluster in "
+              + directory
+              + " runs without Kafka listeners: stop it before adding them");
     }
     writeKafkaBootstrap();
   }
 
   /** Returns the comma-separated addresses of the Kafka listeners, if the cluster has them. */
   public Optional<String> findKafkaBootstrap() {
-    return Files.exists(directory.resolve(KAFKA_BOOTSTRAP_FILE_NAME)) ? Optional.of(String.join(",", definition.listKafkaAddresses())) : Optional.empty();
+    return Files.exists(directory.resolve(KAFKA_BOOTSTRAP_FILE_NAME))
+        ? Optional.of(String.join(",", definition.listKafkaAddresses()))
+        : Optional.empty();
   }
 
   private void writeKafkaBootstrap() throws IOException {
-    Files.writeString(directory.resolve(KAFKA_BOOTSTRAP_FILE_NAME), String.join(",", definition.listKafkaAddresses()) + "\n");
+    Files.writeString(
+        directory.resolve(KAFKA_BOOTSTRAP_FILE_NAME),
+        String.join(",", definition.listKafkaAddresses()) + "\n");
   }
 
   /** Applies to the brokers that this object starts from now on. */

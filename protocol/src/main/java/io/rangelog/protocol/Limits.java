@@ -1,6 +1,7 @@
 package io.rangelog.protocol;
 
 import java.util.concurrent.TimeUnit;
+
 /** Size limits of the protocol, which clients and brokers both enforce. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 1 << 10;

@@ -1,10 +1,10 @@
 package io.rangelog.server;
 
+import io.rangelog.broker.security.TokenTable;
+import io.rangelog.gateway.http.Route;
+import io.rangelog.kafka.KafkaServer;
 import io.rangelog.server.monitoring.BrokerMetrics;
 import java.util.List;
-import io.rangelog.broker.security.TokenTable;
-import io.rangelog.kafka.KafkaServer;
-import io.rangelog.gateway.http.Route;
 
 /** Takes records from Kafka producers. */
 public record KafkaListener(KafkaServer server) implements Listener {
@@ -20,7 +20,16 @@ public record KafkaListener(KafkaServer server) implements Listener {
 
   @Override
   public void addMetrics(BrokerMetrics metrics) {
-    server.getBatchCounts().forEach((error, count) -> metrics.addCounter("kafka_batches", "Answered record batches of Kafka producers.", count, "error", error));
+    server
+        .getBatchCounts()
+        .forEach(
+            (error, count) ->
+                metrics.addCounter(
+                    "kafka_batches",
+                    "Answered record batches of Kafka producers.",
+                    count,
+                    "error",
+                    error));
   }
 
   @Override

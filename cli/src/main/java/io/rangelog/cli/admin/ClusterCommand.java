@@ -57,7 +57,9 @@ public final class ClusterCommand {
     }
     streams.error().println("The cluster is ready. Brokers: " + cluster.getBrokers().size());
     writeHttpUrls(cluster, options.getDirectory());
-    cluster.findKafkaBootstrap().ifPresent(addresses -> streams.error().println("Kafka listeners: " + addresses));
+    cluster
+        .findKafkaBootstrap()
+        .ifPresent(addresses -> streams.error().println("Kafka listeners: " + addresses));
     LocalCredentials credentials = cluster.getCredentials();
     if (credentials.exists()) {
       streams

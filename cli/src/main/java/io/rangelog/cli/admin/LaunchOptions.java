@@ -77,7 +77,9 @@ final class LaunchOptions {
       description = "Create a certificate and a token in DIR/security, and require TLS and tokens.")
   private boolean secure;
 
-  @Option(names = "--kafka", description = "Start Kafka listeners, and write their addresses to DIR/kafka-bootstrap.")
+  @Option(
+      names = "--kafka",
+      description = "Start Kafka listeners, and write their addresses to DIR/kafka-bootstrap.")
   private boolean kafka;
 
   @Mixin private final ArchiveOption archive = new ArchiveOption();

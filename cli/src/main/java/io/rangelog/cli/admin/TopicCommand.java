@@ -231,7 +231,10 @@ public final class TopicCommand {
         description = "Whether ranges split, merge and move by load (initially on).")
     private @Nullable Boolean autoscale;
 
-    @Option(names = "--kafka-partitions", paramLabel = "N", description = "The partition count that Kafka producers see (initially 1).")
+    @Option(
+        names = "--kafka-partitions",
+        paramLabel = "N",
+        description = "The partition count that Kafka producers see (initially 1).")
     private @Nullable Integer kafkaPartitionCount;
 
     TopicSettings toSettings() {

@@ -1,19 +1,19 @@
 package io.rangelog.cli.broker;
 
-import io.rangelog.server.LocalClients;
-import io.rangelog.runtime.netty.TlsContext;
 import io.rangelog.broker.cluster.ClusterConfig;
-import org.jspecify.annotations.Nullable;
-import java.net.InetSocketAddress;
-import picocli.CommandLine.Option;
-import java.util.Optional;
-import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.kafka.KafkaServer;
-import io.rangelog.server.KafkaListener;
-import java.io.IOException;
-import io.rangelog.runtime.HostAndPort;
 import io.rangelog.kafka.KafkaServerConfig;
+import io.rangelog.runtime.HostAndPort;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.ProduceBudget;
+import io.rangelog.runtime.netty.TlsContext;
+import io.rangelog.server.KafkaListener;
+import io.rangelog.server.LocalClients;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** The Kafka option of {@code broker run}. */
 final class KafkaOptions {
@@ -27,19 +27,28 @@ final class KafkaOptions {
               + " differ from the port of --listen by the same number.")
   private @Nullable String listenAddress;
 
-  Optional<KafkaListener> openListener(ClusterConfig cluster, SecurityOptions security, @Nullable TlsContext tls, MemoryBudgets memory, LocalClients clients) throws IOException {
+  Optional<KafkaListener> openListener(
+      ClusterConfig cluster,
+      SecurityOptions security,
+      @Nullable TlsContext tls,
+      MemoryBudgets memory,
+      LocalClients clients)
+      throws IOException {
     if (listenAddress == null) {
       return Optional.empty();
     }
     security.requireProtection(listenAddress);
     HostAndPort address = HostAndPort.parse(listenAddress);
-    return Optional.of(new KafkaListener(new KafkaServer(new KafkaServerConfig(
-        new InetSocketAddress(address.host(), address.port()),
-        cluster.brokerId(),
-        HostAndPort.parse(cluster.advertisedAddress()),
-        address.port() - HostAndPort.parse(cluster.listenAddress()).port(),
-        tls,
-        new ProduceBudget(memory.getKafkaRequestBytes(), memory.sharedHeap()),
-        clients::createConfig))));
+    return Optional.of(
+        new KafkaListener(
+            new KafkaServer(
+                new KafkaServerConfig(
+                    new InetSocketAddress(address.host(), address.port()),
+                    cluster.brokerId(),
+                    HostAndPort.parse(cluster.advertisedAddress()),
+                    address.port() - HostAndPort.parse(cluster.listenAddress()).port(),
+                    tls,
+                    new ProduceBudget(memory.getKafkaRequestBytes(), memory.sharedHeap()),
+                    clients::createConfig))));
   }
 }

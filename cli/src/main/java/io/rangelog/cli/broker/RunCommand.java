@@ -67,7 +67,9 @@ final class RunCommand implements Callable<Integer> {
             deliveryThreadCount,
             options.getWarmUpDuration()),
         List.of(
-            clients -> httpOptions.openListener(config.cluster(), security, tls, memory, clients), clients -> kafkaOptions.openListener(config.cluster(), security, tls, memory, clients)));
+            clients -> httpOptions.openListener(config.cluster(), security, tls, memory, clients),
+            clients ->
+                kafkaOptions.openListener(config.cluster(), security, tls, memory, clients)));
     return 0;
   }
 }

@@ -1,60 +1,61 @@
 package io.rangelog.cli.integration;
 
-import java.util.concurrent.Future;
-import java.nio.file.StandardCopyOption;
-import io.rangelog.client.ClientConfig;
-import org.junit.jupiter.api.AfterAll;
-import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import java.io.BufferedWriter;
-import org.apache.kafka.common.serialization.StringSerializer;
-import io.rangelog.cli.CommandResult;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import io.rangelog.protocol.proto.ForceOperations;
-import java.time.Duration;
-import org.apache.kafka.clients.admin.NewTopic;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.internals.TransactionManager;
-import java.util.stream.IntStream;
-import io.rangelog.localcluster.LocalCredentials;
-import java.util.stream.Stream;
-import org.apache.kafka.common.protocol.Errors;
-import io.rangelog.client.ConsumerRecord;
-import java.util.Map;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.api.BeforeAll;
-import org.apache.kafka.common.errors.InvalidRequestException;
-import java.util.function.Function;
-import java.util.TreeMap;
-import java.util.concurrent.Executors;
-import io.rangelog.client.ConsumerOptions;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.apache.kafka.clients.producer.RecordMetadata;
-import java.util.concurrent.locks.LockSupport;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Timeout;
-import io.rangelog.client.RangelogClient;
-import io.rangelog.client.StartPosition;
-import java.nio.file.Files;
-import org.apache.kafka.common.TopicPartition;
-import java.util.List;
-import java.util.concurrent.ExecutorService;
-import org.apache.kafka.common.security.plain.PlainLoginModule;
-import java.util.HashMap;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
-import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.rangelog.cli.CommandResult;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.localcluster.LocalCredentials;
+import io.rangelog.protocol.proto.ForceOperations;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.clients.producer.internals.TransactionManager;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Unmodified Kafka clients against three broker processes with TLS and tokens. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class KafkaIT {
@@ -79,10 +80,16 @@ class KafkaIT {
     writerToken = createToken("writer", "--produce=*", "--admin=*");
     readerToken = createToken("reader", "--consume=*");
     revokedToken = createToken("revoked", "--produce=*");
-    CLUSTER.startCluster(directory, 3, "--secure", "--kafka", "--set=warm-up=0s", "--set=cluster.shardCount=2");
+    CLUSTER.startCluster(
+        directory, 3, "--secure", "--kafka", "--set=warm-up=0s", "--set=cluster.shardCount=2");
     bootstrap = Files.readString(directory.resolve("kafka-bootstrap")).strip();
-    client = RangelogClient.connect(ClientConfig.createBuilder(List.of(Files.readString(directory.resolve("bootstrap")).strip().split(",", -1)))
-        .setSecurity(credentials.readClientSecurity()).build());
+    client =
+        RangelogClient.connect(
+            ClientConfig.createBuilder(
+                    List.of(
+                        Files.readString(directory.resolve("bootstrap")).strip().split(",", -1)))
+                .setSecurity(credentials.readClientSecurity())
+                .build());
   }
 
   @AfterAll
@@ -91,7 +98,10 @@ class KafkaIT {
     CLUSTER.killBrokers();
   }
 
-  /** A paused broker withholds acknowledgements, and later sends batches that were repeated elsewhere. */
+  /**
+   * A paused broker withholds acknowledgements, and later sends batches that were repeated
+   * elsewhere.
+   */
   @Test
   void idempotentProducersStayExactThroughKillsPausesAndSplits() throws Exception {
     try (Admin admin = Admin.create(createSettings(writerToken))) {
@@ -122,15 +132,21 @@ class KafkaIT {
   @Test
   void producerStartsANewEpochBeforeItsSequencesWrap() throws Exception {
     client.getAdmin().createTopic("wrap");
-    try (KafkaProducer<String, String> producer = createProducer(writerToken, "batch.size", "200")) {
+    try (KafkaProducer<String, String> producer =
+        createProducer(writerToken, "batch.size", "200")) {
       producer.send(createRecord("wrap", "java", 0)).get();
       Field field = KafkaProducer.class.getDeclaredField("transactionManager");
-      Method skipSequences = TransactionManager.class.getDeclaredMethod("incrementSequenceNumber", TopicPartition.class, int.class);
+      Method skipSequences =
+          TransactionManager.class.getDeclaredMethod(
+              "incrementSequenceNumber", TopicPartition.class, int.class);
       field.setAccessible(true);
       skipSequences.setAccessible(true);
-      skipSequences.invoke(field.get(producer), new TopicPartition("wrap", 0), Integer.MAX_VALUE - 500);
+      skipSequences.invoke(
+          field.get(producer), new TopicPartition("wrap", 0), Integer.MAX_VALUE - 500);
 
-      sendRecords(producer, IntStream.range(1, 1000).mapToObj(index -> createRecord("wrap", "java", index)));
+      sendRecords(
+          producer,
+          IntStream.range(1, 1000).mapToObj(index -> createRecord("wrap", "java", index)));
     }
     assertThat(countRecordsInOrder("wrap")).isEqualTo(Map.of("java", 1000));
   }
@@ -138,14 +154,28 @@ class KafkaIT {
   @Test
   void nativeConsumerReadsNullsHeadersAndCreateTimes() throws Exception {
     client.getAdmin().createTopic("nulls");
-    try (KafkaProducer<String, String> producer = createProducer(writerToken, "enable.idempotence", "false", "acks", "1")) {
-      ProducerRecord<String, String> tombstone = new ProducerRecord<>("nulls", 0, 1234L, "a", (String) null);
-      tombstone.headers().add("depot", "7".getBytes(UTF_8)).add("empty", new byte[0]).add("null", null);
+    try (KafkaProducer<String, String> producer =
+        createProducer(writerToken, "enable.idempotence", "false", "acks", "1")) {
+      ProducerRecord<String, String> tombstone =
+          new ProducerRecord<>("nulls", 0, 1234L, "a", (String) null);
+      tombstone
+          .headers()
+          .add("depot", "7".getBytes(UTF_8))
+          .add("empty", new byte[0])
+          .add("null", null);
       sendRecords(producer, Stream.of(tombstone, new ProducerRecord<>("nulls", 0, 99L, null, "b")));
     }
 
-    assertThat(readRecords("nulls", record -> new String(record.getValue(), UTF_8)
-            + record.getHeaders().stream().map(header -> header.getName() + "=" + new String(header.getValue(), UTF_8)).toList()))
+    assertThat(
+            readRecords(
+                "nulls",
+                record ->
+                    new String(record.getValue(), UTF_8)
+                        + record.getHeaders().stream()
+                            .map(
+                                header ->
+                                    header.getName() + "=" + new String(header.getValue(), UTF_8))
+                            .toList()))
         .containsExactlyInAnyOrder(
             "[kafka.null=value, kafka.null=header-2, kafka.timestamp=1234, depot=7, empty=, null=]",
             "b[kafka.null=key, kafka.timestamp=99]");
@@ -155,36 +185,50 @@ class KafkaIT {
   void recordsWithoutAcknowledgementsArriveInOrder() throws Exception {
     client.getAdmin().createTopic("unacknowledged");
     try (KafkaProducer<String, String> producer = createProducer(writerToken, "acks", "0")) {
-      sendRecords(producer, IntStream.range(0, 50_000).mapToObj(index -> createRecord("unacknowledged", "java", index)));
+      sendRecords(
+          producer,
+          IntStream.range(0, 50_000)
+              .mapToObj(index -> createRecord("unacknowledged", "java", index)));
     }
-    TestCluster.waitUntil("all records are stored", () -> countRecordsInOrder("unacknowledged").equals(Map.of("java", 50_000)));
+    TestCluster.waitUntil(
+        "all records are stored",
+        () -> countRecordsInOrder("unacknowledged").equals(Map.of("java", 50_000)));
   }
 
   @Test
   void batchWithAnOversizedKeyStoresNothing() throws Exception {
     client.getAdmin().createTopic("invalid");
-    try (KafkaProducer<String, String> producer = createProducer(writerToken, "linger.ms", "60000")) {
+    try (KafkaProducer<String, String> producer =
+        createProducer(writerToken, "linger.ms", "60000")) {
       Future<?> valid = producer.send(new ProducerRecord<>("invalid", "a", "in the invalid batch"));
       var _ = producer.send(new ProducerRecord<>("invalid", "k".repeat(1025), ""));
       producer.flush();
-      assertThatThrownBy(valid::get).hasMessageContaining("a key has 1025 bytes, and the limit is 1024");
+      assertThatThrownBy(valid::get)
+          .hasMessageContaining("a key has 1025 bytes, and the limit is 1024");
       var _ = producer.send(new ProducerRecord<>("invalid", "a", "later"));
     }
-    assertThat(readRecords("invalid", record -> new String(record.getValue(), UTF_8))).containsExactly("later");
+    assertThat(readRecords("invalid", record -> new String(record.getValue(), UTF_8)))
+        .containsExactly("later");
   }
 
   @Test
   void topicsKeepTheirPartitionCountAndRetention() throws Exception {
     try (Admin admin = Admin.create(createSettings(writerToken))) {
-      NewTopic topic = new NewTopic("wide", 6, (short) 1).configs(Map.of("retention.ms", "7200000", "retention.bytes", "1000000000"));
+      NewTopic topic =
+          new NewTopic("wide", 6, (short) 1)
+              .configs(Map.of("retention.ms", "7200000", "retention.bytes", "1000000000"));
       admin.createTopics(List.of(topic)).all().get();
 
-      assertThatThrownBy(admin.createTopics(List.of(topic)).all()::get).hasCauseInstanceOf(TopicExistsException.class);
-      assertThat(admin.describeTopics(List.of("wide")).allTopicNames().get().get("wide").partitions()).hasSize(6);
+      assertThatThrownBy(admin.createTopics(List.of(topic)).all()::get)
+          .hasCauseInstanceOf(TopicExistsException.class);
+      assertThat(
+              admin.describeTopics(List.of("wide")).allTopicNames().get().get("wide").partitions())
+          .hasSize(6);
       ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, "wide");
       Config config = admin.describeConfigs(List.of(resource)).all().get().get(resource);
       assertThat(config.get("retention.ms").value()).isEqualTo("7200000");
-      assertThat(client.getAdmin().describeTopic("wide", false).getSettings().getRetentionBytes()).isEqualTo(6_000_000_000L);
+      assertThat(client.getAdmin().describeTopic("wide", false).getSettings().getRetentionBytes())
+          .isEqualTo(6_000_000_000L);
     }
   }
 
@@ -192,16 +236,23 @@ class KafkaIT {
   void refusesCompactionTransactionsAndConsumers() throws Exception {
     client.getAdmin().createTopic("unreadable");
     try (Admin admin = Admin.create(createSettings(writerToken));
-        KafkaProducer<String, String> producer = createProducer(writerToken, "transactional.id", "a");
-        KafkaConsumer<String, String> consumer = new KafkaConsumer<>(createSettings(readerToken), new StringDeserializer(), new StringDeserializer())) {
-      NewTopic topic = new NewTopic("state", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
-      assertThatThrownBy(admin.createTopics(List.of(topic)).all()::get).hasMessageContaining("does not compact");
+        KafkaProducer<String, String> producer =
+            createProducer(writerToken, "transactional.id", "a");
+        KafkaConsumer<String, String> consumer =
+            new KafkaConsumer<>(
+                createSettings(readerToken), new StringDeserializer(), new StringDeserializer())) {
+      NewTopic topic =
+          new NewTopic("state", 1, (short) 3).configs(Map.of("cleanup.policy", "compact"));
+      assertThatThrownBy(admin.createTopics(List.of(topic)).all()::get)
+          .hasMessageContaining("does not compact");
       assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("has no transactions");
-      assertThatThrownBy(admin.describeConsumerGroups(List.of("group")).all()::get).hasCauseInstanceOf(InvalidRequestException.class);
+      assertThatThrownBy(admin.describeConsumerGroups(List.of("group")).all()::get)
+          .hasCauseInstanceOf(InvalidRequestException.class);
       TopicPartition partition = new TopicPartition("unreadable", 0);
       consumer.assign(List.of(partition));
       consumer.seek(partition, 0);
-      assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(60))).hasMessageContaining("error code " + Errors.UNSUPPORTED_VERSION.code());
+      assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(60)))
+          .hasMessageContaining("error code " + Errors.UNSUPPORTED_VERSION.code());
     }
   }
 
@@ -210,19 +261,34 @@ class KafkaIT {
     client.getAdmin().createTopic("guarded");
     ProducerRecord<String, String> record = createRecord("guarded", "java", 0);
     try (KafkaProducer<String, String> unknown = createProducer("unknown");
-        KafkaProducer<String, String> anonymous = createProducer("", "security.protocol", "SSL", "max.block.ms", "2000");
+        KafkaProducer<String, String> anonymous =
+            createProducer("", "security.protocol", "SSL", "max.block.ms", "2000");
         KafkaProducer<String, String> reader = createProducer(readerToken);
         KafkaProducer<String, String> revoked = createProducer(revokedToken)) {
-      assertThatThrownBy(() -> unknown.send(record).get()).hasStackTraceContaining("the password is not a token");
-      assertThatThrownBy(() -> anonymous.send(record).get()).hasMessageContaining("not present in metadata");
-      assertThatThrownBy(() -> reader.send(record).get()).hasCauseInstanceOf(TopicAuthorizationException.class);
+      assertThatThrownBy(() -> unknown.send(record).get())
+          .hasStackTraceContaining("the password is not a token");
+      assertThatThrownBy(() -> anonymous.send(record).get())
+          .hasMessageContaining("not present in metadata");
+      assertThatThrownBy(() -> reader.send(record).get())
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
       revoked.send(record).get();
 
-      Path file = Files.write(directory.resolve("new-tokens"), Files.readAllLines(credentials.getTokensFile()).stream().filter(line -> !line.contains("revoked")).toList());
+      Path file =
+          Files.write(
+              directory.resolve("new-tokens"),
+              Files.readAllLines(credentials.getTokensFile()).stream()
+                  .filter(line -> !line.contains("revoked"))
+                  .toList());
       Files.move(file, credentials.getTokensFile(), StandardCopyOption.ATOMIC_MOVE);
 
-      TestCluster.waitUntil("the revoked token has no connection", () -> revoked.metrics().entrySet().stream()
-          .anyMatch(entry -> entry.getKey().name().equals("connection-count") && entry.getValue().metricValue().equals(0.0)));
+      TestCluster.waitUntil(
+          "the revoked token has no connection",
+          () ->
+              revoked.metrics().entrySet().stream()
+                  .anyMatch(
+                      entry ->
+                          entry.getKey().name().equals("connection-count")
+                              && entry.getValue().metricValue().equals(0.0)));
     }
     assertThat(countRecordsInOrder("guarded")).isEqualTo(Map.of("java", 1));
   }
@@ -231,8 +297,13 @@ class KafkaIT {
     client.getAdmin().forceOperations("faults", ForceOperations.Kind.SPLIT, 20);
     client.getAdmin().forceOperations("faults", ForceOperations.Kind.HANDOFF, 5);
     Map<String, Integer> startCounts = countRecordsInOrder("faults");
-    TestCluster.waitUntil("each producer has stored further records", () -> countRecordsInOrder("faults").entrySet().stream()
-        .filter(entry -> entry.getValue() > startCounts.getOrDefault(entry.getKey(), 0)).count() == 2L * CODECS.size());
+    TestCluster.waitUntil(
+        "each producer has stored further records",
+        () ->
+            countRecordsInOrder("faults").entrySet().stream()
+                    .filter(entry -> entry.getValue() > startCounts.getOrDefault(entry.getKey(), 0))
+                    .count()
+                == 2L * CODECS.size());
     CLUSTER.getBroker(brokerId).pause();
     Thread.sleep(4000);
     CLUSTER.getBroker(brokerId).resume();
@@ -243,16 +314,33 @@ class KafkaIT {
 
   /** Returns the count of acknowledged records. Frequent metadata requests change its listener. */
   private int produceWithJava(String codec) throws Exception {
-    try (KafkaProducer<String, String> producer = createProducer(writerToken, "compression.type", codec, "request.timeout.ms", "2000", "metadata.max.age.ms", "200")) {
-      return sendRecords(producer, generateIndexes().mapToObj(index -> createRecord("faults", "java-" + codec, index)));
+    try (KafkaProducer<String, String> producer =
+        createProducer(
+            writerToken,
+            "compression.type",
+            codec,
+            "request.timeout.ms",
+            "2000",
+            "metadata.max.age.ms",
+            "200")) {
+      return sendRecords(
+          producer,
+          generateIndexes().mapToObj(index -> createRecord("faults", "java-" + codec, index)));
     }
   }
 
   /** kcat is built on librdkafka, and exits with 0 only if all records are acknowledged. */
   private int produceWithKcat(String codec) throws Exception {
-    List<String> command = new ArrayList<>(List.of("kcat", "-PE", "-K=", "-t", "faults", "-b", bootstrap));
-    Stream.of("security.protocol=SASL_SSL", "sasl.mechanism=PLAIN", "sasl.username=test", "sasl.password=" + writerToken,
-            "ssl.ca.location=" + credentials.getCertificateFile(), "enable.idempotence=true", "compression.codec=" + codec,
+    List<String> command =
+        new ArrayList<>(List.of("kcat", "-PE", "-K=", "-t", "faults", "-b", bootstrap));
+    Stream.of(
+            "security.protocol=SASL_SSL",
+            "sasl.mechanism=PLAIN",
+            "sasl.username=test",
+            "sasl.password=" + writerToken,
+            "ssl.ca.location=" + credentials.getCertificateFile(),
+            "enable.idempotence=true",
+            "compression.codec=" + codec,
             "topic.metadata.refresh.interval.ms=500")
         .forEach(setting -> command.add("-X" + setting));
     Path logFile = directory.resolve("kcat-" + codec + ".log");
@@ -260,7 +348,8 @@ class KafkaIT {
     int recordCount = 0;
     try (BufferedWriter input = process.outputWriter(UTF_8)) {
       for (var indexes = generateIndexes().iterator(); indexes.hasNext(); recordCount++) {
-        ProducerRecord<String, String> record = createRecord("faults", "kcat-" + codec, indexes.nextInt());
+        ProducerRecord<String, String> record =
+            createRecord("faults", "kcat-" + codec, indexes.nextInt());
         input.append(record.key() + "=" + record.value() + "\n").flush();
       }
     } finally {
@@ -270,17 +359,24 @@ class KafkaIT {
   }
 
   private IntStream generateIndexes() {
-    return IntStream.iterate(0, _ -> isProducing, index -> {
-      LockSupport.parkNanos(index % KEY_COUNT == 0 ? 10_000_000 : 0);
-      return index + 1;
-    });
+    return IntStream.iterate(
+        0,
+        _ -> isProducing,
+        index -> {
+          LockSupport.parkNanos(index % KEY_COUNT == 0 ? 10_000_000 : 0);
+          return index + 1;
+        });
   }
 
-  private static ProducerRecord<String, String> createRecord(String topic, String producerName, int index) {
-    return new ProducerRecord<>(topic, producerName + "/" + index % KEY_COUNT, Integer.toString(index / KEY_COUNT));
+  private static ProducerRecord<String, String> createRecord(
+      String topic, String producerName, int index) {
+    return new ProducerRecord<>(
+        topic, producerName + "/" + index % KEY_COUNT, Integer.toString(index / KEY_COUNT));
   }
 
-  private static int sendRecords(KafkaProducer<String, String> producer, Stream<ProducerRecord<String, String>> records) throws Exception {
+  private static int sendRecords(
+      KafkaProducer<String, String> producer, Stream<ProducerRecord<String, String>> records)
+      throws Exception {
     List<Future<RecordMetadata>> results = records.map(producer::send).toList();
     for (Future<?> result : results) {
       result.get();
@@ -288,33 +384,43 @@ class KafkaIT {
     return results.size();
   }
 
-  /** Checks that the values of each key count up from 0, and returns the counts by producer name. */
+  /**
+   * Checks that the values of each key count up from 0, and returns the counts by producer name.
+   */
   private static Map<String, Integer> countRecordsInOrder(String topic) {
     Map<String, Integer> countsByKey = new HashMap<>();
     Map<String, Integer> countsByProducer = new TreeMap<>();
-    readRecords(topic, record -> {
-      String key = new String(record.getKey(), UTF_8);
-      int expected = countsByKey.merge(key, 1, Integer::sum) - 1;
-      int actual = Integer.parseInt(new String(record.getValue(), UTF_8));
-      if (actual != expected) {
-        throw new AssertionError("key " + key + " has the value " + actual + ", expected " + expected);
-      }
-      return countsByProducer.merge(key.substring(0, key.indexOf('/')), 1, Integer::sum);
-    });
+    readRecords(
+        topic,
+        record -> {
+          String key = new String(record.getKey(), UTF_8);
+          int expected = countsByKey.merge(key, 1, Integer::sum) - 1;
+          int actual = Integer.parseInt(new String(record.getValue(), UTF_8));
+          if (actual != expected) {
+            throw new AssertionError(
+                "key " + key + " has the value " + actual + ", expected " + expected);
+          }
+          return countsByProducer.merge(key.substring(0, key.indexOf('/')), 1, Integer::sum);
+        });
     return countsByProducer;
   }
 
   private static <T> List<T> readRecords(String topic, Function<ConsumerRecord, T> convertRecord) {
     List<T> results = new ArrayList<>();
-    try (var consumer = client.createConsumer(topic, StartPosition.earliest(), ConsumerOptions.createDefault().withStopAtEnd(true))) {
+    try (var consumer =
+        client.createConsumer(
+            topic, StartPosition.earliest(), ConsumerOptions.createDefault().withStopAtEnd(true))) {
       while (!consumer.isAtEnd()) {
-        consumer.poll(Duration.ofSeconds(1)).forEach(record -> results.add(convertRecord.apply(record)));
+        consumer
+            .poll(Duration.ofSeconds(1))
+            .forEach(record -> results.add(convertRecord.apply(record)));
       }
     }
     return results;
   }
 
-  private static KafkaProducer<String, String> createProducer(String token, String... namesAndValues) {
+  private static KafkaProducer<String, String> createProducer(
+      String token, String... namesAndValues) {
     Map<String, Object> settings = createSettings(token);
     for (int index = 0; index < namesAndValues.length; index += 2) {
       settings.put(namesAndValues[index], namesAndValues[index + 1]);
@@ -323,17 +429,29 @@ class KafkaIT {
   }
 
   private static Map<String, Object> createSettings(String token) {
-    return new HashMap<>(Map.of(
-        "bootstrap.servers", bootstrap,
-        "security.protocol", "SASL_SSL",
-        "ssl.truststore.type", "PEM",
-        "ssl.truststore.location", credentials.getCertificateFile().toString(),
-        "sasl.mechanism", "PLAIN",
-        "sasl.jaas.config", PlainLoginModule.class.getName() + " required username=\"test\" password=\"" + token + "\";"));
+    return new HashMap<>(
+        Map.of(
+            "bootstrap.servers",
+            bootstrap,
+            "security.protocol",
+            "SASL_SSL",
+            "ssl.truststore.type",
+            "PEM",
+            "ssl.truststore.location",
+            credentials.getCertificateFile().toString(),
+            "sasl.mechanism",
+            "PLAIN",
+            "sasl.jaas.config",
+            PlainLoginModule.class.getName()
+                + " required username=\"test\" password=\""
+                + token
+                + "\";"));
   }
 
   private static String createToken(String name, String... rights) {
-    List<String> arguments = new ArrayList<>(List.of("token", "create", name, "--tokens-file=" + credentials.getTokensFile()));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of("token", "create", name, "--tokens-file=" + credentials.getTokensFile()));
     arguments.addAll(List.of(rights));
     return CommandResult.runCommand("", arguments).requireSuccess().output().strip();
   }

@@ -21,8 +21,14 @@ public final class SharedClientThreads implements AutoCloseable {
   private int nextLoopIndex;
 
   /** The clients trust the CA of {@code tls}, and do not present its certificate. */
-  public SharedClientThreads(String name, @Nullable TlsContext tls, Consumer<Throwable> fatalErrorHandler) {
-    runtime = new NettyRuntime(name, fatalErrorHandler, tls == null ? null : tls.getAnonymousContext(), ClientLimits.createDefault());
+  public SharedClientThreads(
+      String name, @Nullable TlsContext tls, Consumer<Throwable> fatalErrorHandler) {
+    runtime =
+        new NettyRuntime(
+            name,
+            fatalErrorHandler,
+            tls == null ? null : tls.getAnonymousContext(),
+            ClientLimits.createDefault());
   }
 
   public synchronized RangelogClient createClient(ClientConfig config) {

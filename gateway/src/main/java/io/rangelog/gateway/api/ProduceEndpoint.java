@@ -1,6 +1,5 @@
 package io.rangelog.gateway.api;
 
-import io.rangelog.runtime.ProduceBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -12,6 +11,7 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.ProduceBudget;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -73,8 +73,8 @@ final class ProduceEndpoint {
         reservation.shrinkTo(OVERHEAD_BYTES_PER_REQUEST + unacknowledgedBytes.get());
       } while (!outcomes.waitForOutcomes(INPUT_RETENTION));
     } catch (ProduceBudget.ExhaustedException e) {
- throw HttpException.createOverloaded(String.valueOf(e.getMessage()));
-}
+      throw HttpException.createOverloaded(String.valueOf(e.getMessage()));
+    }
     for (ErrorCode code : outcomes.getFailureCodes()) {
       session.reportFailure(code);
       if (code == ErrorCode.PERMISSION_DENIED) {

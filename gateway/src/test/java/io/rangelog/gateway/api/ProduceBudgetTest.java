@@ -1,10 +1,9 @@
 package io.rangelog.gateway.api;
 
-import io.rangelog.runtime.ProduceBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.gateway.GatewayLimits;
-import io.rangelog.gateway.http.HttpException;
+import io.rangelog.runtime.ProduceBudget;
 import io.rangelog.runtime.SharedHeapBudget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,23 +1,26 @@
 package io.rangelog.runtime.netty;
 
-import io.netty.channel.socket.SocketChannel;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
-import java.util.function.Consumer;
 import io.netty.bootstrap.ServerBootstrap;
-import java.net.InetSocketAddress;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ScheduledExecutorService;
-import io.netty.channel.ServerChannel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.Channel;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
-import io.netty.channel.ChannelFactory;
-/** A listening socket for clients of another protocol, and the one thread that serves its connections. */
+/**
+ * A listening socket for clients of another protocol, and the one thread that serves its
+ * connections.
+ */
 public final class ListenerSocket implements AutoCloseable {
   private final EventLoopGroup loop;
   private final Channel listener;
@@ -27,9 +30,16 @@ public final class ListenerSocket implements AutoCloseable {
    *
    * @param initializer receives each connection that the {@link SocketBudget} admits
    */
-  public ListenerSocket(String protocolName, String threadName, InetSocketAddress address, Consumer<SocketChannel> initializer) throws IOException {
+  public ListenerSocket(
+      String protocolName,
+      String threadName,
+      InetSocketAddress address,
+      Consumer<SocketChannel> initializer)
+      throws IOException {
     Transport transport = Transport.selectBest();
-    loop = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), transport.createIoHandlerFactory());
+    loop =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(threadName, true), transport.createIoHandlerFactory());
     ChannelFactory<ServerChannel> channelFactory = transport::createServerChannel;
     ChannelFuture binding =
         new ServerBootstrap()
@@ -42,7 +52,8 @@ public final class ListenerSocket implements AutoCloseable {
                   protected void initChannel(SocketChannel channel) {
                     if (SocketBudget.PROCESS.tryAddSocket(channel)
                         && channel.remoteAddress() != null
-                        && SocketBudget.PROCESS.tryAdmitClient(channel, protocolName + " " + channel.remoteAddress().getAddress())) {
+                        && SocketBudget.PROCESS.tryAdmitClient(
+                            channel, protocolName + " " + channel.remoteAddress().getAddress())) {
                       initializer.accept(channel);
                     } else {
                       var unused = channel.close();
@@ -55,7 +66,8 @@ public final class ListenerSocket implements AutoCloseable {
     if (!binding.isSuccess()) {
       close();
       throw new IOException(
-          "cannot listen for %s on %s:%d: %s".formatted(protocolName, address.getHostString(), address.getPort(), binding.cause()),
+          "cannot listen for %s on %s:%d: %s"
+              .formatted(protocolName, address.getHostString(), address.getPort(), binding.cause()),
           binding.cause());
     }
   }

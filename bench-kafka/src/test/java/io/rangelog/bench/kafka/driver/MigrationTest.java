@@ -1,38 +1,39 @@
 package io.rangelog.bench.kafka.driver;
 
-import java.util.stream.Collectors;
-import java.time.Duration;
-import org.junit.jupiter.api.Timeout;
-import io.rangelog.localcluster.BrokerLauncher;
-import io.rangelog.localcluster.LocalClusterSettings;
-import java.util.regex.Pattern;
-import java.util.ArrayList;
-import io.rangelog.client.RangelogClient;
-import io.rangelog.localcluster.LocalCluster;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import io.rangelog.client.ConsumerRecord;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.nio.file.Files;
-import java.util.List;
-import java.nio.file.Path;
-import io.rangelog.client.ConsumerOptions;
-import io.rangelog.client.StartPosition;
-import java.util.Map;
-import io.rangelog.client.Cursor;
-import org.junit.jupiter.api.io.TempDir;
-import org.apache.kafka.clients.admin.NewTopic;
-import java.util.regex.Matcher;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.bench.scenario.Scenario;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Cursor;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import io.rangelog.localcluster.BrokerLauncher;
+import io.rangelog.localcluster.LocalCluster;
+import io.rangelog.localcluster.LocalClusterSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+
 /** Rehearses the manual's migration, with its connector file, from a real Kafka broker. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class MigrationTest {
@@ -47,8 +48,13 @@ class MigrationTest {
   @Test
   void cursorAtTheCutoverContinuesAfterKafkasEndOffsets() throws Exception {
     JsonNode scenario = JsonMapper.shared().readTree(KafkaRunTest.SCENARIO);
-    LocalClusterSettings settings = new LocalClusterSettings(1, 0, Duration.ZERO, 0, List.of(FAST_START_OPTION), Map.of("warm-up", "0s"));
-    try (KafkaCluster kafka = new KafkaCluster(Scenario.parse(scenario, "test").cluster(), KafkaSettings.parse(scenario, "test", false));
+    LocalClusterSettings settings =
+        new LocalClusterSettings(
+            1, 0, Duration.ZERO, 0, List.of(FAST_START_OPTION), Map.of("warm-up", "0s"));
+    try (KafkaCluster kafka =
+            new KafkaCluster(
+                Scenario.parse(scenario, "test").cluster(),
+                KafkaSettings.parse(scenario, "test", false));
         LocalCluster cluster = LocalCluster.open(directory.resolve("cluster"), settings)) {
       cluster.enableKafka();
       cluster.startBrokers(1);
@@ -64,24 +70,43 @@ class MigrationTest {
         Cursor cutover = client.resolveCursor(TOPIC, StartPosition.latest());
         produceRecords(target, COPIED_COUNT, TOTAL_COUNT);
 
-        assertThat(readValues(client, StartPosition.after(cutover))).isEqualTo(groupByKey(COPIED_COUNT, TOTAL_COUNT));
-        assertThat(readValues(client, StartPosition.earliest())).isEqualTo(groupByKey(0, TOTAL_COUNT));
+        assertThat(readValues(client, StartPosition.after(cutover)))
+            .isEqualTo(groupByKey(COPIED_COUNT, TOTAL_COUNT));
+        assertThat(readValues(client, StartPosition.earliest()))
+            .isEqualTo(groupByKey(0, TOTAL_COUNT));
       }
     }
   }
 
   private void copyTopic(String source, String target, RangelogClient client) throws Exception {
-    List<String> arguments = new ArrayList<>(List.of(FAST_START_OPTION, "-Xmx512m", "org.apache.kafka.connect.cli.ConnectStandalone"));
-    Matcher blocks = Pattern.compile("```properties\n# (\\S+)\n([^`]*)```").matcher(Files.readString(Path.of("../docs/develop/kafka.md")));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                FAST_START_OPTION, "-Xmx512m", "org.apache.kafka.connect.cli.ConnectStandalone"));
+    Matcher blocks =
+        Pattern.compile("```properties\n# (\\S+)\n([^`]*)```")
+            .matcher(Files.readString(Path.of("../docs/develop/kafka.md")));
     while (blocks.find()) {
-      String text = blocks.group(2).replace("kafka-1:9092", source).replace("broker-1:9400", target).replace(":8083", ":0");
+      String text =
+          blocks
+              .group(2)
+              .replace("kafka-1:9092", source)
+              .replace("broker-1:9400", target)
+              .replace(":8083", ":0");
       arguments.add(Files.writeString(directory.resolve(blocks.group(1)), text).toString());
     }
     Path logFile = directory.resolve("connect.log");
-    Process connect = BrokerLauncher.prepareJvm(0, directory, 0, arguments).redirectErrorStream(true).redirectOutput(logFile.toFile()).start();
+    Process connect =
+        BrokerLauncher.prepareJvm(0, directory, 0, arguments)
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
     try {
       while (!client.getAdmin().listTopics().contains(TOPIC)
-          || readValues(client, StartPosition.earliest()).values().stream().mapToInt(List::size).sum() < COPIED_COUNT) {
+          || readValues(client, StartPosition.earliest()).values().stream()
+                  .mapToInt(List::size)
+                  .sum()
+              < COPIED_COUNT) {
         if (connect.waitFor(Duration.ofMillis(200))) {
           throw new AssertionError(Files.readString(logFile));
         }
@@ -92,19 +117,27 @@ class MigrationTest {
   }
 
   private static void produceRecords(String bootstrap, int firstValue, int endValue) {
-    try (var producer = new KafkaProducer<>(Map.of("bootstrap.servers", bootstrap), new StringSerializer(), new StringSerializer())) {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", bootstrap),
+            new StringSerializer(),
+            new StringSerializer())) {
       for (int value = firstValue; value < endValue; value++) {
-        var _ = producer.send(new ProducerRecord<>(TOPIC, formatKey(value), Integer.toString(value)));
+        var _ =
+            producer.send(new ProducerRecord<>(TOPIC, formatKey(value), Integer.toString(value)));
       }
     }
   }
 
   private static Map<String, List<Integer>> readValues(RangelogClient client, StartPosition start) {
     Map<String, List<Integer>> values = new HashMap<>();
-    try (var consumer = client.createConsumer(TOPIC, start, ConsumerOptions.createDefault().withStopAtEnd(true))) {
+    try (var consumer =
+        client.createConsumer(TOPIC, start, ConsumerOptions.createDefault().withStopAtEnd(true))) {
       while (!consumer.isAtEnd()) {
         for (ConsumerRecord record : consumer.poll(Duration.ofSeconds(1))) {
-          values.computeIfAbsent(new String(record.getKey(), UTF_8), _ -> new ArrayList<>()).add(Integer.valueOf(new String(record.getValue(), UTF_8)));
+          values
+              .computeIfAbsent(new String(record.getKey(), UTF_8), _ -> new ArrayList<>())
+              .add(Integer.valueOf(new String(record.getValue(), UTF_8)));
         }
       }
     }
@@ -112,7 +145,9 @@ class MigrationTest {
   }
 
   private static Map<String, List<Integer>> groupByKey(int firstValue, int endValue) {
-    return IntStream.range(firstValue, endValue).boxed().collect(Collectors.groupingBy(MigrationTest::formatKey));
+    return IntStream.range(firstValue, endValue)
+        .boxed()
+        .collect(Collectors.groupingBy(MigrationTest::formatKey));
   }
 
   private static String formatKey(int value) {

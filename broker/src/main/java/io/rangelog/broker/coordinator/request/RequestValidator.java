@@ -1,12 +1,13 @@
 package io.rangelog.broker.coordinator.request;
 
-import io.rangelog.protocol.Limits;
-import io.rangelog.protocol.TopicDefaults;
 import static io.rangelog.protocol.Limits.MAX_RETENTION_MILLIS;
+
 import io.rangelog.broker.metadata.Location;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.policy.PlacementView;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Interval;
@@ -15,7 +16,6 @@ import io.rangelog.protocol.proto.Locate;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
@@ -139,7 +139,9 @@ public final class RequestValidator {
     }
     int partitionCount = TopicDefaults.getKafkaPartitionCount(settings);
     if (partitionCount < 1 || partitionCount > Limits.MAX_KAFKA_PARTITION_COUNT) {
-      return Optional.of("Kafka partition count of %d is not between 1 and %d".formatted(partitionCount, Limits.MAX_KAFKA_PARTITION_COUNT));
+      return Optional.of(
+          "Kafka partition count of %d is not between 1 and %d"
+              .formatted(partitionCount, Limits.MAX_KAFKA_PARTITION_COUNT));
     }
     double splitRate = settings.getSplitRecordsPerSecond();
     if (settings.hasSplitRecordsPerSecond() && !(Double.isFinite(splitRate) && splitRate > 0)) {
