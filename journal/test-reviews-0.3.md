@@ -92,3 +92,32 @@ on a correct `DUPLICATE`. The record must still have expired, with no uninformed
     `StorageObserver`, `TopicView`, `TopicViews`, `HistoryRun`, `ScaleCommand`, `SyntheticHistory`, `SimulationScenario`, `TopicPlan`, `AutomaticWriter`, `ChurnWriter`, `Operator`,
     `OutboxWriter`, `Workload`, `SimulationTest`, `InvariantCheckerTest`, `LossCheckerTest`, `LossSimulationTest`, `GroupSessionTest`, `RunBuilder`, `StartInOutageTest`.
   - In storage: `DamageTest`, `UnreadableSectorTest`.
+
+## Replaced reproduction scripts
+
+Nine scripts of earlier testers restore a cluster and then wait for it to serve. That now needs `cluster restore`, so their set-up times out. Two more wait for
+the health `ok` during a rack outage, which is now `degraded`. A model that wrote none of the product wrote their replacements in `cases/`. They keep the original
+workloads, faults and limits, run on one shared cluster library, and declare each restore. These are the other differences.
+
+| Script | Difference |
+|---|---|
+| `restores/suspended-consumer`, `resend-beside-running-producer`, `paused-worker`, `billing-after-later-generations` | None in what they check |
+| `restores/second-restore-of-some-brokers` | Only the first, complete restore is declared. The second must still make the shards wait. |
+| `restores/one-rebooted-machine` | One command must suffice. It compares the values instead of their count, and expects exactly one `DATA_LOST` per topic. |
+| `restores/reset-overrides-store` | The worker polls again after `DATA_LOST`, which every consumer now gets once. |
+| `restores/broker-of-abandoned-history` | Any error used to excuse missing records. `DATA_LOST` no longer does, because it would have disabled that check in every run. |
+| `restores/resend-beside-idle-producer` | The idle producer is a `produce` command. A refused resend and a duplicate now fail too. |
+| `known/health-ok-with-majority-in-one-rack` | It also fails if the health is `ok` during the outage. |
+| `known/repair-of-small-streams-is-slow` | It expects `degraded` within the same 30 s. Any missing copy gives `under-replicated` instead. |
+
+## Changes after `08c1d7f9`
+
+A second model, which wrote none of the product, read these.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| 6e1a6ca1: `WorkloadSender` accepts a refusal for lost producer state from automatic producers too. | It allows more, and matches the manual. | The old check predates the documented rule. `LostStateChecker` allows the refusal only for a retransmission that was first sent before the loss was applied, to within 2 s. `AnswerChecker` still demands an accepted loss and an expired record. |
+| 18458145: `TopicRecreator` accepts `CURSOR_WRONG_TOPIC` after an accepted loss. | As strict for safety | The cursor must still be refused. The manual names both codes. |
+| 18458145: `StartInOutageTest` calls `confirmTopic` instead of `resolveCursor`. | As strict for HTTP polls, which make that call | The test now pins that `resolveCursor` times out without a coordinator, which is a change of behavior. |
+| 77bbb194: `ArchitectureTest` exempts `client.assembly` from the determinism rule. | As strict | Its classes came from the package that was already exempt. |
+| a17cf222: `MemoryBudgetsTest` | Stricter | It keeps its rows, and adds those with an archive. |

@@ -145,15 +145,15 @@ class Broker:
         """Empties /dev/shm of a stopped broker. The state directory persists."""
         run_shell("mount -t tmpfs tmpfs /dev/shm", self.prefix)
 
-    def copy_disk(self):
-        subprocess.run(["cp", "-a", self.data_directory, self.directory / "backup"], check=True)
+    def copy_disk(self, name="backup"):
+        subprocess.run(["cp", "-a", self.data_directory, self.directory / name], check=True)
 
     def wipe_disk(self):
         shutil.rmtree(self.data_directory)
 
-    def restore_disk(self):
+    def restore_disk(self, name="backup"):
         self.wipe_disk()
-        subprocess.run(["cp", "-a", self.directory / "backup", self.data_directory], check=True)
+        subprocess.run(["cp", "-a", self.directory / name, self.data_directory], check=True)
 
     def count_stored_values(self, values):
         """Returns how many of values occur in the data files or the write-ahead log."""
@@ -292,12 +292,15 @@ class Cluster:
     def get_broker(self):
         return self.list_running_brokers()[0]
 
+    def get_bootstrap(self):
+        return ",".join(broker.address for broker in self.list_running_brokers())
+
     def create_command(self, *arguments, bootstrap=None):
         return [
             self.launcher,
             *map(str, arguments),
             "--bootstrap",
-            bootstrap or ",".join(broker.address for broker in self.list_running_brokers()),
+            bootstrap or self.get_bootstrap(),
         ]
 
     def run_command(self, *arguments, bootstrap=None, is_logged=True):
