@@ -121,3 +121,8 @@ A second model, which wrote none of the product, read these.
 | 18458145: `StartInOutageTest` calls `confirmTopic` instead of `resolveCursor`. | As strict for HTTP polls, which make that call | The test now pins that `resolveCursor` times out without a coordinator, which is a change of behavior. |
 | 77bbb194: `ArchitectureTest` exempts `client.assembly` from the determinism rule. | As strict | Its classes came from the package that was already exempt. |
 | a17cf222: `MemoryBudgetsTest` | Stricter | It keeps its rows, and adds those with an archive. |
+| 437247d7: `LossChecker`, `ReadLog`, `RefusalChecker`, `AvailabilityChecker`, `SavedState`, `StreamModel` | Stricter | A report must now also cover the dropped records that its consumer had read, and each refusal needs a cause. One rule allows more: a record may expire until its loss is accepted, because retention runs until then. |
+| 3bd33b51: `TimelineRestoreTest#abandonedCursor...` no longer restores twice. | As strict | `RepeatedRestoreTest` has that schedule, and expects `CURSOR_DIVERGED`. |
+| 3bd33b51: `GroupRestoreTest#workerOfAnAbandonedHistory...` waits 2 s instead of 5 s. | As strict | The old worker must now end with `CURSOR_DIVERGED`, and the test also runs after the finalization. |
+| 8d672646: thirteen expected failures now assert the limit that they used to expose. | Nothing that passed is weaker. | They fix no bug: each behavior is a limit that the manual states. A regression within a limit now fails. |
+| 842b3600: `ReplicationBacklogTest#burstAbove...` | As strict | It reads the leader's status, instead of inferring a stall from duplicates. |
