@@ -60,6 +60,17 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithSiteLossesAreClean() {
+    List<RunResult> results =
+        LongStream.rangeClosed(1, 4)
+            .parallel()
+            .mapToObj(index -> Simulation.runSeed(SimulationScenario.FIRST_SITE_LOSS_SEED + index))
+            .toList();
+    results.forEach(SimulationTest::assertClean);
+    assertThat(results).anyMatch(result -> result.counts().containsKey("fault SITE_LOSS"));
+  }
+
+  @Test
   void seedsWithSmallLimitsAreClean() {
     runCleanSeeds(SimulationScenario.FIRST_SMALL_LIMIT_SEED, 20);
   }

@@ -49,6 +49,7 @@ final class BackupChanges {
       case FINISH_PRODUCER_IMPORT ->
           ledger.importsByTopicId.remove(change.getFinishProducerImport());
       case RESTORE_GENERATIONS -> replaceGenerations(change.getRestoreGenerations());
+      case RAISE_LOSS_FLOOR -> metadata.raiseLossFloor(change.getRaiseLossFloor());
       case KIND_NOT_SET -> throw new MalformedDataException("unknown backup change: " + change);
     }
   }

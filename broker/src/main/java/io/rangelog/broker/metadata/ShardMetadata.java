@@ -214,6 +214,20 @@ public final class ShardMetadata {
     }
   }
 
+  /** Repeats the start of the reconciliation above {@code streamNumber}, unless that is used. */
+  void raiseLossFloor(long streamNumber) {
+    if (streamNumber > lastStreamNumber) {
+      // The margin is that of an epoch.
+      skipStreamNumbers(streamNumber + (1L << 36));
+      new LossChanges(this, new StreamEditor(this, /* wallClockNanos= */ 0))
+          .startReconciliation(/* electionNumber= */ 0);
+    }
+  }
+
+  public long getLastStreamId() {
+    return ShardIds.createId(shard, lastStreamNumber);
+  }
+
   /** Returns whether streams may still commit on the strength of commands that were lost. */
   public boolean isReconciling() {
     return reconciling;

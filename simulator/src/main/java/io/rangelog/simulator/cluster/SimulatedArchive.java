@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 /** The object store that the brokers of one run share, and what a test can see of it. */
 public final class SimulatedArchive {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long BACKUP_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ArchivePlan plan;
   private final SimulatedObjectStore store;
@@ -35,9 +36,11 @@ public final class SimulatedArchive {
 
   /** Returns the keys of the manifests and data objects of all streams. */
   public List<String> listStreamKeys() {
-    return store.listKeys("").stream()
-        .filter(key -> key.contains("/manifests/") || key.contains("/topics/"))
-        .toList();
+    return store.listKeys("").stream().filter(SimulatedArchive::isStreamKey).toList();
+  }
+
+  public static boolean isStreamKey(String key) {
+    return key.contains("/manifests/") || key.contains("/topics/");
   }
 
   /** Returns the keys of all uploads of one stream. */
@@ -52,7 +55,7 @@ public final class SimulatedArchive {
         archiveStore,
         process.createLoop("upload"),
         new Backups(
-            archiveStore, process.createLoop("backup"), plan.sizes(), plan.backupRetentionNanos()),
+            archiveStore, process.createLoop("backup"), plan.sizes(), BACKUP_RETENTION_NANOS),
         List.of(process.createLoop("archive0"), process.createLoop("archive1")),
         plan.sizes(),
         PROBE_INTERVAL_NANOS);

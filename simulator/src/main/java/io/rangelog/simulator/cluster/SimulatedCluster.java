@@ -33,7 +33,7 @@ public final class SimulatedCluster {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final ClusterModel model;
-  private final SimulationScenario scenario;
+  private SimulationScenario scenario;
   private final ShardObserver shardObserver;
   private final RandomGenerator random;
   private final List<BrokerHost> brokers = new ArrayList<>();
@@ -97,6 +97,18 @@ public final class SimulatedCluster {
     long skewNanos = random.nextLong(-scenario.maxClockSkewNanos(), scenario.maxClockSkewNanos());
     brokers.add(new BrokerHost(this, scenario.createBrokerConfig(brokers.size()), disk, skewNanos));
     brokers.getLast().start();
+  }
+
+  /**
+   * Destroys all machines, and forms another cluster with the same archive. Observation must be
+   * off.
+   */
+  public void replaceCluster(int brokerCount) {
+    brokers.forEach(BrokerHost::losePower);
+    brokers.clear();
+    clusterId = 0;
+    scenario = scenario.withBrokerCount(brokerCount);
+    IntStream.range(0, brokerCount).forEach(_ -> addBroker());
   }
 
   public List<BrokerHost> getBrokers() {

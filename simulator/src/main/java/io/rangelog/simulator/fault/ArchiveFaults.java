@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -27,6 +28,8 @@ public final class ArchiveFaults implements ClusterListener {
   private final Set<String> damagedKeys = new HashSet<>();
   private final Set<String> recordedKeys = new HashSet<>();
   private long endNanos;
+  private Predicate<String> isDamageable =
+      key -> SimulatedArchive.isStreamKey(key) && !recordedKeys.contains(key);
 
   /** {@code counter} receives the name of each event. */
   public ArchiveFaults(Scheduler scheduler, SimulatedArchive archive, Consumer<String> counter) {
@@ -36,6 +39,11 @@ public final class ArchiveFaults implements ClusterListener {
     this.random = scheduler.splitRandom();
     // A repeated or late write repairs an object.
     archive.getStore().setPutListener(damagedKeys::remove);
+  }
+
+  /** Replaces the default, which is the objects of the uploads that no metadata has recorded. */
+  public void setDamageableKeys(Predicate<String> filter) {
+    isDamageable = filter;
   }
 
   public void start(long durationNanos) {
@@ -86,10 +94,7 @@ public final class ArchiveFaults implements ClusterListener {
       }
       // Later damage to a recorded archive could follow its last check, and would then be a loss.
       case 4 ->
-          damageObject(
-              archive.listStreamKeys().stream()
-                  .filter(key -> !recordedKeys.contains(key))
-                  .toList());
+          damageObject(archive.getStore().listKeys("").stream().filter(isDamageable).toList());
       default -> {}
     }
     scheduler.schedule(

@@ -2,6 +2,7 @@ package io.rangelog.simulator.loss;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** An event that may remove acknowledged records. */
 sealed interface Incident {
@@ -24,10 +25,20 @@ sealed interface Incident {
    * Every disk returns to the backup that was taken at {@code backupNanos}.
    *
    * @param graceful whether every broker had stopped gracefully for its backup
+   * @param wasReadAfterwards a restore point may also have records from after {@code backupNanos}
    */
   record ClusterRestore(
-      long backupNanos, long restoreNanos, boolean graceful, Map<Long, Long> erasedEnds)
+      long backupNanos,
+      long restoreNanos,
+      boolean graceful,
+      Map<Long, Long> erasedEnds,
+      Predicate<StoredRecord> wasReadAfterwards)
       implements Incident {
+    ClusterRestore(
+        long backupNanos, long restoreNanos, boolean graceful, Map<Long, Long> erasedEnds) {
+      this(backupNanos, restoreNanos, graceful, erasedEnds, _ -> false);
+    }
+
     @Override
     public Map<Long, Long> getErasedEnds() {
       return erasedEnds;
@@ -41,6 +52,7 @@ sealed interface Incident {
     /** Returns whether the backup may lack {@code stored}. */
     boolean mayDrop(StoredRecord stored) {
       return stored.appendNanos() <= restoreNanos
+          && !wasReadAfterwards.test(stored)
           && stored.record().getSends().stream()
               .noneMatch(
                   send ->

@@ -96,7 +96,7 @@ public final class LossSimulation {
       cluster.addBroker();
     }
     waitUntil("formation", () -> cluster.findClusterId() != 0);
-    for (int count = Draws.drawCount(random, 1, 8); count > 0; count--) {
+    for (int count = Draws.drawCount(random, 1, options.losesSites() ? 2 : 8); count > 0; count--) {
       workload.addTopic();
     }
     operator.waitForHealth();
@@ -113,7 +113,14 @@ public final class LossSimulation {
               options,
               random.split(),
               this::handleFault);
-      if (Draws.drawChance(random, 0.3)) {
+      if (options.losesSites() && random.nextInt(3) > 0) {
+        incidents.add(
+            new SiteLoss(scheduler, cluster, workload, history, random.split(), this::handleFault)
+                .loseAndRestoreSite());
+        operator =
+            new RecoveryOperator(workload.getAdminSession(), cluster, history, random.split());
+        operator.waitForHealth();
+      } else if (Draws.drawChance(random, 0.3)) {
         incidents.addAll(injector.restoreCluster(operator));
         operator.waitForHealth();
       } else {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The topics of a loss run, and the applications that keep running through its incidents. */
 final class LossWorkload {
@@ -34,7 +35,9 @@ final class LossWorkload {
   private final History history;
   private final LossOptions options;
   private final long seed;
-  private final ClientSession adminSession;
+  private final ClientHost adminHost;
+  private final List<Runnable> workerStarters = new ArrayList<>();
+  private final List<Runnable> operationStarters = new ArrayList<>();
   private final List<ClientHost> clientHosts;
   private final Map<HistoryTopic, List<ReadLog>> readsByTopic = new LinkedHashMap<>();
   private final List<RetryingWriter> writers = new ArrayList<>();
@@ -54,7 +57,7 @@ final class LossWorkload {
     this.history = history;
     this.seed = scenario.seed();
     ClientConfig.Builder config = ClientConfig.createBuilder(scenario.getSeedAddresses());
-    this.adminSession = new ClientHost(scheduler, network, "admin", config).getSession();
+    this.adminHost = new ClientHost(scheduler, network, "admin", config);
     this.clientHosts =
         IntStream.range(0, scenario.clientCount())
             .mapToObj(index -> new ClientHost(scheduler, network, "client" + index, config))
@@ -63,7 +66,7 @@ final class LossWorkload {
 
   /** Returns the session of a client that is never paused. */
   ClientSession getAdminSession() {
-    return adminSession;
+    return adminHost.getSession();
   }
 
   List<ClientHost> getClientHosts() {
@@ -90,6 +93,24 @@ final class LossWorkload {
             /* keyCount= */ Draws.drawCount(random, 2, 100)));
   }
 
+  /** Replaces all client processes, as a new cluster ID requires. No creation may be pending. */
+  void restartClients() {
+    Stream.concat(Stream.of(adminHost), clientHosts.stream())
+        .forEach(
+            host -> {
+              host.getProcess().crash();
+              host.restart();
+            });
+  }
+
+  /** Follows {@link #restartClients}. */
+  void restartApplications() {
+    writers.forEach(writer -> writer.restart(drawSession()));
+    readers.forEach(reader -> reader.restart(drawSession()));
+    workerStarters.forEach(Runnable::run);
+    operationStarters.forEach(Runnable::run);
+  }
+
   /** Starts no more sends, forced operations or lag. */
   void stop() {
     stopped = true;
@@ -112,7 +133,7 @@ final class LossWorkload {
             .build();
     return readsByTopic.keySet().stream()
         .filter(LossWorkload::hasShortRetention)
-        .map(topic -> adminSession.client().getAdmin().alterTopicAsync(topic.name(), settings))
+        .map(topic -> getAdminSession().client().getAdmin().alterTopicAsync(topic.name(), settings))
         .toList();
   }
 
@@ -126,26 +147,28 @@ final class LossWorkload {
 
   /** Starts a read from earliest to the end. */
   ResumingReader startFinalRead(ReadLog log) {
-    ResumingReader reader = new ResumingReader(adminSession, random, history, log, true, 0);
+    ResumingReader reader = new ResumingReader(getAdminSession(), random, history, log, true, 0);
     reader.start();
     return reader;
   }
 
   private void createTopic(TopicPlan plan) {
-    adminSession.handleResult(
-        adminSession
-            .client()
-            .getAdmin()
-            .createTopicAsync(plan.topic().name(), plan.rangeCount(), plan.createSettings(seed)),
-        _ -> startApplications(plan),
-        failure -> {
-          if (ClientSession.hasCode(failure, ErrorCode.TOPIC_ALREADY_EXISTS)) {
-            startApplications(plan);
-          } else {
-            ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
-            createTopic(plan);
-          }
-        });
+    getAdminSession()
+        .handleResult(
+            getAdminSession()
+                .client()
+                .getAdmin()
+                .createTopicAsync(
+                    plan.topic().name(), plan.rangeCount(), plan.createSettings(seed)),
+            _ -> startApplications(plan),
+            failure -> {
+              if (ClientSession.hasCode(failure, ErrorCode.TOPIC_ALREADY_EXISTS)) {
+                startApplications(plan);
+              } else {
+                ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
+                createTopic(plan);
+              }
+            });
   }
 
   private void startApplications(TopicPlan plan) {
@@ -154,8 +177,9 @@ final class LossWorkload {
     List<ReadLog> reads = new ArrayList<>();
     readsByTopic.put(topic, reads);
     for (int index = random.nextInt(2); index >= 0; index--) {
-      ClientSession session = random.nextBoolean() ? adminSession : drawSession();
-      writers.add(new RetryingWriter(session, random, history, plan, "writer" + index));
+      ClientSession session = random.nextBoolean() ? getAdminSession() : drawSession();
+      writers.add(
+          new RetryingWriter(session, random, history, plan, "writer" + index, getRateFactor()));
       session.loop().execute(writers.getLast()::start);
     }
     for (long maxLagNanos : List.of(0L, Draws.drawNanos(random, 1_000, 30_000))) {
@@ -169,18 +193,32 @@ final class LossWorkload {
       MemoryCheckpointStore store = random.nextBoolean() ? new MemoryCheckpointStore() : null;
       reads.add(new ReadLog(topic, store == null ? "group" : "group with a store", store == null));
       for (int count = random.nextInt(1, 4); count > 0; count--) {
-        ClientSession session = drawSession();
-        session
-            .loop()
-            .execute(new RejoiningWorker(session, history, reads.getLast(), store)::joinGroup);
+        ReadLog log = reads.getLast();
+        workerStarters.add(
+            () -> {
+              ClientSession session = drawSession();
+              if (!log.hasEnded()) {
+                session
+                    .loop()
+                    .execute(new RejoiningWorker(session, history, log, store)::joinGroup);
+              }
+            });
+        workerStarters.getLast().run();
       }
     }
     if (options.usesClockSteps()) {
-      reads.forEach(read -> read.allowReusedPositions(adminSession.scheduler()::getNowNanos));
+      reads.forEach(read -> read.allowReusedPositions(getAdminSession().scheduler()::getNowNanos));
     }
-    if (random.nextBoolean()) {
-      scheduleOperation(topic, Draws.drawNanos(random, 2_000, 30_000));
+    if (random.nextBoolean() || options.losesSites()) {
+      long maxGapNanos = Draws.drawNanos(random, 2_000, 30_000) / getRateFactor();
+      operationStarters.add(() -> scheduleOperation(topic, maxGapNanos));
+      operationStarters.getLast().run();
     }
+  }
+
+  /** The cut of a restore point must often fall into a handoff with records. */
+  private int getRateFactor() {
+    return options.losesSites() ? 8 : 1;
   }
 
   private ClientSession drawSession() {
@@ -188,7 +226,7 @@ final class LossWorkload {
   }
 
   private void scheduleOperation(HistoryTopic topic, long maxGapNanos) {
-    adminSession
+    getAdminSession()
         .loop()
         .schedule(random.nextLong(maxGapNanos), () -> forceOperation(topic, maxGapNanos));
   }
@@ -197,16 +235,20 @@ final class LossWorkload {
     if (stopped) {
       return;
     }
-    adminSession.handleResult(
-        adminSession
-            .client()
-            .getAdmin()
-            .forceOperationsAsync(topic.name(), Draws.drawElement(random, OPERATION_KINDS), 1),
-        _ -> scheduleOperation(topic, maxGapNanos),
-        failure -> {
-          ClientSession.requireCode(
-              failure, ErrorCode.TIMEOUT, ErrorCode.INVALID_ARGUMENT, ErrorCode.TOPIC_NOT_FOUND);
-          scheduleOperation(topic, maxGapNanos);
-        });
+    getAdminSession()
+        .handleResult(
+            getAdminSession()
+                .client()
+                .getAdmin()
+                .forceOperationsAsync(topic.name(), Draws.drawElement(random, OPERATION_KINDS), 1),
+            _ -> scheduleOperation(topic, maxGapNanos),
+            failure -> {
+              ClientSession.requireCode(
+                  failure,
+                  ErrorCode.TIMEOUT,
+                  ErrorCode.INVALID_ARGUMENT,
+                  ErrorCode.TOPIC_NOT_FOUND);
+              scheduleOperation(topic, maxGapNanos);
+            });
   }
 }

@@ -201,6 +201,10 @@ final class ReadLog {
     return startedAtZero;
   }
 
+  boolean hasEnded() {
+    return topicMissing || diverged || expired;
+  }
+
   boolean hasDiverged() {
     return diverged;
   }

@@ -13,7 +13,8 @@ import java.util.random.RandomGenerator;
 
 /** Reads a topic from earliest, and continues from the resume cursor of each {@code DATA_LOST}. */
 final class ResumingReader {
-  private final ClientSession session;
+  private ClientSession session;
+  private StartPosition savedStart = StartPosition.earliest();
   private final RandomGenerator random;
   private final History history;
   private final ReadLog log;
@@ -41,6 +42,14 @@ final class ResumingReader {
     openConsumer(StartPosition.earliest());
   }
 
+  /** Continues in a new process, after the end of the previous one. */
+  void restart(ClientSession newSession) {
+    session = newSession;
+    if (!log.hasEnded()) {
+      session.loop().execute(() -> openConsumer(savedStart));
+    }
+  }
+
   void stopLagging() {
     maxLagNanos = 0;
   }
@@ -50,6 +59,7 @@ final class ResumingReader {
   }
 
   private void openConsumer(StartPosition start) {
+    savedStart = start;
     session.handleResult(
         session.client().createConsumerAsync(log.getTopic().name(), start, options),
         consumer -> {
@@ -71,6 +81,7 @@ final class ResumingReader {
   }
 
   private void awaitRecords(Consumer consumer) {
+    savedStart = StartPosition.after(consumer.getCursor());
     consumer.notifyWhenReady(() -> session.loop().execute(() -> pollRecords(consumer)));
   }
 
@@ -93,9 +104,9 @@ final class ResumingReader {
       atEnd = true;
       consumer.close();
     } else if (maxLagNanos > 0 && Draws.drawChance(random, 0.2)) {
-      StartPosition start = StartPosition.after(consumer.getCursor());
+      savedStart = StartPosition.after(consumer.getCursor());
       consumer.close();
-      session.loop().schedule(random.nextLong(maxLagNanos), () -> openConsumer(start));
+      session.loop().schedule(random.nextLong(maxLagNanos), () -> openConsumer(savedStart));
     } else {
       awaitRecords(consumer);
     }

@@ -10,8 +10,7 @@ import java.util.random.RandomGenerator;
  *
  * @param maxDelayNanos of a request while the store has no fault
  */
-public record ArchivePlan(
-    ArchiveSizes sizes, long localRetentionMillis, long maxDelayNanos, long backupRetentionNanos) {
+public record ArchivePlan(ArchiveSizes sizes, long localRetentionMillis, long maxDelayNanos) {
   /** The seeds from this one up to the loss runs have an archive. */
   public static final long FIRST_SEED = 28_000_000;
 
@@ -31,7 +30,6 @@ public record ArchivePlan(
                 Draws.drawCount(random, 4 << 10, 256 << 10),
                 Draws.drawCount(random, 4 << 10, 256 << 10)),
             Draws.drawLogUniform(random, 2_000, 20_000),
-            Draws.drawNanos(random, 1, 50),
-            Draws.drawNanos(random, 5_000, 15_000)));
+            Draws.drawNanos(random, 1, 50)));
   }
 }

@@ -67,6 +67,11 @@ public record SimulationScenario(
   /** From this seed on, a run loses records or restores the cluster, and has no small limits. */
   public static final long FIRST_LOSS_SEED = 30_000_000;
 
+  /**
+   * From this seed on, a loss run also destroys whole clusters, and restores them from the archive.
+   */
+  public static final long FIRST_SITE_LOSS_SEED = 40_000_000;
+
   public static SimulationScenario draw(long seed) {
     RandomGenerator random = new SplittableRandom(seed).split();
     boolean losesRecords = seed >= FIRST_LOSS_SEED;
@@ -124,6 +129,29 @@ public record SimulationScenario(
             .mapToObj(index -> TopicPlan.draw(random, "topic" + index, manyLeaders ? 8 : 1))
             .map(plan -> plan.limitRetention(idleTimeoutNanos))
             .toList(),
+        faults);
+  }
+
+  public SimulationScenario withBrokerCount(int count) {
+    return new SimulationScenario(
+        seed,
+        count,
+        count,
+        rackCount,
+        shardCount,
+        deliveryLoopCount,
+        clientCount,
+        maxPassDelayNanos,
+        syncDelayNanos,
+        maxClockSkewNanos,
+        durationNanos,
+        network,
+        timeouts,
+        raft,
+        coordinator,
+        storage,
+        dataPlane,
+        topics,
         faults);
   }
 

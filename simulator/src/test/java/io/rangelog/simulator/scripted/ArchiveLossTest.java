@@ -82,7 +82,7 @@ class ArchiveLossTest {
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST, "1");
 
     cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
-    cluster.runForSeconds(20);
+    cluster.runForSeconds(50);
     assertThat(cluster.getArchive().listStreamKeys()).isEqualTo(originalKeys);
   }
 
@@ -118,6 +118,31 @@ class ArchiveLossTest {
     assertThatThrownBy(cluster::declareRestore).hasMessageContaining("TIMEOUT");
     assertThat(cluster.getArchive().getStore().listKeys("")).isEmpty();
     mountArchive.run();
+    cluster.declareRestore();
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void restoreIgnoresTheArchiveOfATopicThatTookTheNameAfterTheBackup(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(ArchivePlan.FIRST_SEED + seed, 3);
+    cluster.sendRecord(0, Keys.LOWER);
+    Map<BrokerHost, SimulatedDisk.Snapshot> backup =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.await(
+        cluster
+            .getAdmin()
+            .createTopicAsync(
+                TOPIC, 1, TopicSettings.newBuilder().setLocalRetentionMillis(2_000).build()));
+    releaseRecord(cluster, 1);
+    // A start tells each machine its disk's highest position.
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    cluster.getBrokers().forEach(BrokerHost::start);
+    cluster.runForSeconds(5);
+
+    backup.forEach(BrokerHost::restoreDisk);
+    backup.keySet().forEach(BrokerHost::start);
     cluster.declareRestore();
 
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);

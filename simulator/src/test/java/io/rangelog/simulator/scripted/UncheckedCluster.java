@@ -14,10 +14,12 @@ import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedArchive;
 import io.rangelog.simulator.cluster.SimulatedCluster;
@@ -88,7 +90,7 @@ final class UncheckedCluster {
   /** Returns three brokers that are no members of the topic's shard. */
   List<Integer> selectNonMemberIds() {
     List<Integer> memberIds = listShardMemberIds();
-    return IntStream.range(0, scenario.brokerCount())
+    return IntStream.range(0, getBrokers().size())
         .boxed()
         .filter(id -> !memberIds.contains(id))
         .limit(3)
@@ -106,6 +108,18 @@ final class UncheckedCluster {
     snapshots.forEach(BrokerHost::restoreDisk);
     snapshots.keySet().forEach(broker -> broker.getDisk().moveToNewMachine());
     snapshots.keySet().forEach(BrokerHost::start);
+  }
+
+  /** Destroys all brokers, and starts an empty cluster. Returns the request that restores it. */
+  RestoreFromArchive.Builder replaceCluster(int brokerCount) {
+    long sourceId = cluster.findClusterId();
+    cluster.replaceCluster(brokerCount);
+    runForSeconds(2);
+    return RestoreFromArchive.newBuilder().setUri("simulated").setSourceClusterId(sourceId);
+  }
+
+  long getWallClockNanos() {
+    return SimulatedProcess.EPOCH_NANOS + scheduler.getNowNanos();
   }
 
   void declareRestore() {
@@ -176,7 +190,7 @@ final class UncheckedCluster {
         scheduler,
         network,
         "client" + clientCount++,
-        ClientConfig.createBuilder(scenario.getSeedAddresses()));
+        ClientConfig.createBuilder(cluster.getScenario().getSeedAddresses()));
   }
 
   void runForSeconds(int seconds) {

@@ -73,7 +73,11 @@ public final class ArchiveInventory {
       findGenerations(localCopies);
     }
     sendRequests(store);
-    return requestCount == 0;
+    if (requestCount > 0) {
+      return false;
+    }
+    dropAbandonedTopics(localCopies);
+    return true;
   }
 
   /** Returns the rest of a sentence about the topics, if a request has failed. */
@@ -140,6 +144,20 @@ public final class ArchiveInventory {
                   archive, ArchiveChange.newBuilder().setAdopt(adoption)));
         });
     return changes;
+  }
+
+  /** A topic that only earlier generations know was created after the backup of a restore. */
+  private void dropAbandonedTopics(List<CopyList.Copy> localCopies) {
+    Set<Long> topicIds = new HashSet<>();
+    services.metadata().getTopics().forEach(topic -> topicIds.add(topic.getTopicId()));
+    localCopies.forEach(copy -> topicIds.add(copy.getStream().getTopicId()));
+    copiesByArchive.forEach(
+        (archive, copy) -> {
+          if (archive.getGeneration() == allGenerations.getPresentId()) {
+            topicIds.add(copy.getStream().getTopicId());
+          }
+        });
+    copiesByArchive.values().removeIf(copy -> !topicIds.contains(copy.getStream().getTopicId()));
   }
 
   private Stream<ClosedStream> listArchivedStreams() {

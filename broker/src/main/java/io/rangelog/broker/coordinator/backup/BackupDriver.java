@@ -82,7 +82,7 @@ public final class BackupDriver {
     running = true;
     if (series == 0) {
       resumeTails();
-    } else if (getSeriesAgeNanos(series) >= backups.getSeriesNanos() && publishedSeries == series) {
+    } else if (getSeriesAgeNanos() >= backups.getSeriesNanos() && publishedSeries == series) {
       startSeries();
     } else {
       startRound(/* mayRepeat= */ true);
@@ -106,6 +106,10 @@ public final class BackupDriver {
             store -> new PointLoader(store).loadLatestTails(liveSeries)),
         loaded -> {
           tails = loaded;
+          tails.removeTails(
+              tail ->
+                  tail.getPartsList().stream()
+                      .anyMatch(part -> !liveSeries.contains(part.getExtent().getSeries())));
           startSeries();
         });
   }
@@ -116,22 +120,16 @@ public final class BackupDriver {
         BackupChange.newBuilder().setStartSeries(BackupChange.StartSeries.getDefaultInstance()),
         () -> {
           series = ledger.getLiveSeries().lastKey();
-          long maxAgeNanos =
-              services.config().maintenance().rollAgeNanos() + 2 * backups.getSeriesNanos();
-          tails.removeTails(
-              tail ->
-                  tail.getPartsList().stream()
-                      .anyMatch(
-                          part -> getSeriesAgeNanos(part.getExtent().getSeries()) > maxAgeNanos));
+          // Only a stream without records stays open for good.
+          tails.removeTails(tail -> tail.getLastRecordPosition() == 0);
           snapshotsByTopic.values().forEach(SnapshotIndex::markOutdated);
           base = new PointBase(services.metadata());
           startRound(/* mayRepeat= */ true);
         });
   }
 
-  private long getSeriesAgeNanos(long number) {
-    Long startNanos = ledger.getLiveSeries().get(number);
-    return startNanos == null ? Long.MAX_VALUE : services.getElapsedNanos() - startNanos;
+  private long getSeriesAgeNanos() {
+    return services.getElapsedNanos() - ledger.getLiveSeries().lastEntry().getValue();
   }
 
   /** With {@code mayRepeat}, a round that gives no point is followed by another at once. */

@@ -16,10 +16,12 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -140,7 +142,17 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     for (ReplicaStatus status : reports.getReplicaStatusesList()) {
       SurvivingCopies copies =
           copiesByStream.get(services.metadata().findOpenStream(status.getStreamId()));
-      if (status.getStreamId() == services.metadata().getLossFloorId()) {
+      if (Long.compareUnsigned(status.getRestoredStreamId(), services.metadata().getLastStreamId())
+          > 0) {
+        services
+            .proposer()
+            .propose(
+                Change.newBuilder()
+                    .setBackup(
+                        BackupChange.newBuilder()
+                            .setRaiseLossFloor(ShardIds.getLocalId(status.getRestoredStreamId()))),
+                fencedBrokerIds::clear);
+      } else if (status.getStreamId() == services.metadata().getLossFloorId()) {
         fencedBrokerIds.add(sender.getBrokerId());
         forgottenPosition = Math.max(forgottenPosition, status.getLastPosition());
       } else if (copies != null && status.getState() != ReplicaStatus.State.LEADER_SUSPECTED) {

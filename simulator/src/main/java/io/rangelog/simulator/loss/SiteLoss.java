@@ -1,0 +1,157 @@
+package io.rangelog.simulator.loss;
+
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.RestoreProgress;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.fault.ArchiveFaults;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.history.HistoryTopic;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Violation;
+import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.workload.ClientSession;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Destroys a cluster with all its disks, and restores it from the archive into one of another size.
+ *
+ * @param listener receives the name of each fault, followed by a colon and its details
+ */
+record SiteLoss(
+    Scheduler scheduler,
+    SimulatedCluster cluster,
+    LossWorkload workload,
+    History history,
+    RandomGenerator random,
+    Consumer<String> listener) {
+  private static final long MAX_POINT_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long RESTORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  Incident loseAndRestoreSite() {
+    boolean hasFaults = random.nextInt(4) > 0;
+    // A cluster has several points before the first of them is damaged.
+    scheduler.runFor(2 * MAX_POINT_AGE_NANOS);
+    long durationNanos = Draws.drawNanos(random, 1_000, 20_000);
+    if (hasFaults) {
+      startFaults(durationNanos);
+    }
+    scheduler.runFor(durationNanos + 1);
+
+    RestoreFromArchive request =
+        RestoreFromArchive.newBuilder()
+            .setUri("simulated")
+            .setSourceClusterId(cluster.findClusterId())
+            .setTakeOwnership(random.nextBoolean())
+            .build();
+    listener.accept("SITE_LOSS: %s faults".formatted(hasFaults ? "after" : "without"));
+    long lossNanos = scheduler.getNowNanos();
+    cluster.getBrokers().forEach(BrokerHost::losePower);
+    // Acknowledgements that are in flight reach their clients.
+    scheduler.runFor(Draws.drawNanos(random, 300, 1_000));
+    workload.restartClients();
+    cluster.replaceCluster(random.nextInt(3, 7));
+    history.addRestoreRequest();
+
+    long faultNanos = random.nextBoolean() ? Draws.drawNanos(random, 1_000, 10_000) : 0;
+    if (faultNanos > 0) {
+      startFaults(faultNanos);
+    }
+    RestoreProgress result =
+        restoreCluster(request, scheduler.getNowNanos() + faultNanos + RESTORE_TIMEOUT_NANOS);
+    long restoreNanos = scheduler.getNowNanos();
+    workload.restartApplications();
+    scheduler.runFor(faultNanos);
+    Map<HistoryTopic, ReadLog> readsByTopic = readTopics();
+    long pointNanos =
+        result.getPointTimeNanos()
+            - SimulatedProcess.EPOCH_NANOS
+            - cluster.getScenario().maxClockSkewNanos();
+    return new Incident.ClusterRestore(
+        hasFaults ? pointNanos : Math.max(pointNanos, lossNanos - MAX_POINT_AGE_NANOS),
+        restoreNanos,
+        /* graceful= */ true,
+        Map.of(),
+        stored ->
+            Optional.ofNullable(readsByTopic.get(stored.record().getTopic()))
+                .filter(read -> read.hasReceived(stored))
+                .isPresent());
+  }
+
+  private Map<HistoryTopic, ReadLog> readTopics() {
+    Map<HistoryTopic, ReadLog> readsByTopic = new HashMap<>();
+    for (HistoryTopic topic : workload.getReadsByTopic().keySet()) {
+      ReadLog read = new ReadLog(topic, "the read after a restore", /* atLeastOnce= */ false);
+      readsByTopic.put(topic, read);
+      if (!scheduler.runUntil(workload.startFinalRead(read)::isFinished, RESTORE_TIMEOUT_NANOS)) {
+        throw new Violation(Property.CONVERGENCE, "%s did not finish", read);
+      }
+    }
+    return readsByTopic;
+  }
+
+  /** Repeats the command after a timeout, or a failure of the store. */
+  private RestoreProgress restoreCluster(RestoreFromArchive request, long deadlineNanos) {
+    Object lastFailure = "no answer";
+    while (scheduler.getNowNanos() < deadlineNanos) {
+      CompletableFuture<RestoreProgress> call =
+          workload.getAdminSession().client().getAdmin().restoreFromArchiveAsync(request);
+      if (!scheduler.runUntil(call::isDone, deadlineNanos - scheduler.getNowNanos())) {
+        break;
+      }
+      if (!call.isCompletedExceptionally()) {
+        return call.join();
+      }
+      lastFailure = call.exceptionNow();
+      if (!lastFailure.toString().contains("injected timeout")) {
+        ClientSession.requireCode(call.exceptionNow(), ErrorCode.TIMEOUT);
+      }
+    }
+    throw new Violation(
+        Property.CONVERGENCE, "the restore from the archive fails: %s", lastFailure);
+  }
+
+  /** All faults end within {@code durationNanos}. */
+  private void startFaults(long durationNanos) {
+    ArchiveFaults storeFaults =
+        new ArchiveFaults(
+            scheduler,
+            cluster.findArchive().orElseThrow(),
+            name -> listener.accept(name.replace("fault ", "") + ": store"));
+    String pointPattern = ClusterIds.formatId(cluster.findClusterId()) + "/.*/points/.*";
+    storeFaults.setDamageableKeys(key -> key.matches(pointPattern));
+    storeFaults.start(durationNanos);
+    for (BrokerHost broker : cluster.getBrokers()) {
+      if (Draws.drawChance(random, 0.3)) {
+        long startNanos = random.nextLong(durationNanos);
+        scheduler.schedule(
+            startNanos, () -> interruptBroker(broker, random.nextLong(durationNanos - startNanos)));
+      }
+    }
+  }
+
+  private void interruptBroker(BrokerHost broker, long durationNanos) {
+    SimulatedProcess process = requireNonNull(broker.getProcess());
+    if (random.nextBoolean()) {
+      listener.accept("CRASH: " + broker.getHost());
+      broker.crash();
+      scheduler.schedule(durationNanos, broker::start);
+    } else {
+      listener.accept("PAUSE: " + broker.getHost());
+      process.pause();
+      scheduler.schedule(durationNanos, process::resume);
+    }
+  }
+}

@@ -1,0 +1,248 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.SendResult;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.scenario.ArchivePlan;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Restores from the archive. The random runs from {@code FIRST_SITE_LOSS_SEED} add load and faults.
+ */
+class BackupTest {
+  @SeededTest
+  void retryOfAnExpiredRecordIsADuplicateOnOneRestoredBroker(long seed) {
+    UncheckedCluster cluster =
+        startCluster(seed, TopicSettings.newBuilder().setRetentionMillis(4_000));
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(30);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).isEmpty();
+
+    restoreCluster(cluster, cluster.replaceCluster(1).clearSourceClusterId());
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(
+            cluster
+                .await(cluster.getAdmin().describeTopicAsync(TOPIC, false))
+                .getSettings()
+                .getRetentionMillis())
+        .isEqualTo(4_000);
+  }
+
+  @SeededTest
+  void earlierPointBringsBackADeletedTopicWhileItIsPinned(long seed) {
+    UncheckedCluster cluster = startClusterWithHistory(seed);
+    long beforeDeletionNanos = cluster.getWallClockNanos();
+    cluster.runForSeconds(1);
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.runForSeconds(15);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+
+    assertThatThrownBy(
+            () ->
+                restoreCluster(
+                    cluster, request.setMaxTimeNanos(beforeDeletionNanos - 20_000_000_000L)))
+        .hasMessageContaining("no usable restore point");
+    restoreCluster(cluster, request.setMaxTimeNanos(beforeDeletionNanos));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void drillChangesNothingOfItsSource(long seed) {
+    UncheckedCluster cluster = startClusterWithHistory(seed);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    List<String> sourceKeys = listSourceKeys(cluster, request);
+
+    restoreAndDeleteTopic(cluster, request);
+
+    assertThat(listSourceKeys(cluster, request)).isEqualTo(sourceKeys);
+    assertThat(cluster.getArchive().listStreamKeys()).isSubsetOf(sourceKeys);
+  }
+
+  @SeededTest
+  void ownerDeletesTheStreamsAndTheBackupOfItsSource(long seed) {
+    UncheckedCluster cluster = startClusterWithHistory(seed);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setTakeOwnership(true);
+
+    restoreAndDeleteTopic(cluster, request);
+
+    assertThat(listSourceKeys(cluster, request)).allMatch(key -> key.contains("/brokers/"));
+  }
+
+  @SeededTest
+  void oldSeriesAreDeletedAndTheLatestPointStaysComplete(long seed) {
+    UncheckedCluster cluster = startClusterWithHistory(seed);
+    List<String> oldKeys = listKeys(cluster, "/backup/");
+    cluster.runForSeconds(90);
+
+    assertThat(listKeys(cluster, "/backup/")).doesNotContainAnyElementsOf(oldKeys);
+    restoreCluster(cluster, cluster.replaceCluster(3));
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void restoredTailsMoveToTheNewClusterAndSurviveAnotherRestore(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    RestoreFromArchive.Builder first = cluster.replaceCluster(4);
+    restoreCluster(cluster, first);
+    backUpRecord(cluster, 1);
+    listSourceKeys(cluster, first).stream()
+        .filter(key -> key.contains("/backup/"))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+    RestoreFromArchive.Builder second = cluster.replaceCluster(3);
+
+    assertThatThrownBy(() -> restoreCluster(cluster, second.clone().clearSourceClusterId()))
+        .hasMessageContaining("--source-cluster");
+    restoreCluster(cluster, second);
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .containsExactly("0", DATA_LOST, "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void pointWhoseNewestBlocksAreLostIsSkipped(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    List<String> newestKeys = backUpRecord(cluster, 1);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    newestKeys.forEach(cluster.getArchive().getStore()::deleteObject);
+
+    restoreCluster(cluster, request);
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST, "1");
+  }
+
+  @SeededTest
+  void lostOlderBlocksGiveAnErrorUntilTheirLossIsAccepted(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    List<String> olderKeys = backUpRecord(cluster, 0);
+    cluster.sendRecord(2, Keys.UPPER);
+    backUpRecord(cluster, 1);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    olderKeys.forEach(cluster.getArchive().getStore()::deleteObject);
+
+    restoreCluster(cluster, request);
+    cluster.runForSeconds(5);
+
+    assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
+        .hasMessageContaining("ARCHIVE_DAMAGED");
+    cluster.await(
+        cluster
+            .getAdmin()
+            .declareBrokerLostAsync(
+                cluster.getHealth().getFindings(0).getWait().getBrokerIds(0), true));
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @SeededTest
+  void clusterThatHasHadATopicOrAnotherRestoreIsRefused(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    cluster.await(
+        cluster.getAdmin().createTopicAsync(TOPIC, 1, TopicSettings.getDefaultInstance()));
+    assertThatThrownBy(() -> restoreCluster(cluster, request))
+        .hasMessageContaining("has or had a topic");
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+
+    cluster.replaceCluster(3);
+    restoreCluster(cluster, request);
+    cluster.sendRecord(1, Keys.LOWER);
+    restoreCluster(cluster, request);
+
+    assertThatThrownBy(() -> restoreCluster(cluster, request.setTakeOwnership(true)))
+        .hasMessageContaining("other options");
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST, "1");
+  }
+
+  @SeededTest
+  void healthShowsTheAgeOfThePointThroughAnOutage(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    cluster.getArchive().getStore().setFailureProbability(1);
+    cluster.runForSeconds(30);
+    assertThat(getPointAgeMillis(cluster)).isBetween(30_000L, 34_000L);
+
+    cluster.getArchive().endFaults();
+    cluster.runForSeconds(6);
+
+    assertThat(getPointAgeMillis(cluster)).isLessThan(4_000);
+  }
+
+  private static UncheckedCluster startCluster(long seed, TopicSettings.Builder settings) {
+    return new UncheckedCluster(
+        new RunBuilder(ArchivePlan.FIRST_SEED + seed)
+            .setBrokerCount(3)
+            .setRepairDelay(Duration.ofSeconds(5)),
+        settings.build());
+  }
+
+  /** Returns a cluster whose records 0 and 1 exist only in the archive. */
+  private static UncheckedCluster startClusterWithHistory(long seed) {
+    UncheckedCluster cluster =
+        startCluster(seed, TopicSettings.newBuilder().setLocalRetentionMillis(2_000));
+    backUpRecord(cluster, 0);
+    backUpRecord(cluster, 1);
+    // A stream without records does not roll by itself.
+    cluster.await(cluster.getAdmin().forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 2));
+    cluster.runForSeconds(20);
+    return cluster;
+  }
+
+  /** Sends one record, and returns the keys of the data objects that the backup adds for it. */
+  private static List<String> backUpRecord(UncheckedCluster cluster, int sequence) {
+    List<String> earlierKeys = listKeys(cluster, "/data/");
+    assertThat(cluster.sendRecord(sequence, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    cluster.runForSeconds(10);
+    return listKeys(cluster, "/data/").stream().filter(key -> !earlierKeys.contains(key)).toList();
+  }
+
+  private static void restoreCluster(UncheckedCluster cluster, RestoreFromArchive.Builder request) {
+    assertThat(
+            cluster
+                .await(cluster.getAdmin().restoreFromArchiveAsync(request.build()))
+                .getTopicCount())
+        .isEqualTo(1);
+  }
+
+  private static void restoreAndDeleteTopic(
+      UncheckedCluster cluster, RestoreFromArchive.Builder request) {
+    restoreCluster(cluster, request);
+    cluster.runForSeconds(10);
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.runForSeconds(60);
+  }
+
+  private static List<String> listSourceKeys(
+      UncheckedCluster cluster, RestoreFromArchive.Builder request) {
+    return listKeys(cluster, ClusterIds.formatId(request.getSourceClusterId()));
+  }
+
+  private static List<String> listKeys(UncheckedCluster cluster, String part) {
+    return cluster.getArchive().getStore().listKeys("").stream()
+        .filter(key -> key.contains(part))
+        .toList();
+  }
+
+  private static long getPointAgeMillis(UncheckedCluster cluster) {
+    return cluster.getHealth().getShardsList().stream()
+        .mapToLong(Health.Shard::getRestorePointAgeMillis)
+        .max()
+        .orElseThrow();
+  }
+}
