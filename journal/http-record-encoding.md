@@ -35,7 +35,11 @@ Encoding into pooled direct buffers would save one copy, and was not tried.
 In Python, a list of 8,000 named tuples cost 1.2 µs per record, and 0.25 µs with the garbage collector off. `RecordList` creates each at its access, which raised one reader from 270,000 to 340,000 records/s.
 Polling ahead on a second thread gained nothing. httpx takes 0.7 µs per record, and `http.client` 0.2 µs, but it has no connection pool. The target of 400,000 records/s was not reached on that machine.
 
-The TypeScript client read 292,000, 377,000 and 358,000 records/s of that size, and sent 59,000/s, at a load average of 50 to 100. It was not profiled.
+The TypeScript client read 292,000, 377,000 and 358,000 records/s of that size, and sent 59,000/s, at a load average of 50 to 100.
+A third of its sending time was garbage collection of queued lines. Writing each line into the batch's buffer, with strings as JSON instead of Base64, cut its CPU time per sent record from 8 to 10 µs to 5.5 to 7.3 µs.
+
+Plain JSON in responses of 256 KiB seemed to cost more than in the trial. Four alternating reads on one busy machine showed the opposite: 13.3, 9.1, 7.7 and 7.6 µs on 0.2.0, and 7.1, 5.7, 5.8 and 5.7 µs at 374ddc5b, idle use included.
+Over a third is the control thread, which confirms the topic's name for each poll.
 
 ## Compression
 

@@ -5,6 +5,8 @@ import type { Request, Transport } from "./transport.js";
 
 const MAX_BATCH_BYTES = 1 << 20;
 const MAX_BATCH_COUNT = 64;
+// An escaped character takes up to six bytes, so a longer text could exceed the limit of a request.
+const MAX_TEXT_LENGTH = 64 << 10;
 const MAX_SEQUENCE = 2n ** 63n - 2n;
 
 /** A string is stored as UTF-8. */
@@ -25,8 +27,11 @@ interface ProduceResponse {
 
 /** One request. */
 interface Batch {
-  lines: string[];
-  freeBytes: number;
+  /** Queued strings would survive several garbage collections, so each line is encoded at once. */
+  buffer: Buffer;
+  sizeBytes: number;
+  lineCount: number;
+  isSealed: boolean;
   /** The outcomes other than APPENDED, by line number from 1. It is never rejected. */
   outcomes: Promise<Map<number, "DUPLICATE" | SendError>>;
 }
@@ -63,10 +68,11 @@ export class Producer {
    */
   send(key: Bytes, value: Bytes, options: SendOptions = {}): Promise<SendResult> {
     const sequence = this.#selectSequence(options.sequence);
-    const fields = `"keyBase64":"${encodeBase64(key)}","valueBase64":"${encodeBase64(value)}"`;
-    const line = `{"sequence":${sequence},${fields}${encodeHeaders(options.headers)}}`;
-    const batch = this.#reserveSpace(line.length);
-    const lineNumber = batch.lines.push(line);
+    const fields = `${encodeField("key", key)},${encodeField("value", value)}`;
+    const line = `{"sequence":${sequence},${fields}${encodeHeaders(options.headers)}}\n`;
+    const batch = this.#reserveSpace(Buffer.byteLength(line));
+    batch.sizeBytes += batch.buffer.write(line, batch.sizeBytes);
+    const lineNumber = ++batch.lineCount;
     const result = batch.outcomes.then((outcomes): SendResult => {
       const outcome = outcomes.get(lineNumber) ?? "APPENDED";
       if (outcome instanceof SendError) {
@@ -129,8 +135,14 @@ export class Producer {
       });
     }
     const lastBatch = this.#batches.at(-1);
-    const batch = lastBatch && lastBatch.freeBytes >= sizeBytes ? lastBatch : this.#addBatch();
-    batch.freeBytes -= sizeBytes;
+    const fits =
+      lastBatch && !lastBatch.isSealed && lastBatch.sizeBytes + sizeBytes <= MAX_BATCH_BYTES;
+    const batch = fits ? lastBatch : this.#addBatch();
+    const neededBytes = batch.sizeBytes + sizeBytes;
+    if (neededBytes > batch.buffer.length) {
+      const capacityBytes = Math.max(neededBytes, Math.min(4 * neededBytes, MAX_BATCH_BYTES));
+      batch.buffer = Buffer.concat([batch.buffer], capacityBytes);
+    }
     return batch;
   }
 
@@ -142,11 +154,13 @@ export class Producer {
     const deadlineMillis = performance.now() + this.transport.retryTimeoutMillis;
     const previous: Promise<unknown> = this.#batches.at(-1)?.outcomes ?? setImmediate();
     const batch: Batch = {
-      lines: [],
-      freeBytes: MAX_BATCH_BYTES,
+      buffer: Buffer.alloc(0),
+      sizeBytes: 0,
+      lineCount: 0,
+      isSealed: false,
       outcomes: previous.then(async () => {
-        batch.freeBytes = 0;
-        const response = await this.#sendLines(batch.lines, deadlineMillis);
+        batch.isSealed = true;
+        const response = await this.#sendLines(batch, deadlineMillis);
         this.#batches.shift();
         return this.#readOutcomes(response);
       }),
@@ -156,12 +170,12 @@ export class Producer {
   }
 
   /** Reports any error as a failure of all lines. */
-  async #sendLines(lines: string[], deadlineMillis: number): Promise<ProduceResponse> {
+  async #sendLines(batch: Batch, deadlineMillis: number): Promise<ProduceResponse> {
     const request: Request = {
       method: "POST",
       path: ["topics", this.topic, "records"],
       query: { producerId: this.#producerId },
-      body: lines.join("\n"),
+      body: batch.buffer.subarray(0, batch.sizeBytes),
     };
     let mayBeStored = false;
     const postLines = (origin: string, timeoutMillis: number) =>
@@ -183,7 +197,7 @@ export class Producer {
         const failure = {
           ...cause,
           outcome: "NOT_STORED",
-          lines: lines.map((_, index) => index + 1),
+          lines: Array.from({ length: batch.lineCount }, (_, index) => index + 1),
         };
         return { duplicateLines: [], failures: [failure] };
       });
@@ -218,6 +232,12 @@ function createProducerId(): string {
   return `node-${randomUUID()}~since-${Math.floor(Date.now() / 1000)}`;
 }
 
+function encodeField(name: string, data: Bytes): string {
+  return typeof data === "string" && data.length <= MAX_TEXT_LENGTH
+    ? `"${name}":${JSON.stringify(data.toWellFormed())}`
+    : `"${name}Base64":"${encodeBase64(data)}"`;
+}
+
 function encodeBase64(data: Bytes): string {
   return Buffer.from(data).toString("base64");
 }
@@ -229,7 +249,7 @@ function encodeHeaders(headers: SendOptions["headers"]): string {
   const pairs = Symbol.iterator in headers ? [...headers] : Object.entries(headers);
   const entries = pairs.map(([name, value]) => {
     // The broker would refuse the whole request.
-    if (typeof name !== "string" || /\p{Surrogate}/u.test(name)) {
+    if (typeof name !== "string" || !name.isWellFormed()) {
       throw new TypeError(
         `a header name must be a well-formed string, but is ${JSON.stringify(name)}`,
       );

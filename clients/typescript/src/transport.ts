@@ -29,7 +29,8 @@ export interface Request {
   /** The segments after /v1. */
   path: readonly string[];
   query?: Record<string, string | number | readonly string[] | undefined>;
-  body?: object | string;
+  /** Anything but a Buffer is sent as JSON. */
+  body?: object;
   /** For how long the broker may wait for records. */
   pollTimeoutMillis?: number;
 }
@@ -82,7 +83,7 @@ export class Transport {
         path,
         method: request.method,
         headers: this.#headers,
-        body: typeof request.body === "object" ? JSON.stringify(request.body) : request.body,
+        body: Buffer.isBuffer(request.body) ? request.body : JSON.stringify(request.body),
         headersTimeout: timeout,
         bodyTimeout: timeout,
       });
