@@ -2,6 +2,7 @@ package io.rangelog.client;
 
 import static io.rangelog.client.Futures.awaitResult;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,6 +43,25 @@ public interface GroupAdmin {
   }
 
   CompletableFuture<Void> resetGroupAsync(String topic, String group, StartPosition start);
+
+  /**
+   * Makes the group's later polls omit one record. Its workers may be running, and may still
+   * process a batch that they have polled. Fails with {@link ErrorCode#INVALID_ARGUMENT} unless
+   * {@code key} has an uncommitted record with exactly that {@code appendTime}.
+   */
+  default SkippedRecords skipRecord(String topic, String group, byte[] key, Instant appendTime) {
+    return awaitResult(skipRecordAsync(topic, group, key, appendTime));
+  }
+
+  CompletableFuture<SkippedRecords> skipRecordAsync(
+      String topic, String group, byte[] key, Instant appendTime);
+
+  /** As {@link #skipRecord}, for all uncommitted records that {@code key} has now. */
+  default SkippedRecords skipBacklog(String topic, String group, byte[] key) {
+    return awaitResult(skipBacklogAsync(topic, group, key));
+  }
+
+  CompletableFuture<SkippedRecords> skipBacklogAsync(String topic, String group, byte[] key);
 
   /**
    * Deletes the group and its cursor in the cluster; a checkpoint store keeps its own. Fails with

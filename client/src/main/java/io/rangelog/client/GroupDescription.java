@@ -1,6 +1,8 @@
 package io.rangelog.client;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,6 +12,8 @@ import java.util.Optional;
  * @param cursor what the group has committed. With a checkpoint store it is a copy, which trails
  *     the store by about a second.
  * @param rebalancing whether some keys are moving between workers
+ * @param failingBatch always empty in a list of groups, and for a token without the consume right
+ * @param pendingSkipCount the skips that {@code cursor} has not passed
  */
 public record GroupDescription(
     String topic,
@@ -19,7 +23,9 @@ public record GroupDescription(
     boolean rebalancing,
     List<Worker> workers,
     Lag lag,
-    HeaderFilter filter) {
+    HeaderFilter filter,
+    Optional<FailingBatch> failingBatch,
+    int pendingSkipCount) {
   public GroupDescription {
     workers = List.copyOf(workers);
   }
@@ -32,6 +38,22 @@ public record GroupDescription(
    *     the highest.
    */
   public record Worker(String name, long generation, double keyShare, Duration cursorAge) {}
+
+  /**
+   * Uncommitted records that workers have had repeatedly.
+   *
+   * @param attemptCount how often a worker has rewound, closed or died instead of committing them,
+   *     since the shard's leader last changed
+   * @param records the first 16 at most
+   */
+  public record FailingBatch(int attemptCount, List<RecordId> records) {
+    public FailingBatch {
+      records = List.copyOf(records);
+    }
+  }
+
+  /** Identifies a record for {@link GroupAdmin#skipRecord}. */
+  public record RecordId(ByteString key, Instant appendTime) {}
 
   /**
    * How far the group's cursor is behind.

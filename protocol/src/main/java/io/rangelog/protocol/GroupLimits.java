@@ -11,6 +11,9 @@ public final class GroupLimits {
   public static final int MAX_WORKERS_PER_SHARD = 8192;
   public static final int MAX_GROUPS_PER_SHARD = 1024;
 
+  /** Counts the skips that the group's cursor has not passed. */
+  public static final int MAX_SKIPS_PER_GROUP = 256;
+
   /** A coordinator holds a watch for this long, which is within a broker's forwarding timeout. */
   public static final Duration MAX_WATCH_TIME = Duration.ofSeconds(4);
 

@@ -12,6 +12,7 @@ import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
+import io.rangelog.protocol.proto.RecordSkip;
 import io.rangelog.protocol.proto.StoreRewind;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import java.util.ArrayList;
@@ -65,6 +66,8 @@ final class Group {
   /** The latest resets that have moved the store back, oldest first. */
   private final List<StoreRewind> rewinds = new ArrayList<>();
 
+  final PendingSkips skips = new PendingSkips();
+
   /** Whether some key is in no target or some worker has none. Derived from the workers. */
   private boolean needsTargets;
 
@@ -86,6 +89,7 @@ final class Group {
     group.replacedResetIds.addAll(snapshot.getReplacedResetIdsList());
     group.storeId = snapshot.getStoreId();
     group.rewinds.addAll(snapshot.getRewindsList());
+    snapshot.getSkipsList().forEach(group.skips::addSkip);
     if (!snapshot.getStartCursor().isEmpty()) {
       group.startPositions =
           CursorCodec.decode(snapshot.getStartCursor().toByteArray()).positions();
@@ -103,6 +107,7 @@ final class Group {
     encodeFilter().ifPresent(snapshot::setFilter);
     return snapshot
         .setAwaitsFilter(filter == null)
+        .addAllSkips(skips.listSkips(IntervalSet.ALL))
         .setTopicName(key.topicName())
         .setName(key.name())
         .setCursor(encodePositions(positionMap))
@@ -243,6 +248,16 @@ final class Group {
             worker.withKeys(generations.getAsLong(), worker.ownedKeys(), worker.targetKeys()));
   }
 
+  /** The key's owner gets a new generation, because only that makes it read its assignment. */
+  void addSkip(RecordSkip skip) {
+    skips.addSkip(skip);
+    long keyHash = PendingSkips.hashKey(skip);
+    workers.values().stream()
+        .filter(worker -> worker.ownedKeys().contains(keyHash))
+        .findFirst()
+        .ifPresent(owner -> renewGeneration(owner.workerId()));
+  }
+
   void renewGenerations() {
     List.copyOf(workers.keySet()).forEach(this::renewGeneration);
   }
@@ -268,6 +283,7 @@ final class Group {
       assignment
           .setCursor(
               encodePositions(PositionMaps.restrictPositions(positionMap, worker.ownedKeys())))
+          .addAllSkips(skips.listSkips(worker.ownedKeys()))
           .addAllRevoked(worker.getRevokedKeys().toProto());
       if (usesCheckpointStore) {
         IntervalSet startKeys = resetGeneration != 0 ? IntervalSet.ALL : worker.ownedKeys();
@@ -290,6 +306,7 @@ final class Group {
             .setName(key.name())
             .setCursor(encodePositions(positionMap))
             .setUsesCheckpointStore(usesCheckpointStore)
+            .addAllPendingSkips(skips.summarizeSkips())
             .setRebalancing(isRebalancing());
     encodeFilter().ifPresent(summary::setFilter);
     for (GroupMember worker : workers.values()) {

@@ -3,10 +3,13 @@ package io.rangelog.broker.consumergroup;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
+import io.rangelog.protocol.proto.GroupStatus;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
@@ -33,6 +36,7 @@ final class GroupCoordinator {
   private final SessionTracker sessions;
   private final TopicWatcher topics;
   private final SlicePlanner planner;
+  private final FailureTracker failures = new FailureTracker();
 
   /** Null while the shard has no groups. */
   private EventLoop.@Nullable Timer tickTimer;
@@ -86,7 +90,7 @@ final class GroupCoordinator {
     GroupKey key = GroupKey.fromRequest(request);
     if (request.getGroupRequest().hasHeartbeat()
         && findSender(key, request.getGroupRequest().getHeartbeat()) != null) {
-      sessions.renewSession(key, request.getGroupRequest().getHeartbeat().getWorkerId());
+      sessions.recordHeartbeat(key, request.getGroupRequest().getHeartbeat());
     }
     if (proposer.isFull()) {
       responder.accept(
@@ -148,7 +152,13 @@ final class GroupCoordinator {
       GroupKey key, ControlRequest request, Consumer<GroupResponse.Builder> responder) {
     GroupRequest body = request.getGroupRequest();
     GroupChange.Builder change = key.createChange().setIdempotencyKey(request.getIdempotencyKey());
-    Consumer<Outcome> outcomeResponder = outcome -> responder.accept(outcome.toResponse());
+    Consumer<Outcome> outcomeResponder =
+        outcome -> {
+          if (outcome.isOk()) {
+            failures.forgetGroup(key);
+          }
+          responder.accept(outcome.toResponse());
+        };
     switch (body.getBodyCase()) {
       case HEARTBEAT -> handleHeartbeat(key, body.getHeartbeat(), responder);
       case WATCH -> watches.addWatch(key, body.getWatch(), responder);
@@ -169,10 +179,31 @@ final class GroupCoordinator {
                 outcomeResponder.accept(outcome);
               });
       case DELETE -> proposer.proposeChange(change.setDelete(body.getDelete()), outcomeResponder);
+      case SKIP -> handleSkip(key, change.setSkip(body.getSkip()), responder);
       case DESCRIBE -> proposer.confirmLeadership(() -> responder.accept(describeGroup(key)));
       case LIST_GROUPS -> proposer.confirmLeadership(() -> responder.accept(listGroups(key)));
       case BODY_NOT_SET -> throw new IllegalStateException("the group request has no body");
     }
+  }
+
+  private void handleSkip(
+      GroupKey key, GroupChange.Builder change, Consumer<GroupResponse.Builder> responder) {
+    Group group = table.findGroup(key);
+    Optional<GroupMember> oldWorker =
+        group == null
+            ? Optional.empty()
+            : group.getWorkers().stream().filter(sessions::ignoresSkips).findFirst();
+    if (oldWorker.isPresent()) {
+      String message =
+          "worker '%s' would ignore the skip; upgrade its client to release 0.3"
+              .formatted(oldWorker.get().name());
+      responder.accept(
+          Outcome.createRefusal(GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH, message).toResponse());
+      return;
+    }
+    proposer.proposeChange(
+        change,
+        outcome -> responder.accept(outcome.isOk() ? describeGroup(key) : outcome.toResponse()));
   }
 
   private void handleHeartbeat(
@@ -187,6 +218,9 @@ final class GroupCoordinator {
             responder.accept(
                 createAssignment(key, findSender(key, heartbeat), heartbeat.getGeneration()));
     if (!changesState(key, heartbeat)) {
+      if (findSender(key, heartbeat) != null) {
+        recordFailures(key, heartbeat);
+      }
       // A deposed coordinator's answer would extend a session that its successor is ending.
       proposer.confirmLeadership(assignmentResponder);
       return;
@@ -194,6 +228,9 @@ final class GroupCoordinator {
     proposer.proposeChange(
         key.createChange().setHeartbeat(heartbeat),
         outcome -> {
+          if (outcome.isOk()) {
+            recordFailures(key, heartbeat);
+          }
           if (outcome.isOk() && !heartbeat.getLeave()) {
             if (!heartbeat.getCursor().isEmpty()) {
               planner.recordCommit(key, workerId);
@@ -206,6 +243,28 @@ final class GroupCoordinator {
           }
           responder.accept(outcome.toResponse());
         });
+  }
+
+  private void recordFailures(GroupKey key, GroupRequest.Heartbeat heartbeat) {
+    Group group = heartbeat.getFailedCursor().isEmpty() ? null : table.findGroup(key);
+    if (group != null) {
+      failures.recordFailures(
+          group,
+          CursorCodec.decode(heartbeat.getFailedCursor().toByteArray()).positions(),
+          heartbeat.getFailureCount());
+    }
+  }
+
+  /** A dead worker may have polled every record of its keys. */
+  private void recordExpiry(GroupKey key, long workerId) {
+    planner.recordExpiry(key, workerId);
+    Group group = table.findGroup(key);
+    GroupMember worker = group == null ? null : group.findWorker(workerId);
+    if (group != null && worker != null) {
+      IntervalMap<Long> endPositions = new IntervalMap<>();
+      endPositions.put(worker.ownedKeys(), loop.getWallClockNanos());
+      failures.recordFailures(group, endPositions, 1);
+    }
   }
 
   private boolean changesState(GroupKey key, GroupRequest.Heartbeat heartbeat) {
@@ -248,12 +307,18 @@ final class GroupCoordinator {
             .setAssignment(
                 group
                     .createAssignment(worker, generation)
+                    .setSupportsSkips(featureVersion.get().isAtLeast(FeatureVersion.V0_3))
                     .setEpochId(table.getGenerations().getEpochId()));
   }
 
   private GroupResponse.Builder describeGroup(GroupKey key) {
     Group group = table.findGroup(key);
-    return group == null ? Outcome.NOT_FOUND.toResponse() : summarizeGroups(List.of(group));
+    if (group == null) {
+      return Outcome.NOT_FOUND.toResponse();
+    }
+    GroupResponse.Builder response = summarizeGroups(List.of(group));
+    response.getGroupsBuilder(0).addAllFailingKeys(failures.listFailingKeys(group));
+    return response;
   }
 
   private GroupResponse.Builder listGroups(GroupKey topic) {
@@ -278,7 +343,7 @@ final class GroupCoordinator {
 
   private void runTick() {
     tickTimer = null;
-    sessions.expireSessions(planner::recordExpiry);
+    sessions.expireSessions(this::recordExpiry);
     planner.planGroups();
     scheduleTick();
   }

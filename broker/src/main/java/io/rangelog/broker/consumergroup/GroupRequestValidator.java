@@ -4,12 +4,14 @@ import com.google.protobuf.ByteString;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.RecordSkip;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -64,13 +66,29 @@ final class GroupRequestValidator {
     return switch (body.getBodyCase()) {
       case JOIN -> findJoinError(key, body.getJoin());
       case HEARTBEAT ->
-          body.getHeartbeat().getCursor().isEmpty()
-              ? Optional.empty()
-              : findCursorError(key, body.getHeartbeat().getCursor(), /* needsAllKeys= */ false);
+          Stream.of(body.getHeartbeat().getCursor(), body.getHeartbeat().getFailedCursor())
+              .filter(cursor -> !cursor.isEmpty())
+              .flatMap(cursor -> findCursorError(key, cursor, /* needsAllKeys= */ false).stream())
+              .findFirst();
+      case SKIP -> findSkipError(body.getSkip());
       case RESET -> findCursorError(key, body.getReset().getCursor(), /* needsAllKeys= */ true);
       case DESCRIBE, LIST_GROUPS, DELETE, WATCH -> Optional.empty();
       case BODY_NOT_SET -> Optional.of("the group request has no body that this broker knows");
     };
+  }
+
+  private static Optional<String> findSkipError(RecordSkip skip) {
+    if (skip.getKey().size() > Limits.MAX_KEY_BYTES) {
+      return Optional.of(
+          "key has %d bytes; the limit is %d"
+              .formatted(skip.getKey().size(), Limits.MAX_KEY_BYTES));
+    }
+    if (skip.getFirstPosition() < 1 || skip.getFirstPosition() > skip.getLastPosition()) {
+      return Optional.of(
+          "first_position must be from 1 to last_position %d, but is %d"
+              .formatted(skip.getLastPosition(), skip.getFirstPosition()));
+    }
+    return findTimelineError(skip.getTimeline());
   }
 
   private static Optional<String> findNameError(String subject, String name) {

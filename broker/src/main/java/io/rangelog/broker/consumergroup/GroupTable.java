@@ -16,6 +16,7 @@ import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.protocol.proto.RecordSkip;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -102,6 +103,7 @@ final class GroupTable {
                   ? createResetGroup(key, change)
                   : resetGroup(group, change.getReset(), change.getResetId());
           case DELETE -> deleteGroup(group);
+          case SKIP -> group == null ? Outcome.NOT_FOUND : addSkip(group, change.getSkip());
           case ACKNOWLEDGE_LOSS -> {
             loss.acknowledgeLoss();
             yield Outcome.OK;
@@ -339,6 +341,7 @@ final class GroupTable {
     Outcome outcome = setPositions(group, cursor.timeline(), cursor.positions(), null);
     if (outcome.isOk()) {
       group.startReset(resetId);
+      usage.changeSkips(group, group.skips::clearSkips);
     }
     return outcome;
   }
@@ -353,6 +356,22 @@ final class GroupTable {
     addGroup(group);
     group.filter = change.getAwaitsFilter() ? null : HeaderFilter.MATCH_ALL;
     return resetGroup(group, reset, change.getResetId());
+  }
+
+  private Outcome addSkip(Group group, RecordSkip skip) {
+    if (PendingSkips.isPassed(skip, group.positionMap, group.timeline)) {
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_ALREADY_COMMITTED,
+          "it has committed those records, so nothing was skipped");
+    }
+    if (group.skips.containsSkip(skip)) {
+      return Outcome.OK;
+    }
+    Outcome outcome = usage.checkNewSkip(group, skip);
+    if (outcome.isOk()) {
+      usage.changeSkips(group, () -> group.addSkip(skip));
+    }
+    return outcome;
   }
 
   private Outcome deleteGroup(@Nullable Group group) {
@@ -401,6 +420,10 @@ final class GroupTable {
     Outcome outcome = usage.checkStepCount(group.getStepCount(), stepCount);
     if (outcome.isOk()) {
       usage.addSteps(stepCount - group.getStepCount());
+      if (group.skips.getCount() > 0) {
+        usage.changeSkips(
+            group, () -> group.skips.removeObsoleteSkips(positionMap, timeline, group.timeline));
+      }
       group.timeline = timeline;
       group.positionMap = positionMap;
       group.startPositions = startPositions;

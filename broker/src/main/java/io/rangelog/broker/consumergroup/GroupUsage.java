@@ -1,6 +1,7 @@
 package io.rangelog.broker.consumergroup;
 
 import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.proto.RecordSkip;
 
 /** Sums the state of one shard's groups, and checks its growth against their limits. */
 final class GroupUsage {
@@ -10,6 +11,7 @@ final class GroupUsage {
   private int groupCount;
   private int workerCount;
   private int stepCount;
+  private long skipBytes;
   private long maxStateBytes;
 
   /** The budget comes with each command, so that members with different heaps agree. 0 is none. */
@@ -19,12 +21,14 @@ final class GroupUsage {
 
   void addGroup(Group group) {
     groupCount++;
+    skipBytes += group.skips.estimateHeapBytes();
     workerCount += group.getWorkers().size();
     stepCount += group.getStepCount();
   }
 
   void removeGroup(Group group) {
     groupCount--;
+    skipBytes -= group.skips.estimateHeapBytes();
     workerCount -= group.getWorkers().size();
     stepCount -= group.getStepCount();
   }
@@ -35,6 +39,20 @@ final class GroupUsage {
 
   void addSteps(int count) {
     stepCount += count;
+  }
+
+  /** Runs {@code change}, which adds or removes skips of {@code group}. */
+  void changeSkips(Group group, Runnable change) {
+    skipBytes -= group.skips.estimateHeapBytes();
+    change.run();
+    skipBytes += group.skips.estimateHeapBytes();
+  }
+
+  Outcome checkNewSkip(Group group, RecordSkip skip) {
+    return group.skips.getCount() >= GroupLimits.MAX_SKIPS_PER_GROUP
+        ? Outcome.createLimitExceeded(
+            GroupLimits.MAX_SKIPS_PER_GROUP, "skips that the group's cursor has not passed")
+        : checkHeap(PendingSkips.estimateHeapBytes(skip), 1);
   }
 
   Outcome checkNewGroup(Group group) {
@@ -70,7 +88,7 @@ final class GroupUsage {
 
   private Outcome checkHeap(long addedBytes, double budgetFraction) {
     int limitBytes = (int) (maxStateBytes * budgetFraction);
-    long usedBytes = GroupLimits.estimateHeapBytes(groupCount, workerCount, stepCount);
+    long usedBytes = GroupLimits.estimateHeapBytes(groupCount, workerCount, stepCount) + skipBytes;
     return maxStateBytes == 0 || usedBytes + addedBytes <= limitBytes
         ? Outcome.OK
         : Outcome.createLimitExceeded(

@@ -55,7 +55,7 @@ final class AccessRules {
                     request.getGroupRequest().getGroupName(),
                     requireOnTarget(request, Right.CONSUME));
             case DESCRIBE, LIST_GROUPS -> requireOnTarget(request, Right.CONSUME, Right.ADMIN);
-            case RESET, DELETE -> requireOnTarget(request, Right.ADMIN);
+            case RESET, DELETE, SKIP -> requireOnTarget(request, Right.ADMIN);
             case BODY_NOT_SET -> new Requirement.NoRule();
           };
       case BODY_NOT_SET -> new Requirement.NoRule();

@@ -70,6 +70,7 @@ class RequestGuardTest {
     "DESCRIBE, CONSUME ADMIN",
     "LIST_GROUPS, CONSUME ADMIN",
     "RESET, ADMIN",
+    "SKIP, ADMIN",
     "DELETE, ADMIN",
     "BODY_NOT_SET, none",
   })

@@ -2,22 +2,33 @@ package io.rangelog.cli.admin;
 
 import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.StandardStreams;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.json.GroupReports;
+import io.rangelog.gateway.json.RecordJson;
+import io.rangelog.gateway.json.RecordWriter;
+import io.rangelog.gateway.json.Selections;
 import io.rangelog.gateway.json.StartPositions;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.core.JsonGenerator;
 
 /** {@code rangelog group}. */
-@Command(name = "group", description = "Inspects, resets and deletes consumer groups.")
+@Command(name = "group", description = "Inspects and changes consumer groups.")
 public final class GroupCommand {
   private final StandardStreams streams;
 
@@ -74,6 +85,40 @@ public final class GroupCommand {
   }
 
   @Command(
+      name = "skip",
+      description =
+          "Moves a running group past one record or one key's backlog, and prints those records as JSON Lines.")
+  void skipRecords(
+      @Mixin GroupName name, @Mixin SkipOptions selection, @Mixin ClientOptions options)
+      throws IOException {
+    byte[] key = selection.parseKey();
+    Instant appendTime = selection.parseAppendTime();
+    try (RangelogClient client = options.connectClient()) {
+      GroupAdmin admin = client.getGroupAdmin();
+      ConsumerOptions readOptions =
+          ConsumerOptions.createDefault()
+              .withKey(key)
+              .withFilter(admin.describeGroup(name.topic, name.group).filter());
+      SkippedRecords skipped =
+          appendTime == null
+              ? admin.skipBacklog(name.topic, name.group, key)
+              : admin.skipRecord(name.topic, name.group, key, appendTime);
+      streams
+          .error()
+          .printf(
+              "Records skipped in group %s of topic %s: %d%n",
+              name.group, name.topic, skipped.recordCount());
+      try (Consumer consumer =
+          client.createConsumer(
+              name.topic,
+              StartPosition.after(skipped.start()),
+              readOptions.withEnd(skipped.end()))) {
+        printRecords(consumer);
+      }
+    }
+  }
+
+  @Command(
       name = "delete",
       description = "Deletes a group without workers, and prints its last description.")
   void deleteGroup(@Mixin GroupName name, @Mixin ReportOptions report, @Mixin ClientOptions options)
@@ -86,6 +131,18 @@ public final class GroupCommand {
     }
   }
 
+  private void printRecords(Consumer consumer) {
+    try (JsonGenerator generator = RecordJson.createGenerator(streams.output())) {
+      RecordWriter writer = new RecordWriter(generator, /* includeAppendTime= */ true);
+      while (!consumer.isAtEnd()) {
+        for (ConsumerRecord record : consumer.poll(Duration.ofSeconds(1))) {
+          writer.writeRecord(record);
+          generator.writeRaw('\n');
+        }
+      }
+    }
+  }
+
   private static StartPosition parseTarget(@Nullable String target, @Nullable String cursor) {
     if (target != null && cursor == null) {
       return StartPositions.parseStartPosition("--to", target);
@@ -94,6 +151,42 @@ public final class GroupCommand {
       return StartPosition.after(Cursor.parse(cursor));
     }
     throw new IllegalArgumentException("pass either --to or --to-cursor");
+  }
+
+  static final class SkipOptions {
+    @Option(names = "--key", paramLabel = "KEY", description = "The key of the records.")
+    private @Nullable String key;
+
+    @Option(
+        names = "--key-base64",
+        paramLabel = "BASE64",
+        description = "The same for a binary key.")
+    private @Nullable String keyBase64;
+
+    @Option(
+        names = "--at",
+        paramLabel = "ISO-TIME",
+        description = "Skip the record with this exact appendTime, as 'group describe' prints it.")
+    private @Nullable String appendTime;
+
+    @Option(names = "--backlog", description = "Skip all uncommitted records that the key has now.")
+    private boolean backlog;
+
+    byte[] parseKey() {
+      byte[] parsed = Selections.parseKey("--key", key, "--key-base64", keyBase64);
+      if (parsed == null) {
+        throw new IllegalArgumentException("pass either --key or --key-base64");
+      }
+      return parsed;
+    }
+
+    /** Returns null for the whole backlog. */
+    @Nullable Instant parseAppendTime() {
+      if ((appendTime != null) == backlog) {
+        throw new IllegalArgumentException("pass either --at or --backlog");
+      }
+      return Selections.parseTime("--at", appendTime);
+    }
   }
 
   static final class GroupName {

@@ -123,14 +123,7 @@ class GroupIT {
       StringBuilder output = new StringBuilder();
       for (int count = 0; count < 1000; ) {
         GroupBatch batch = survivor.poll(Duration.ofSeconds(1));
-        batch.forEach(
-            record ->
-                output
-                    .append(
-                        NumberedRecords.formatLine(
-                            new String(record.getKey(), UTF_8),
-                            new String(record.getValue(), UTF_8)))
-                    .append('\n'));
+        output.append(formatLines(batch));
         assertThat(survivor.commit(batch)).isTrue();
         count += batch.getRecordCount();
       }
@@ -212,6 +205,61 @@ class GroupIT {
     assertThat(CLUSTER.runCommand("consume dead-letters --until-end").output())
         .hasLineCount(1)
         .contains("malformed", "NumberFormatException");
+  }
+
+  @Test
+  void skipPrintsTheFailingRecordAndTheWorkerGetsAllOthers() throws Exception {
+    CLUSTER.runCommand("topic create scans --ranges 4");
+    produceRecords("scans", 0, 1000);
+    String poisonLine = NumberedRecords.formatLine("bad", "poison") + "\n";
+    CLUSTER.tryCommand("produce scans", poisonLine.repeat(3)).requireSuccess();
+    produceRecords("scans", 1000, 2000);
+    StringBuilder output = new StringBuilder();
+    try (RangelogClient client = CLUSTER.connectClient();
+        GroupConsumer worker = client.joinGroup("scans", "billing")) {
+      JsonNode failing;
+      do {
+        processUnlessPoisoned(worker, output);
+        failing = describeGroup("scans billing").get("failingRecords");
+      } while (failing.size() != 1 || !failing.at("/0/key").asString().equals("bad"));
+
+      String skip = "group skip scans billing --key bad";
+      String time = failing.at("/0/appendTime").asString();
+      CLUSTER.tryCommand(skip, "").requireFailure("INVALID_ARGUMENT", "--at or --backlog");
+      assertThat(CLUSTER.runCommand(skip + " --at " + time).getOutputLines())
+          .containsExactly(
+              "{\"key\":\"bad\",\"value\":\"poison\",\"appendTime\":\"" + time + "\"}");
+      assertThat(describeGroup("scans billing").get("failingRecords")).isEmpty();
+      assertThat(CLUSTER.runCommand(skip + " --backlog").getOutputLines()).hasSize(3);
+      while (describeGroup("scans billing").get("lagSeconds").asDouble() > 0) {
+        processUnlessPoisoned(worker, output);
+      }
+      assertExactRecords(output.toString(), 0, 2000);
+    }
+  }
+
+  private static void processUnlessPoisoned(GroupConsumer worker, StringBuilder output) {
+    for (int pollCount = 0; pollCount < 10; pollCount++) {
+      GroupBatch batch = worker.poll(Duration.ofMillis(20));
+      String lines = formatLines(batch);
+      if (lines.contains("poison")) {
+        worker.rewind();
+      } else if (worker.commit(batch)) {
+        output.append(lines);
+      }
+    }
+  }
+
+  private static String formatLines(GroupBatch batch) {
+    StringBuilder lines = new StringBuilder();
+    batch.forEach(
+        record ->
+            lines
+                .append(
+                    NumberedRecords.formatLine(
+                        new String(record.getKey(), UTF_8), new String(record.getValue(), UTF_8)))
+                .append('\n'));
+    return lines.toString();
   }
 
   private static void produceRecords(String topic, int start, int end) throws IOException {

@@ -48,6 +48,7 @@ final class BatchReader {
   /** For each move whose item has not been read, the keys that it and all later moves have kept. */
   private final List<IntervalSet> keptKeysByMove = new ArrayList<>();
 
+  private SkipFilter skipFilter = SkipFilter.NONE;
   private CursorHistory cursor;
   private @Nullable RangelogException failure;
 
@@ -87,6 +88,10 @@ final class BatchReader {
     keptKeysByMove.add(keptKeys);
     cursor = new CursorHistory(current.withPositions(positionMap), null);
     return keptKeys;
+  }
+
+  synchronized void setSkipFilter(SkipFilter newSkipFilter) {
+    skipFilter = newSkipFilter;
   }
 
   synchronized boolean hasUnappliedMove() {
@@ -159,6 +164,7 @@ final class BatchReader {
       if ((!item.crossesEnd() || !isAboveEnd(delivery))
           && matchesKey(delivery.getRecord())
           && filter.matchesRecord(delivery.getRecord())
+          && !skipFilter.skipsRecord(delivery.getRecord(), delivery.getPosition())
           && (!hasMovedKeys || intervals.contains(delivery.getRecord().computeKeyHash()))) {
         records.add(new PolledRecord(origin, delivery.getPosition(), delivery.getRecord()));
       }

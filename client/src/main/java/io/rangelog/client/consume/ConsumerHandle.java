@@ -9,8 +9,10 @@ import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.RecordSkip;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -87,6 +89,11 @@ public final class ConsumerHandle implements MovableConsumer {
     IntervalSet keptKeys = reader.moveTo(positionMap);
     loop.execute(() -> fetcher.moveTo(positionMap, keptKeys));
     return true;
+  }
+
+  @Override
+  public void setSkips(List<RecordSkip> skips) {
+    reader.setSkipFilter(new SkipFilter(skips, start.cursor().timeline()));
   }
 
   @Override

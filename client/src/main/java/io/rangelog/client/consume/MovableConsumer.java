@@ -2,6 +2,8 @@ package io.rangelog.client.consume;
 
 import io.rangelog.client.Consumer;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.RecordSkip;
+import java.util.List;
 
 /** A consumer whose keys can change while it runs. */
 public interface MovableConsumer extends Consumer {
@@ -11,6 +13,9 @@ public interface MovableConsumer extends Consumer {
    * or has failed.
    */
   boolean tryMoveTo(IntervalMap<Long> positionMap);
+
+  /** Makes later polls omit the records of {@code skips}. The consumer must stop at a fork. */
+  void setSkips(List<RecordSkip> skips);
 
   /** Returns whether an error of the latest poll is from before a move, and so for other keys. */
   boolean hasUnappliedMove();

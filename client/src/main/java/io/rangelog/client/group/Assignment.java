@@ -5,6 +5,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.proto.RecordSkip;
 import io.rangelog.protocol.proto.StoreRewind;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import java.util.List;
@@ -32,6 +33,7 @@ record Assignment(
     @Nullable Reset reset,
     long storeId,
     List<StoreRewind> rewinds,
+    List<RecordSkip> skips,
     Timeline timeline) {
   static final Assignment NONE =
       new Assignment(
@@ -42,6 +44,7 @@ record Assignment(
           new IntervalMap<>(),
           null,
           0,
+          List.of(),
           List.of(),
           Timeline.INITIAL);
 
@@ -70,6 +73,7 @@ record Assignment(
                 assignment.getReplacedResetIdsList()),
         assignment.getStoreId(),
         assignment.getRewindsList(),
+        assignment.getSkipsList(),
         cursor.isEmpty() ? Timeline.INITIAL : CursorCodec.decode(cursor.toByteArray()).timeline());
   }
 
@@ -83,6 +87,7 @@ record Assignment(
         reset,
         storeId,
         rewinds,
+        skips,
         timeline.advanceTo(target));
   }
 

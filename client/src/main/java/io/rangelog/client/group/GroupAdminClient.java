@@ -2,16 +2,19 @@ package io.rangelog.client.group;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.client.Admin;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
 import io.rangelog.protocol.proto.TopicState;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Maps group admin calls to control requests. Thread-safe. */
 public final class GroupAdminClient implements GroupAdmin {
@@ -56,12 +60,10 @@ public final class GroupAdminClient implements GroupAdmin {
   @Override
   public CompletableFuture<GroupDescription> describeGroupAsync(String topic, String group) {
     Objects.requireNonNull(group, "group");
-    GroupRequest.Builder body =
-        GroupRequest.newBuilder().setDescribe(GroupRequest.Describe.getDefaultInstance());
     return submitCall(
         topic,
         state ->
-            sendRequest(state, group, body)
+            requestSummary(state, group)
                 .thenCompose(
                     response ->
                         new GroupDescriber(context, state, 0).describeGroups(response).get(0)));
@@ -72,6 +74,18 @@ public final class GroupAdminClient implements GroupAdmin {
     Objects.requireNonNull(group, "group");
     Objects.requireNonNull(start, "start");
     return submitCall(topic, state -> resetGroup(state, group, start).thenApply(response -> null));
+  }
+
+  @Override
+  public CompletableFuture<SkippedRecords> skipRecordAsync(
+      String topic, String group, byte[] key, Instant appendTime) {
+    return skipRecords(topic, group, key, Objects.requireNonNull(appendTime, "appendTime"));
+  }
+
+  @Override
+  public CompletableFuture<SkippedRecords> skipBacklogAsync(
+      String topic, String group, byte[] key) {
+    return skipRecords(topic, group, key, null);
   }
 
   @Override
@@ -125,6 +139,33 @@ public final class GroupAdminClient implements GroupAdmin {
                             || failure.getCode() == ErrorCode.PERMISSION_DENIED)
                     ? CompletableFuture.completedFuture(List.of())
                     : CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<SkippedRecords> skipRecords(
+      String topic, String name, byte[] key, @Nullable Instant appendTime) {
+    Objects.requireNonNull(name, "group");
+    ConsumerOptions options =
+        ConsumerOptions.createDefault().withKey(Objects.requireNonNull(key, "key"));
+    return submitCall(
+        topic,
+        state -> {
+          SkipCall call =
+              new SkipCall(
+                  context,
+                  new GroupId(topic, state.getTopicId(), name),
+                  options,
+                  appendTime,
+                  body -> sendRequest(state, name, body));
+          return requestSummary(state, name)
+              .thenCompose(response -> call.skipRecords(response.getGroups(0)));
+        });
+  }
+
+  private CompletableFuture<GroupResponse> requestSummary(TopicState topic, String name) {
+    return sendRequest(
+        topic,
+        name,
+        GroupRequest.newBuilder().setDescribe(GroupRequest.Describe.getDefaultInstance()));
   }
 
   private CompletableFuture<GroupResponse> resetGroup(

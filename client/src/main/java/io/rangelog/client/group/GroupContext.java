@@ -38,9 +38,12 @@ public record GroupContext(
       StartPosition start,
       java.util.function.Consumer<ByteString> onResolved,
       java.util.function.Consumer<RangelogException> onFailure) {
-    createResolver(
+    new StartResolver(
+            control,
+            barriers,
             group.topic(),
             start,
+            ConsumerOptions.createDefault(),
             resolved -> {
               if (resolved.cursor().topicId() == group.topicId()) {
                 onResolved.accept(
@@ -56,20 +59,14 @@ public record GroupContext(
         .resolvePastStart();
   }
 
-  void resolveStart(
+  /** Resolves the present end of the key of {@code options}, or of all keys. */
+  void resolveEnd(
       String topic,
-      StartPosition start,
+      ConsumerOptions options,
       java.util.function.Consumer<ResolvedStart> onResolved,
       java.util.function.Consumer<RangelogException> onFailure) {
-    createResolver(topic, start, onResolved, onFailure).resolveStart();
-  }
-
-  private StartResolver createResolver(
-      String topic,
-      StartPosition start,
-      java.util.function.Consumer<ResolvedStart> onResolved,
-      java.util.function.Consumer<RangelogException> onFailure) {
-    return new StartResolver(
-        control, barriers, topic, start, ConsumerOptions.createDefault(), onResolved, onFailure);
+    new StartResolver(
+            control, barriers, topic, StartPosition.latest(), options, onResolved, onFailure)
+        .resolveStart();
   }
 }

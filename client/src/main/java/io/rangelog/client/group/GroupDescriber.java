@@ -1,11 +1,12 @@
 package io.rangelog.client.group;
 
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupDescription;
+import io.rangelog.client.GroupDescription.FailingBatch;
 import io.rangelog.client.GroupDescription.Lag;
 import io.rangelog.client.HeaderFilter;
-import io.rangelog.client.StartPosition;
 import io.rangelog.client.group.LagProbe.Measurement;
 import io.rangelog.client.group.LagProbe.TopicEnd;
 import io.rangelog.protocol.IntervalMap;
@@ -54,16 +55,40 @@ final class GroupDescriber {
         .map(
             summary ->
                 measureLag(summary, response.getWallClockNanos())
-                    .thenApply(
-                        measurement ->
-                            createDescription(summary, measurement, response.getWallClockNanos())))
+                    .thenCombine(
+                        findFailingBatch(summary),
+                        (measurement, failingBatch) ->
+                            createDescription(
+                                summary, measurement, failingBatch, response.getWallClockNanos())))
         .toList();
   }
 
+  private CompletableFuture<Optional<FailingBatch>> findFailingBatch(GroupSummary summary) {
+    CompletableFuture<Optional<FailingBatch>> none =
+        CompletableFuture.completedFuture(Optional.empty());
+    return summary.getFailingKeysCount() == 0
+        ? none
+        : resolveEndPositions()
+            .thenCompose(
+                end ->
+                    end.isEmpty() || end.get().positionsOnly()
+                        ? none
+                        : new FailingBatchProbe(
+                                context,
+                                topic.getName(),
+                                summary,
+                                decodeCursor(summary),
+                                end.get().positionMap())
+                            .findBatch());
+  }
+
+  private TopicCursor decodeCursor(GroupSummary summary) {
+    return CursorCodec.decode(summary.getCursor().toByteArray())
+        .rebaseOnto(Timeline.fromBytes(topic.getTimeline()));
+  }
+
   private CompletableFuture<Measurement> measureLag(GroupSummary summary, long nowNanos) {
-    TopicCursor cursor =
-        CursorCodec.decode(summary.getCursor().toByteArray())
-            .rebaseOnto(Timeline.fromBytes(topic.getTimeline()));
+    TopicCursor cursor = decodeCursor(summary);
     IntervalMap<Long> positionMap = cursor.positions();
     long minPosition = PositionMaps.findMinPosition(positionMap);
     CompletableFuture<Measurement> upperBound =
@@ -141,9 +166,9 @@ final class GroupDescriber {
       CompletableFuture<Optional<TopicEnd>> future = new CompletableFuture<>();
       endPositions = future;
       context.getLoop().schedule(LagProbe.TIMEOUT_NANOS, () -> future.complete(Optional.empty()));
-      context.resolveStart(
+      context.resolveEnd(
           topic.getName(),
-          StartPosition.latest(),
+          ConsumerOptions.createDefault(),
           end ->
               future.complete(
                   Optional.of(new TopicEnd(end.cursor().positions(), /* positionsOnly= */ false))),
@@ -173,7 +198,10 @@ final class GroupDescriber {
   }
 
   private GroupDescription createDescription(
-      GroupSummary summary, Measurement measurement, long nowNanos) {
+      GroupSummary summary,
+      Measurement measurement,
+      Optional<FailingBatch> failingBatch,
+      long nowNanos) {
     return new GroupDescription(
         topic.getName(),
         summary.getName(),
@@ -190,7 +218,9 @@ final class GroupDescriber {
                         computeCursorAge(worker, measurement.unreadPositions(), nowNanos)))
             .toList(),
         measurement.lag(),
-        toFilter(summary));
+        toFilter(summary),
+        failingBatch,
+        summary.getPendingSkipsCount());
   }
 
   private Duration computeCursorAge(
@@ -203,7 +233,7 @@ final class GroupDescriber {
             PositionMaps.findMinPosition(positionMap), nowNanos, topic.getSettings());
   }
 
-  private static HeaderFilter toFilter(GroupSummary summary) {
+  static HeaderFilter toFilter(GroupSummary summary) {
     return HeaderFilter.parseConditions(
         io.rangelog.protocol.HeaderFilter.fromProto(summary.getFilter()).formatConditions());
   }

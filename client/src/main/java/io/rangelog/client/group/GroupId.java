@@ -60,7 +60,8 @@ record GroupId(String topic, long topicId, String name, TopicOrigins origins) {
           case GROUP_STATUS_NOT_FOUND -> ErrorCode.GROUP_NOT_FOUND;
           case GROUP_STATUS_NOT_EMPTY -> ErrorCode.GROUP_NOT_EMPTY;
           case GROUP_STATUS_LIMIT_EXCEEDED -> ErrorCode.GROUP_LIMIT_EXCEEDED;
-          case GROUP_STATUS_OPTIONS_MISMATCH -> ErrorCode.INVALID_ARGUMENT;
+          case GROUP_STATUS_OPTIONS_MISMATCH, GROUP_STATUS_ALREADY_COMMITTED ->
+              ErrorCode.INVALID_ARGUMENT;
           case GROUP_STATUS_HISTORY_MISMATCH -> ErrorCode.CURSOR_DIVERGED;
           case GROUP_STATUS_OK, GROUP_STATUS_FENCED, UNRECOGNIZED -> ErrorCode.INTERNAL;
         };

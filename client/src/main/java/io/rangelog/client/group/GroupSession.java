@@ -217,7 +217,14 @@ final class GroupSession implements Ticker.Listener {
             .setReplacedCursorHash(progress.replacedCursorHash())
             .setStoreId(progress.storeId())
             .setRelease(progress.canRelease())
+            .setSupportsSkips(membership.getSupportsSkips())
             .setLeave(leave);
+    BatchFailures.Report failures = worker.takeFailureReport();
+    if (failures != null && membership.getSupportsSkips()) {
+      heartbeat
+          .setFailureCount(failures.failureCount())
+          .setFailedCursor(group.encodePositions(failures.endPositions(), progress.timeline()));
+    }
     if (!progress.committedPositions().equals(storedPositions)) {
       heartbeat.setCursor(
           group.encodePositions(progress.committedPositions(), progress.timeline()));
@@ -255,6 +262,8 @@ final class GroupSession implements Ticker.Listener {
             }
             storedPositions = new IntervalMap<>();
             worker.endSession();
+            // The coordinator has counted the expiry as a failure.
+            var unused = worker.takeFailureReport();
           }
           takeCommits(sentCommits).forEach(commit -> commit.future().complete(isAccepted));
         },

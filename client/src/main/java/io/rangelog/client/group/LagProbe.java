@@ -40,7 +40,7 @@ final class LagProbe {
    */
   private static final long MAX_LEAD_NANOS = TIMEOUT_NANOS + 2_000_000_000L;
 
-  private static final ConsumerOptions OPTIONS =
+  static final ConsumerOptions OPTIONS =
       ConsumerOptions.createDefault().withStopAtEnd(true).withPrefetchBytes(64 << 10);
 
   /**

@@ -131,6 +131,13 @@ final class SliceReader {
     restartAt(committedPositions);
   }
 
+  /** Returns the end of the polled records, or null if all of them are committed. */
+  @Nullable IntervalMap<Long> findUncommittedEnd() {
+    return lastBatch == null || isCommitted(PositionMaps.getKeys(committedPositions))
+        ? null
+        : PositionMaps.raisePositions(committedPositions, computePositions(lastBatch));
+  }
+
   /** With a store, a record may be polled only if all earlier ones are committed. */
   boolean needsRewind() {
     return usesStore && lastBatch != null;
@@ -329,6 +336,9 @@ final class SliceReader {
     } else if (consumer == null || !consumer.tryMoveTo(activePositions)) {
       closeConsumer();
       consumer = consumerFactory.apply(activePositions, timeline);
+    }
+    if (consumer != null) {
+      consumer.setSkips(assignment.skips());
     }
   }
 

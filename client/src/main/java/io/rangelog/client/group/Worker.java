@@ -60,6 +60,7 @@ final class Worker {
   private final long leaseNanos;
   private final long processingTimeoutNanos;
   private final BatchSizeLimit batchSizeLimit;
+  private final BatchFailures batchFailures = new BatchFailures();
 
   /** Of rows in the store. No claim is made until the topic's timeline has been looked up. */
   private final Set<Timeline> unknownTimelines = new HashSet<>();
@@ -106,6 +107,7 @@ final class Worker {
     lastPollNanos = loop.getMonotonicNanos();
     batchSizeLimit.finishBatch(lastPollNanos);
     if (reader.needsRewind()) {
+      recordBatchFailure();
       reader.rewind();
     }
     return canClaim() ? reader.getAssignment() : null;
@@ -137,8 +139,9 @@ final class Worker {
     if (!hasLease()) {
       return reader.createEmptyBatch();
     }
-    WorkerBatch batch =
-        reader.readBatch(Math.min(maxRecordCount, batchSizeLimit.getMaxRecordCount()));
+    int limit = Math.min(batchSizeLimit.getMaxRecordCount(), batchFailures.getMaxRecordCount());
+    WorkerBatch batch = reader.readBatch(Math.min(maxRecordCount, limit));
+    batchFailures.addPolledRecords(batch.getRecordCount());
     batchSizeLimit.startBatch(batch.getRecordCount(), loop.getMonotonicNanos());
     return batch;
   }
@@ -172,6 +175,7 @@ final class Worker {
     if (isCurrent) {
       reader.markCommitted(reader.computePositions(batch));
       batchSizeLimit.markCommitted();
+      batchFailures.markCommitted();
       watchReadiness();
     }
     return isCurrent;
@@ -187,14 +191,20 @@ final class Worker {
     if (reader.isCurrent(batch)) {
       reader.markStored(expected, next);
       batchSizeLimit.markCommitted();
+      batchFailures.markCommitted();
     }
   }
 
   synchronized void rewind() {
     if (failure == null) {
+      recordBatchFailure();
       reader.rewind();
       watchReadiness();
     }
+  }
+
+  synchronized BatchFailures.@Nullable Report takeFailureReport() {
+    return batchFailures.takeReport();
   }
 
   synchronized Set<Timeline> getUnknownTimelines() {
@@ -307,6 +317,7 @@ final class Worker {
 
   /** Drops all keys. Earlier batches can no longer be committed. */
   synchronized void endSession() {
+    recordBatchFailure();
     claimRefused = false;
     resetApplied = false;
     storeId = 0;
@@ -322,6 +333,13 @@ final class Worker {
       reader.closeConsumer();
     }
     signalReadiness();
+  }
+
+  private void recordBatchFailure() {
+    IntervalMap<Long> endPositions = reader.findUncommittedEnd();
+    if (endPositions != null) {
+      batchFailures.markFailed(endPositions);
+    }
   }
 
   private void watchReadiness() {

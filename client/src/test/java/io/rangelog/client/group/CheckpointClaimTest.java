@@ -171,6 +171,7 @@ class CheckpointClaimTest {
             reset,
             /* storeId= */ 0,
             List.of(),
+            List.of(),
             Timeline.INITIAL),
         /* storeId= */ 0,
         /* supersededTimelines= */ Set.of());
@@ -189,6 +190,7 @@ class CheckpointClaimTest {
             positionMap,
             null,
             previousStoreId,
+            List.of(),
             List.of(),
             Timeline.INITIAL),
         STORE_ID,

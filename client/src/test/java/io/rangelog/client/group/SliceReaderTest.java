@@ -34,6 +34,7 @@ class SliceReaderTest {
             null,
             0,
             List.of(),
+            List.of(),
             Timeline.INITIAL));
 
     assertThat(reader.readBatch(1).isEmpty()).isTrue();
@@ -50,7 +51,7 @@ class SliceReaderTest {
             (proxy, method, arguments) ->
                 switch (method.getName()) {
                   case "getCursor" -> GROUP.toCursor(positionMap, Timeline.INITIAL);
-                  case "close" -> null;
+                  case "close", "setSkips" -> null;
                   case "hasUnappliedMove" -> false;
                   default -> throw new RangelogException(ErrorCode.RESOURCE_EXHAUSTED, "no socket");
                 });

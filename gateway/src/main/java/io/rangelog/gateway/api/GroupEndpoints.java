@@ -4,14 +4,17 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.GroupAdmin;
+import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.json.GroupReports;
+import io.rangelog.gateway.json.Selections;
 import io.rangelog.gateway.json.StartPositions;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -23,6 +26,12 @@ final class GroupEndpoints {
 
   private record ResetBody(@Nullable String to, @Nullable String cursor) {}
 
+  private record SkipBody(
+      @Nullable String key,
+      @Nullable String keyBase64,
+      @Nullable String appendTime,
+      @Nullable Boolean backlog) {}
+
   List<Route> createRoutes(ClientPool clients) {
     return List.of(
         Route.create(HttpMethod.GET, "/v1/groups", clients.wrapHandler(this::listAllGroups)),
@@ -32,8 +41,9 @@ final class GroupEndpoints {
             HttpMethod.GET, "/v1/topics/{topic}/groups", clients.wrapHandler(this::listGroups)),
         Route.create(HttpMethod.GET, GROUP_PATH, clients.wrapHandler(this::describeGroup)),
         Route.create(HttpMethod.DELETE, GROUP_PATH, clients.wrapHandler(this::deleteGroup)),
+        Route.create(HttpMethod.POST, GROUP_PATH + "/reset", clients.wrapHandler(this::resetGroup)),
         Route.create(
-            HttpMethod.POST, GROUP_PATH + "/reset", clients.wrapHandler(this::resetGroup)));
+            HttpMethod.POST, GROUP_PATH + "/skip", clients.wrapHandler(this::skipRecords)));
   }
 
   private Response listAllGroups(Request request, Session session) {
@@ -75,6 +85,29 @@ final class GroupEndpoints {
                 "field \"to\"", JsonBody.requireField("to", body.to()));
     getAdmin(session).resetGroup(getTopic(request), getGroup(request), start);
     return Response.createJson(createObject());
+  }
+
+  private Response skipRecords(Request request, Session session) throws IOException {
+    SkipBody body = JsonBody.readBody(request, SkipBody.class);
+    byte[] key =
+        JsonBody.requireField(
+            "key",
+            Selections.parseKey(
+                "field \"key\"", body.key(), "field \"keyBase64\"", body.keyBase64()));
+    Instant appendTime = Selections.parseTime("field \"appendTime\"", body.appendTime());
+    if ((appendTime != null) == Boolean.TRUE.equals(body.backlog())) {
+      throw new IllegalArgumentException(
+          "the body must have either \"appendTime\" or \"backlog\": true");
+    }
+    SkippedRecords skipped =
+        appendTime == null
+            ? getAdmin(session).skipBacklog(getTopic(request), getGroup(request), key)
+            : getAdmin(session).skipRecord(getTopic(request), getGroup(request), key, appendTime);
+    return Response.createJson(
+        createObject()
+            .put("recordCount", skipped.recordCount())
+            .put("cursor", skipped.start().encode())
+            .put("end", skipped.end().encode()));
   }
 
   private static ObjectNode createObject() {

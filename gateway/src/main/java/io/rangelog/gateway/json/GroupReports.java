@@ -1,6 +1,8 @@
 package io.rangelog.gateway.json;
 
 import io.rangelog.client.GroupDescription;
+import io.rangelog.client.GroupDescription.FailingBatch;
+import io.rangelog.client.GroupDescription.RecordId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +29,11 @@ public final class GroupReports {
     ObjectNode report =
         summarizeGroup(group)
             .put("checkpointStore", group.usesCheckpointStore())
-            .put("cursor", group.cursor().encode());
+            .put("cursor", group.cursor().encode())
+            .put("pendingSkipCount", group.pendingSkipCount())
+            .put(
+                "failedAttemptCount",
+                group.failingBatch().map(FailingBatch::attemptCount).orElse(0));
     group.filter().formatConditions().forEach(report.putArray("filter")::add);
     ArrayNode rows = report.putArray("workers");
     for (GroupDescription.Worker worker : group.workers()) {
@@ -36,6 +42,13 @@ public final class GroupReports {
           .put("generation", worker.generation())
           .put("keyPercent", Math.round(worker.keyShare() * 1000) / 10.0)
           .put("cursorAgeSeconds", worker.cursorAge().toMillis() / 1000.0);
+    }
+    ArrayNode failingRows = report.putArray("failingRecords");
+    for (RecordId record : group.failingBatch().map(FailingBatch::records).orElse(List.of())) {
+      failingRows
+          .addObject()
+          .put(RecordJson.APPEND_TIME, record.appendTime().toString())
+          .setAll(RecordJson.describeKey(record.key()));
     }
     return report;
   }

@@ -9,7 +9,6 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.TopicState;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -53,18 +52,11 @@ public final class HotKeyReport {
         .forEach(
             entry -> {
               ByteString key = entry.getKey();
-              // A control character would corrupt the table on a terminal.
-              boolean isText =
-                  key.isValidUtf8()
-                      && key.toStringUtf8().chars().noneMatch(Character::isISOControl);
               rows.addObject()
                   .put("recordPercent", Math.round(1000.0 * entry.getValue() / recordCount) / 10.0)
                   .put("recordCount", entry.getValue())
                   .put("leader", findLeaderId(topic, Hashes.hashKey(key.toByteArray())))
-                  .put("key", isText ? key.toStringUtf8() : null)
-                  .put(
-                      "keyBase64",
-                      isText ? null : Base64.getEncoder().encodeToString(key.toByteArray()));
+                  .setAll(RecordJson.describeKey(key));
             });
     return report;
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The promises of a consumer group, per key:
@@ -24,6 +25,7 @@ import java.util.TreeMap;
  *   <li>Once a record is polled again, its earlier worker was replaced or rewound, and that
  *       worker's commit of it does not succeed.
  *   <li>With a checkpoint store, the output is its log, without gaps or repeats.
+ *   <li>The only exceptions are the records that an operator has skipped.
  * </ul>
  */
 final class GroupChecker {
@@ -90,7 +92,8 @@ final class GroupChecker {
       }
       boolean continues =
           key.worker.equals(batch.worker())
-              && Long.valueOf(delivery.position()).equals(key.log.higherKey(key.polledPosition));
+              && delivery.position() > key.polledPosition
+              && findMissingRecords(key, key.polledPosition, delivery).findAny().isEmpty();
       if (!continues && !group.usesStore()) {
         checkSuccessor(batch, delivery, key.attemptedPosition, nowNanos);
       }
@@ -144,15 +147,25 @@ final class GroupChecker {
       throw createViolation(batch, "repeated the committed " + delivery);
     }
     for (Map.Entry<Long, SentRecord> skipped :
-        key.log
-            .headMap(delivery.position(), false)
-            .tailMap(Math.min(position, delivery.position() - 1), false)
-            .entrySet()) {
+        findMissingRecords(key, position, delivery).toList()) {
       if (!group.getRead().mayStartAfter(skipped.getValue(), skipped.getKey(), nowNanos)
           || key.committedPosition > 0) {
         throw createViolation(batch, "skipped " + skipped.getValue() + " before " + delivery);
       }
     }
+  }
+
+  /**
+   * Returns the records between {@code position} and {@code delivery} that no operator has skipped.
+   */
+  private Stream<Map.Entry<Long, SentRecord>> findMissingRecords(
+      KeyState key, long position, Delivery delivery) {
+    return key
+        .log
+        .subMap(Math.min(position, delivery.position() - 1), false, delivery.position(), false)
+        .entrySet()
+        .stream()
+        .filter(entry -> !group.maySkip(entry.getValue(), entry.getKey()));
   }
 
   /** Returns {@code batch}, which may be a prefix, and the earlier batches of its worker. */

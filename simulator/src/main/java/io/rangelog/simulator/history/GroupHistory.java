@@ -3,6 +3,7 @@ package io.rangelog.simulator.history;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the workers of one consumer group polled and committed, in the order of occurrence. */
 public final class GroupHistory {
@@ -36,10 +37,40 @@ public final class GroupHistory {
   /** The checkpoint store has applied the batch's transaction. */
   public record Output(Batch batch, long nanos) implements Event {}
 
+  /** An operator's call. Until its result is known, it may cover every record that it could. */
+  public static final class Skip {
+    private final String key;
+    private final @Nullable SentRecord onlyRecord;
+    private long afterPosition;
+    private long lastPosition = Long.MAX_VALUE;
+    private long endNanos = Long.MAX_VALUE;
+
+    private Skip(String key, @Nullable SentRecord onlyRecord) {
+      this.key = key;
+      this.onlyRecord = onlyRecord;
+    }
+
+    public void markEnded(long nowNanos) {
+      endNanos = nowNanos;
+    }
+
+    public void setResult(long newAfterPosition, long newLastPosition) {
+      afterPosition = newAfterPosition;
+      lastPosition = newLastPosition;
+    }
+
+    private boolean mayCover(SentRecord record) {
+      return onlyRecord != null
+          ? onlyRecord.equals(record)
+          : record.getKey().equals(key) && record.getFirstSendNanos() <= endNanos;
+    }
+  }
+
   private final String name;
   private final boolean usesStore;
   private final List<Event> events = new ArrayList<>();
   private final BitSet processedIds = new BitSet();
+  private final List<Skip> skips = new ArrayList<>();
   private Read read;
   private int batchCount;
 
@@ -77,6 +108,29 @@ public final class GroupHistory {
   public void addOutput(Batch batch, long nowNanos) {
     events.add(new Output(batch, nowNanos));
     markProcessed(batch);
+  }
+
+  /** Records a call that skips {@code record}, or else the backlog of its key. */
+  public Skip addSkip(SentRecord record, boolean isBacklog) {
+    skips.add(new Skip(record.getKey(), isBacklog ? null : record));
+    return skips.getLast();
+  }
+
+  public void removeRefusedSkip(Skip skip) {
+    skips.remove(skip);
+  }
+
+  public boolean maySkip(SentRecord record) {
+    return skips.stream().anyMatch(skip -> skip.mayCover(record));
+  }
+
+  public boolean maySkip(SentRecord record, long position) {
+    return skips.stream()
+        .anyMatch(
+            skip ->
+                skip.mayCover(record)
+                    && skip.afterPosition < position
+                    && position <= skip.lastPosition);
   }
 
   public boolean hasProcessed(SentRecord record) {

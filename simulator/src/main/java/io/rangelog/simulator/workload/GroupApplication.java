@@ -78,6 +78,10 @@ final class GroupApplication {
     draining = true;
   }
 
+  boolean isDraining() {
+    return draining;
+  }
+
   GroupHistory getHistory() {
     return group;
   }
@@ -101,6 +105,7 @@ final class GroupApplication {
         .filter(record -> !isExpired() && !group.hasProcessed(record) && record.isAcknowledged())
         .filter(record -> record.getTopic().equals(read.getTopic()))
         .filter(read.getFilter()::matchesRecord)
+        .filter(record -> !group.maySkip(record))
         .filter(record -> !read.mayStartAfter(record, 0, nowNanos))
         .findFirst()
         .map(record -> group + " lacks " + record);

@@ -295,6 +295,9 @@ public final class Workload {
             probeHost.getSession().getNowNanos());
     groups.add(group);
     probeHost.addApplication(group.createMonitor());
+    if (!scenario.mixesReleases() && random.nextBoolean()) {
+      probeHost.addApplication(session -> new GroupOperator(group, session).scheduleSkip());
+    }
     for (int index = random.nextInt(5); index >= 0; index--) {
       Draws.drawElement(random, clientHosts).addApplication(group.createInstance());
     }

@@ -121,7 +121,7 @@ public final class IdempotencyTickets {
 
   private static boolean needsTicket(GroupRequest request) {
     return switch (request.getBodyCase()) {
-      case JOIN, RESET, DELETE -> true;
+      case JOIN, RESET, DELETE, SKIP -> true;
       // A heartbeat carries its worker's whole state, and is valid only while that is a member.
       case HEARTBEAT, WATCH, DESCRIBE, LIST_GROUPS, BODY_NOT_SET -> false;
     };

@@ -1,0 +1,80 @@
+package io.rangelog.client.group;
+
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.PositionMaps;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Passes the records between two cursors to a visitor, for an admin call. Used on the loop. */
+final class RecordScan {
+  private final EventLoop loop;
+  private final Consumer consumer;
+  private final long timeoutNanos;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private EventLoop.Timer timer = () -> {};
+
+  /** The scan fails if nothing is delivered for {@code timeoutNanos}. */
+  RecordScan(
+      GroupContext context,
+      String topic,
+      TopicCursor start,
+      IntervalMap<Long> endPositions,
+      ConsumerOptions options,
+      long timeoutNanos) {
+    this.loop = context.getLoop();
+    this.timeoutNanos = timeoutNanos;
+    this.consumer =
+        context
+            .consumerFactory()
+            .apply(
+                new ResolvedStart(
+                    topic, start, PositionMaps.raisePositions(start.positions(), endPositions)),
+                options);
+  }
+
+  /** Completes at the end, or when {@code visitor} returns false. */
+  CompletableFuture<Void> visitRecords(Predicate<ConsumerRecord> visitor) {
+    readRecords(visitor);
+    return result.whenComplete(
+        (unused, error) -> {
+          timer.cancel();
+          consumer.close();
+        });
+  }
+
+  private void readRecords(Predicate<ConsumerRecord> visitor) {
+    timer.cancel();
+    try {
+      for (ConsumerRecord record : consumer.pollNow()) {
+        if (!visitor.test(record)) {
+          result.complete(null);
+          return;
+        }
+      }
+    } catch (RangelogException e) {
+      result.completeExceptionally(e);
+      return;
+    }
+    if (consumer.isAtEnd()) {
+      result.complete(null);
+    } else {
+      timer = loop.schedule(timeoutNanos, this::failWithTimeout);
+      consumer.notifyWhenReady(() -> loop.execute(() -> readRecords(visitor)));
+    }
+  }
+
+  private void failWithTimeout() {
+    result.completeExceptionally(
+        new RangelogException(
+            ErrorCode.TIMEOUT,
+            "the group's records were unavailable for %d ms".formatted(timeoutNanos / 1_000_000)));
+  }
+}

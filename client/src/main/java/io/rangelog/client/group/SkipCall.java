@@ -1,0 +1,144 @@
+package io.rangelog.client.group;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.SkippedRecords;
+import io.rangelog.client.consume.ResolvedStart;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.GroupResponse;
+import io.rangelog.protocol.proto.GroupSummary;
+import io.rangelog.protocol.proto.RecordSkip;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Skips records of one key in a group. It reads them first, so the stored skip covers only existing
+ * records, and none that is appended later. Used on the loop.
+ */
+final class SkipCall {
+  private final GroupContext context;
+  private final GroupId group;
+  private final ConsumerOptions options;
+  private final ByteString key;
+  private final long keyHash;
+  private final @Nullable Instant appendTime;
+  private final Function<GroupRequest.Builder, CompletableFuture<GroupResponse>> sender;
+
+  /**
+   * Prepares the call.
+   *
+   * @param options has the key
+   * @param appendTime of the only record to skip, or null for all uncommitted ones
+   */
+  SkipCall(
+      GroupContext context,
+      GroupId group,
+      ConsumerOptions options,
+      @Nullable Instant appendTime,
+      Function<GroupRequest.Builder, CompletableFuture<GroupResponse>> sender) {
+    this.context = context;
+    this.group = group;
+    this.options = options;
+    this.key = Objects.requireNonNull(options.key());
+    this.keyHash = Hashes.hashKey(key.toByteArray());
+    this.appendTime = appendTime;
+    this.sender = sender;
+  }
+
+  CompletableFuture<SkippedRecords> skipRecords(GroupSummary summary) {
+    CompletableFuture<ResolvedStart> end = new CompletableFuture<>();
+    context.resolveEnd(group.topic(), options, end::complete, end::completeExceptionally);
+    return end.thenApply(ResolvedStart::cursor)
+        .thenCompose(
+            keyEnd ->
+                findRecords(summary, keyEnd)
+                    .thenCompose(positions -> storeSkip(positions, keyEnd)));
+  }
+
+  private CompletableFuture<SkippedRecords> storeSkip(
+      LongSummaryStatistics positions, TopicCursor keyEnd) {
+    Timeline timeline = keyEnd.timeline();
+    RecordSkip.Builder skip =
+        RecordSkip.newBuilder()
+            .setKey(key)
+            .setFirstPosition(positions.getMin())
+            .setLastPosition(positions.getMax())
+            .setTimeline(timeline.removeCuts().toBytes());
+    return sender
+        .apply(GroupRequest.newBuilder().setSkip(skip))
+        .thenApply(response -> response.getGroups(0))
+        // The group may have committed some of the records meanwhile.
+        .thenCompose(
+            summary ->
+                findCommittedPosition(summary, timeline) < positions.getMin()
+                    ? CompletableFuture.completedFuture(positions)
+                    : findRecords(summary, keyEnd))
+        .thenApply(
+            skipped ->
+                new SkippedRecords(
+                    skipped.getCount(),
+                    group.toCursor(createPositions(skipped.getMin() - 1), timeline),
+                    group.toCursor(createPositions(skipped.getMax()), timeline)));
+  }
+
+  /** Returns the positions of the requested records that are uncommitted, or fails without any. */
+  private CompletableFuture<LongSummaryStatistics> findRecords(
+      GroupSummary summary, TopicCursor keyEnd) {
+    long afterPosition = findCommittedPosition(summary, keyEnd.timeline());
+    long endPosition = Objects.requireNonNull(keyEnd.positions().get(keyHash));
+    if (appendTime != null) {
+      long position = TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, appendTime));
+      afterPosition = Math.max(afterPosition, Math.max(1, position) - 1);
+      endPosition = Math.min(endPosition, position);
+    }
+    LongSummaryStatistics positions = new LongSummaryStatistics();
+    return new RecordScan(
+            context,
+            group.topic(),
+            group.toTopicCursor(createPositions(afterPosition), keyEnd.timeline()),
+            createPositions(endPosition),
+            options.withFilter(GroupDescriber.toFilter(summary)),
+            context.loopContext().config().requestTimeout().toNanos())
+        .visitRecords(
+            record -> {
+              positions.accept(record.getAppendTimeNanos());
+              return true;
+            })
+        .thenApply(unused -> requireRecords(positions));
+  }
+
+  private LongSummaryStatistics requireRecords(LongSummaryStatistics positions) {
+    if (positions.getCount() == 0) {
+      throw new RangelogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s has no uncommitted record with that key%s, so nothing was skipped"
+              .formatted(group, appendTime == null ? "" : " and the append time " + appendTime));
+    }
+    return positions;
+  }
+
+  private long findCommittedPosition(GroupSummary summary, Timeline timeline) {
+    TopicCursor cursor = CursorCodec.decode(summary.getCursor().toByteArray());
+    return Objects.requireNonNull(cursor.rebaseOnto(timeline).positions().get(keyHash));
+  }
+
+  private IntervalMap<Long> createPositions(long position) {
+    IntervalMap<Long> positions = new IntervalMap<>();
+    positions.put(new HashInterval(keyHash, keyHash), position);
+    return positions;
+  }
+}
