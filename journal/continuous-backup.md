@@ -20,8 +20,15 @@ state must list every record that it holds and no other, or a resend is stored t
 
 A wrong guess: an idle shard first wrote no points. A restore could then not tell an idle shard from a stalled one, and had no true time to print. It now skips only every second point.
 
+Two faults were found after the first version:
+
+- A drill from data directories shares its original's ID, and a restore took whichever had the latest point. It now asks the operator
+  (`BackupTest#drillFromDataDirectoriesIsNotRestoredInPlaceOfItsOriginal`).
+- A restored shard's stream IDs lie above those of any Raft epoch, so a rebuild after the loss of its whole log did not see them. Brokers now report them when they are
+  fenced (`BackupTest#rebuildOfARestoredShardFindsTheStreamsOfItsSource`).
+
 ## What remains
 
 - One unavailable range stalls the points of all topics on its shard. Its old cut could be kept while the others advance.
 - Streams that the source archived after the chosen point are never deleted, even by an owner.
-- Clusters that were restored from the same data directories share an ID. A restore takes the one with the latest point.
+

@@ -29,7 +29,8 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
   private static final int FORMAT_VERSION = 1;
   private static final String CLUSTER_INDEX_PREFIX = "backups/";
   private static final Pattern CLUSTER_KEY = Pattern.compile(".*/([0-9a-f]{16})");
-  private static final Pattern SERIES_KEY = Pattern.compile(".*/([0-9a-f]{14})/([0-9a-f]{8})");
+  private static final Pattern SERIES_KEY =
+      Pattern.compile(".*/([0-9a-f]{14})/([0-9a-f]{16})-([0-9a-f]{8})");
   private static final Pattern POINT_KEY = Pattern.compile(".*/[0-9a-f]{8}-([0-9a-f]{16})");
 
   /**
@@ -38,7 +39,7 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
    * @param branch differs between clusters that were restored from the same data directories, and
    *     thus share an ID. Only the numbers of one branch are in the order of time.
    */
-  public record Series(long number, int branch) {}
+  public record Series(long number, long branch, int generation) {}
 
   /** The key of a restore point, and the Unix time in that key. */
   public record PointKey(String key, long timeNanos) {}
@@ -69,12 +70,15 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
         key ->
             new Series(
                 HexFormat.fromHexDigitsToLong(key.group(1)),
-                HexFormat.fromHexDigits(key.group(2))));
+                HexFormat.fromHexDigitsToLong(key.group(2)),
+                HexFormat.fromHexDigits(key.group(3))));
   }
 
   public CompletableFuture<?> publishSeries(Series series) {
     return writeObject(
-        "%s%08x".formatted(getIndexPrefix(series.number()), series.branch()), new byte[1]);
+        "%s%016x-%08x"
+            .formatted(getIndexPrefix(series.number()), series.branch(), series.generation()),
+        new byte[1]);
   }
 
   /** Returns the latest first. */

@@ -40,6 +40,14 @@ public interface ShardContext<R> {
     return 1;
   }
 
+  /**
+   * Returns the ID of the cluster's latest restore from data directories that this broker knows, or
+   * 0.
+   */
+  default long getRestoreId() {
+    return 0;
+  }
+
   /** Returns the consumer groups that share the shard's log, without their workers. */
   default ByteString exportGroups() {
     return ByteString.EMPTY;

@@ -210,6 +210,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     }
 
     @Override
+    public long getRestoreId() {
+      return shard.getRestoreId();
+    }
+
+    @Override
     public int getShardCount() {
       return shard.getShardCount();
     }

@@ -16,8 +16,10 @@ public record ArchiveGenerations(List<ArchiveGeneration> laterGenerations) {
     return laterGenerations.isEmpty() ? 0 : laterGenerations.getLast().getId();
   }
 
-  /** Returns a number that differs between the clusters with one ID. It is 0 in the original. */
-  public int getBranch() {
+  /**
+   * Returns the present generation if a restore from data directories has started it, or else 0.
+   */
+  public int getDirectoryRestoreId() {
     return laterGenerations.isEmpty() || laterGenerations.getLast().hasSource()
         ? 0
         : getPresentId();

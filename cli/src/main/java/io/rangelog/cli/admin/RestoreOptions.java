@@ -41,6 +41,13 @@ final class RestoreOptions {
           "Restore without the source's tokens file. Resent records are then stored twice.")
   private boolean ignoresNamespaces;
 
+  @Option(
+      names = "--branch",
+      paramLabel = "NUMBER",
+      description =
+          "The cluster to restore, if several were restored from the same data directories. 0 is the original.")
+  private @Nullable Long branch;
+
   RestoreFromArchive createRequest() {
     RestoreFromArchive.Builder request =
         RestoreFromArchive.newBuilder()
@@ -49,6 +56,9 @@ final class RestoreOptions {
             .setIgnoreNamespaces(ignoresNamespaces);
     if (sourceClusterId != null) {
       request.setSourceClusterId(ClusterIds.parseId(sourceClusterId));
+    }
+    if (branch != null) {
+      request.setBranch(branch);
     }
     if (maxTime != null) {
       request.setMaxTimeNanos(

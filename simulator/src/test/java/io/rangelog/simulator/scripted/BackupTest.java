@@ -4,6 +4,7 @@ import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
@@ -12,9 +13,12 @@ import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Restores from the archive. The random runs from {@code FIRST_SITE_LOSS_SEED} add load and faults.
@@ -111,6 +115,48 @@ class BackupTest {
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(cluster.readToEnd(StartPosition.earliest()))
         .containsExactly("0", DATA_LOST, "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void rebuildOfARestoredShardFindsTheStreamsOfItsSource(long seed) {
+    UncheckedCluster cluster = startClusterWithHistory(seed);
+    restoreCluster(cluster, cluster.replaceCluster(8));
+    List<Integer> memberIds = cluster.listShardMemberIds();
+    List<Integer> otherIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, otherIds);
+    cluster.handOff(Keys.UPPER, otherIds);
+
+    cluster.getBrokers(memberIds).forEach(BrokerHost::wipeDisk);
+    cluster.getBrokers(memberIds).forEach(BrokerHost::configureClusterId);
+    cluster.runForSeconds(10);
+    memberIds.forEach(id -> cluster.await(cluster.getAdmin().declareBrokerLostAsync(id, true)));
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).startsWith("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void drillFromDataDirectoriesIsNotRestoredInPlaceOfItsOriginal(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    Map<BrokerHost, SimulatedDisk.Snapshot> directories =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    backUpRecord(cluster, 1);
+    UncheckedCluster.startOnNewMachines(directories);
+    cluster.declareRestore();
+    backUpRecord(cluster, 2);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+
+    String refusal = catchThrowable(() -> restoreCluster(cluster, request)).getMessage();
+    restoreCluster(cluster, request.setBranch(0));
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+
+    cluster.replaceCluster(3);
+    restoreCluster(
+        cluster,
+        request.setBranch(Long.parseLong(refusal.replaceAll(".*--branch (\\d+).*", "$1"))));
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .containsExactly("0", DATA_LOST, "2", DATA_LOST);
   }
 
   @SeededTest

@@ -106,6 +106,11 @@ final class ShardService<R> implements GroupService<R> {
     }
 
     @Override
+    public long getRestoreId() {
+      return environment.store().getView().getRestoreId();
+    }
+
+    @Override
     public int getShardCount() {
       return environment.store().getView().getShardCount();
     }

@@ -45,6 +45,7 @@ public final class BackupDriver {
   private JobTracker jobs;
   private RestorePoint lastPoint = RestorePoint.getDefaultInstance();
   private long series;
+  private long branch;
   private long publishedSeries;
   private int pointNumber;
   private boolean running;
@@ -82,7 +83,8 @@ public final class BackupDriver {
     running = true;
     if (series == 0) {
       resumeTails();
-    } else if (getSeriesAgeNanos() >= backups.getSeriesNanos() && publishedSeries == series) {
+    } else if (branch != context.getRestoreId()
+        || (getSeriesAgeNanos() >= backups.getSeriesNanos() && publishedSeries == series)) {
       startSeries();
     } else {
       startRound(/* mayRepeat= */ true);
@@ -120,6 +122,7 @@ public final class BackupDriver {
         BackupChange.newBuilder().setStartSeries(BackupChange.StartSeries.getDefaultInstance()),
         () -> {
           series = ledger.getLiveSeries().lastKey();
+          branch = context.getRestoreId();
           // Only a stream without records stays open for good.
           tails.removeTails(tail -> tail.getLastRecordPosition() == 0);
           snapshotsByTopic.values().forEach(SnapshotIndex::markOutdated);
@@ -212,7 +215,8 @@ public final class BackupDriver {
     boolean needsIndexes =
         publishedSeries != series
             || (lastPoint.getTopicsCount() == 0 && point.getTopicsCount() > 0);
-    BackupStore.Series target = new BackupStore.Series(series, ledger.getGenerations().getBranch());
+    BackupStore.Series target =
+        new BackupStore.Series(series, branch, ledger.getGenerations().getDirectoryRestoreId());
     int number = ++pointNumber;
     RestorePoint.Builder timed = point.toBuilder().setTimeNanos(timeNanos);
     timed.getShardBuilder().setElapsedNanos(services.getElapsedNanos());

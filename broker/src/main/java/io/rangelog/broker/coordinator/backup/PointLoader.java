@@ -12,12 +12,13 @@ import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.RestoreFromArchive;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,6 +33,8 @@ import org.slf4j.LoggerFactory;
 record PointLoader(BackupStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(PointLoader.class);
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
+
+  private record Branch(List<Long> series, long latestTimeNanos) {}
 
   static Stream<BackupExtent> listSnapshotExtents(RestorePoint point) {
     return point.getTopicsList().stream()
@@ -48,27 +51,55 @@ record PointLoader(BackupStore store) {
   }
 
   /** Returns the latest intact point up to {@code maxTimeNanos} whose objects are still pinned. */
-  CompletableFuture<LoadedPoint> loadLatestPoint(long maxTimeNanos) {
-    TreeMap<Long, List<Long>> branchesByLatestTime = new TreeMap<>();
+  CompletableFuture<LoadedPoint> loadLatestPoint(RestoreFromArchive request, long maxTimeNanos) {
+    TreeMap<Long, Branch> branchesById = new TreeMap<>();
     return store
         .listSeries()
         .thenCompose(
             series ->
                 AsyncSteps.runForEach(
-                    groupByBranch(series),
+                    groupByBranch(series).entrySet(),
                     1,
                     branch ->
-                        findPoint(branch, Long.MAX_VALUE, CompletableFuture::completedFuture)
+                        findPoint(
+                                branch.getValue(),
+                                Long.MAX_VALUE,
+                                CompletableFuture::completedFuture)
                             .thenAccept(
                                 latest ->
                                     latest.ifPresent(
-                                        key -> branchesByLatestTime.put(key.timeNanos(), branch)))))
+                                        key ->
+                                            branchesById.put(
+                                                branch.getKey(),
+                                                new Branch(branch.getValue(), key.timeNanos()))))))
         .thenCompose(
-            _ ->
-                findFirst(
-                    branchesByLatestTime.descendingMap().entrySet().iterator(),
-                    branch -> loadPinnedPoint(branch.getValue(), branch.getKey(), maxTimeNanos)))
+            _ -> {
+              if (request.hasBranch()) {
+                branchesById.keySet().retainAll(Set.of(request.getBranch()));
+              }
+              requireSingleBranch(branchesById);
+              return findFirst(
+                  branchesById.values().iterator(),
+                  branch ->
+                      loadPinnedPoint(branch.series(), branch.latestTimeNanos(), maxTimeNanos));
+            })
         .thenApply(found -> found.orElseThrow(() -> createMissingPointError(maxTimeNanos)));
+  }
+
+  /** Only an operator knows which of them is a drill. */
+  private static void requireSingleBranch(Map<Long, Branch> branchesById) {
+    if (branchesById.size() > 1) {
+      throw new IllegalArgumentException(
+          "the source was also restored from its data directories, and 0 is the original; select "
+              + branchesById.entrySet().stream()
+                  .map(
+                      branch ->
+                          "--branch %d (until %s)"
+                              .formatted(
+                                  branch.getKey(),
+                                  Instant.EPOCH.plusNanos(branch.getValue().latestTimeNanos())))
+                  .collect(Collectors.joining(" or ")));
+    }
   }
 
   /**
@@ -162,14 +193,31 @@ record PointLoader(BackupStore store) {
     loaded.deletions().addAll(index.getDeletionsList());
   }
 
-  private static Collection<List<Long>> groupByBranch(List<BackupStore.Series> series) {
+  private static Map<Long, List<Long>> groupByBranch(List<BackupStore.Series> series) {
     return series.stream()
+        .filter(each -> !hasOutdatedBranch(each, series))
         .collect(
             Collectors.groupingBy(
                 BackupStore.Series::branch,
                 TreeMap::new,
-                Collectors.mapping(BackupStore.Series::number, Collectors.toList())))
-        .values();
+                Collectors.mapping(BackupStore.Series::number, Collectors.toList())));
+  }
+
+  /** A restored shard may write a point before its coordinator has learned the new branch. */
+  private static boolean hasOutdatedBranch(
+      BackupStore.Series series, List<BackupStore.Series> all) {
+    return all.stream()
+            .anyMatch(
+                later ->
+                    later.number() > series.number()
+                        && later.generation() == series.generation()
+                        && later.branch() != series.branch())
+        && all.stream()
+            .anyMatch(
+                earlier ->
+                    earlier.number() < series.number()
+                        && earlier.branch() == series.branch()
+                        && earlier.generation() != series.generation());
   }
 
   /** Returns the result of {@code loader} for the latest point in which it finds no damage. */

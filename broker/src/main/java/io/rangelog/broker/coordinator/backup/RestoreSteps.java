@@ -134,7 +134,7 @@ public final class RestoreSteps {
         load = null;
       }
       awaitResult(
-          loadPoint(request, loader -> loader.loadLatestPoint(maxTimeNanos)),
+          loadPoint(request, loader -> loader.loadLatestPoint(request, maxTimeNanos)),
           responder,
           loaded -> {
             RestoreSource source =

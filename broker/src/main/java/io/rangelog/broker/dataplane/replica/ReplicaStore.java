@@ -9,6 +9,7 @@ import io.rangelog.broker.dataplane.common.TransferClient;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.producerstate.ProducerStates;
 import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
+import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -205,6 +207,7 @@ public final class ReplicaStore {
         ReplicaStatus.newBuilder()
             .setStreamId(floorId)
             .setState(ReplicaStatus.State.FENCED)
+            .setRestoredStreamId(findRestoredStreamId(floorId))
             .setLastPosition(lastPosition)
             .build();
     context.storage().sync(() -> reportSender.send(status));
@@ -268,6 +271,23 @@ public final class ReplicaStore {
       tombstones.describeShard(ShardIds.getShard(floorId), page.setIsLast(true));
     }
     context.storage().sync(() -> reportSender.send(page.build()));
+  }
+
+  private long findRestoredStreamId(long floorId) {
+    return Stream.concat(loadedReplicasById.keySet().stream(), inventoryIds.stream())
+        .filter(
+            id ->
+                ShardIds.getShard(id) == ShardIds.getShard(floorId)
+                    && id > floorId
+                    && context.storage().findStream(id) != null)
+        .max(Long::compare)
+        .map(this::find)
+        .filter(
+            replica ->
+                replica.getDescriptor().getArchiveGenerationsList().stream()
+                    .anyMatch(ArchiveGeneration::hasSource))
+        .map(StreamReplica::getStreamId)
+        .orElse(0L);
   }
 
   private void delete(long streamId) {
