@@ -85,8 +85,14 @@ these refusals, and retention waits for it. The tests are `LossAcknowledgementTe
 A new producer scope is rebuilt from the keys' whole retained history, and every restore now starts one. The old rows list a superset of the surviving records, so a sequence
 that they lack is new. The leader therefore opens the keys at once, and rejects only listed sequences until the replay has ended (`ScopeReplayTest`).
 
-- The Open stays pending during the replay. That needs no new metadata, and a failover or a further loss still leads to a complete rebuild. But those ranges cannot split or
-  move meanwhile, and a new leader starts the replay again. Both need the replay's progress in the coverage, and a change that marks a scope rebuilt apart from its Open.
+- At first, the Open stayed pending during the replay. That needs no new metadata, so it remains the rule before the finalization. But those ranges could not split or move, their brokers could
+  not be drained, and a new leader started the replay again.
+- An Open now completes with the earlier rows, and leaves a *replay* in its stream's metadata. A handoff removes its keys from that replay, so only their owner can mark a scope as rebuilt.
+  Leaving the replay on the old stream would have been simpler, but after two handoffs no source of the owner would have had the rows.
+- The progress is one position per interval in the table's coverage (`ReplayProgress`). Followers and successors therefore get it together with the rows, in the released format.
+  Progress in the shard's metadata would have needed a round of durability reports for each step.
+- A further loss still starts again. The partly rebuilt rows also list the records since the first loss, which the second may have destroyed, and a row does not say which sequence came from where.
+- Retention no longer waits for the replay. The resend of a record that expires before its replay gets `STALE_SEQUENCE`.
 - I first held only the resending producer's records. That gained nothing: a client probes a rejected interval with its oldest record, so its other producers waited anyway.
 
 ## Runs

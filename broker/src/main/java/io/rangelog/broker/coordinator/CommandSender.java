@@ -1,5 +1,7 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.proto.ProducerScope;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects;
@@ -69,7 +71,9 @@ public final class CommandSender {
             .setVersion(stream.getAssignmentVersion())
             .setAcknowledgedOperationId(stream.getTopic().getAcknowledgedOperationId())
             .setRetentionMillis(stream.getTopic().getSettings().getRetentionMillis());
-    for (PendingOperation operation : stream.getOperations()) {
+    List<PendingOperation> operations = new ArrayList<>(stream.getOperations());
+operations.addAll(stream.getReplays());
+for (PendingOperation operation : operations) {
       // The leader reads an operation once, so it must never see one that lacks a source.
       if (!brokers.areRegistered(operation.getOpen().getSourceBrokerIdsList())) {
         return;
@@ -292,9 +296,7 @@ public final class CommandSender {
     }
     HashInterval interval = HashInterval.fromProto(operation.getInterval());
     return topic.getProducerScopes().listPendingIntervals().stream().anyMatch(interval::overlaps)
-        || (topic.getProducerScopes().getChanges(interval).stream()
-                .flatMap(entry -> entry.value().stream())
-                .anyMatch(change -> change.getState() == ScopeChange.State.REBUILDING)
+        || (topic.getProducerScopes().isRebuilding(interval)
             && topic.getPendingOperations().stream()
                 .filter(Operations::isSealedEnd)
                 .anyMatch(end -> interval.overlaps(HashInterval.fromProto(end.getInterval()))));
@@ -333,7 +335,12 @@ public final class CommandSender {
             .getTopic()
             .getRanges(HashInterval.fromProto(pending.getInterval()))
             .forEach(range -> open.addRangeFirsts(range.interval().first()));
-        if (StalledOpens.isStalled(pending, elapsedClock.getAsLong())) {
+        if (stream.getReplays().contains(pending)) {
+  open.setIsReplay(true);
+} else if (metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+  open.setDefersReplay(open.getScopesList().stream().anyMatch(ProducerScope::getRebuilding));
+}
+if (StalledOpens.isStalled(pending, elapsedClock.getAsLong())) {
           open.setRepair(StalledOpens.describeRepair(stream, pending, brokers));
         }
         OpenStream source = stream.getTopic().findEndingSource(pending.getOpen());

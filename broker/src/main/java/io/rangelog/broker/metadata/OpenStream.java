@@ -24,6 +24,9 @@ public final class OpenStream {
 
   final TreeMap<Long, PendingOperation> operations = new TreeMap<>();
 
+  /** By operation ID. Unlike {@link #operations}, these delay no split, merge or handoff. */
+  final TreeMap<Long, PendingOperation> replays = new TreeMap<>();
+
   /** For each owned hash, the position after which the stream owns it. */
   final IntervalMap<Long> ownershipStarts = new IntervalMap<>();
 
@@ -98,8 +101,13 @@ public final class OpenStream {
     return Collections.unmodifiableCollection(operations.values());
   }
 
-  public @Nullable PendingOperation findOperation(long operationId) {
-    return operations.get(operationId);
+  /** Also finds a replay. */
+public @Nullable PendingOperation findOperation(long operationId) { return operations.getOrDefault(operationId, replays.get(operationId));
+  }
+
+  /** Returns the replays: what remains of completed Opens whose producer scopes are not rebuilt. */
+  public Collection<PendingOperation> getReplays() {
+    return Collections.unmodifiableCollection(replays.values());
   }
 
   /** Returns the owned intervals, each with the position after which it is owned. */

@@ -48,6 +48,10 @@ public final class ProducerIdRemapping {
                     && getInterval(change).overlaps(interval));
   }
 
+  public boolean isRebuilding(HashInterval interval) {
+    return changes.stream().anyMatch(change -> change.getState() == ScopeChange.State.REBUILDING && getInterval(change).overlaps(interval));
+  }
+
   /** Returns the changes that are in force, for each part of {@code interval} that has any. */
   public List<IntervalMap.Entry<List<ScopeChange>>> getChanges(HashInterval interval) {
     IntervalMap<List<ScopeChange>> changesByHash = new IntervalMap<>();
@@ -119,7 +123,7 @@ public final class ProducerIdRemapping {
         change -> change.setState(ScopeChange.State.REBUILDING).setStartPosition(startPosition));
   }
 
-  /** An Open of {@code interval} is complete, so a majority has its rows durably. */
+  /** A majority of the replicas of {@code interval} has its rebuilt rows durably. */
   void finishRebuilds(HashInterval interval) {
     updateChanges(
         interval,

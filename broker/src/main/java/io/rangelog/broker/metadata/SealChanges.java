@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.protocol.version.FeatureVersion;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.Change;
@@ -104,19 +105,18 @@ final class SealChanges {
     if (stream == null || operation == null) {
       return;
     }
+    if (stream.replays.remove(operation.getOperationId()) != null) {
+      stream.getTopic().producerScopes.finishRebuilds(HashInterval.fromProto(operation.getInterval()));
+      editor.raiseVersion(stream);
+      return;
+    }
     if (!operation.hasPrepare() && !change.getMarkerPending()) {
       stream.clockLeadNanos = Math.max(0, change.getPosition() - editor.getWallClockNanos());
     }
     switch (operation.getKindCase()) {
       case PREPARE -> assignEnd(stream, operation);
       case END -> completeEnd(stream, operation, change);
-      case OPEN -> {
-        editor.removeOperation(stream, operation);
-        stream
-            .getTopic()
-            .producerScopes
-            .finishRebuilds(HashInterval.fromProto(operation.getInterval()));
-      }
+      case OPEN -> completeOpen(stream, operation);
       case SPLIT_OR_MERGE -> sealSplitOrMerge(stream, operation, change.getPosition());
       case KIND_NOT_SET -> throw new IllegalStateException("operation without kind: " + operation);
     }
@@ -212,6 +212,17 @@ final class SealChanges {
                 PendingOperation.End.newBuilder()
                     .setTargetStreamId(target.getStreamId())
                     .setPrepareOperationId(prepare.getOperationId())));
+  }
+
+  private void completeOpen(OpenStream stream, PendingOperation open) {
+    editor.removeOperation(stream, open);
+    HashInterval interval = HashInterval.fromProto(open.getInterval());
+    ProducerIdRemapping scopes = stream.getTopic().producerScopes;
+    if (!metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+      scopes.finishRebuilds(interval);
+    } else if (scopes.isRebuilding(interval)) {
+      editor.addReplay(stream, interval, open.getOpen().getStartPosition());
+    }
   }
 
   private void completeEnd(

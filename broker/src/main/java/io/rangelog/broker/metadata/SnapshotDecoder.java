@@ -176,7 +176,8 @@ public final class SnapshotDecoder {
         topic.pendingIntervals.put(HashInterval.fromProto(operation.getInterval()), true);
       }
     }
-    for (IntervalPosition start : encoded.getOwnershipStartsList()) {
+    encoded.getReplaysList().forEach(replay -> stream.replays.put(replay.getOperationId(), replay));
+for (IntervalPosition start : encoded.getOwnershipStartsList()) {
       topic.setOwner(HashInterval.fromProto(start.getInterval()), stream, start.getPosition());
     }
     topic.openStreams.put(stream.getStreamId(), stream);

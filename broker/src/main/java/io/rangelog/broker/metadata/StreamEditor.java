@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.protocol.IntervalSet;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -65,6 +66,28 @@ final class StreamEditor {
     raiseVersion(stream);
   }
 
+  /** Has {@code stream} rebuild the scopes of an interval that it owns after {@code startPosition}. */
+  void addReplay(OpenStream stream, HashInterval interval, long startPosition) {
+    PendingOperation.Builder replay = createOperation(interval, /* forcedKey= */ 0);
+    replay.getOpenBuilder().setStartPosition(startPosition).addAllSourceBrokerIds(stream.getBrokerIds());
+    stream.replays.put(replay.getOperationId(), replay.build());
+    raiseVersion(stream);
+  }
+
+  /** Only the owner of a key may complete its replay, because its successor copies the rows from it. */
+  private void excludeFromReplays(OpenStream stream, HashInterval interval) {
+    for (PendingOperation replay : List.copyOf(stream.getReplays())) {
+      HashInterval replayed = HashInterval.fromProto(replay.getInterval());
+      if (replayed.overlaps(interval)) {
+        stream.replays.remove(replay.getOperationId());
+        raiseVersion(stream);
+        for (HashInterval rest : IntervalSet.of(replayed).subtract(IntervalSet.of(interval))) {
+          addReplay(stream, rest, replay.getOpen().getStartPosition());
+        }
+      }
+    }
+  }
+
   /** Starts a segment on {@code stream} for each range of {@code interval}. */
   void openSegments(
       OpenStream stream,
@@ -116,7 +139,7 @@ final class StreamEditor {
       stream.sealedRuns.add(run);
       stream.getTopic().runIndex.add(run);
     }
-    stream.ownershipStarts.put(interval, null);
+    stream.ownershipStarts.put(interval, null); excludeFromReplays(stream, interval);
   }
 
   /**

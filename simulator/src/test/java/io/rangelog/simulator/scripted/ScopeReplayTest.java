@@ -1,5 +1,12 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.protocol.proto.ForceOperations;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.rangelog.simulated.Frame;
 import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.startSend;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +75,78 @@ class ScopeReplayTest {
         .containsExactly("0", DATA_LOST, "2", "3", "4", "1");
   }
 
+  @SeededTest
+  void rangesSplitAndMoveDuringTheReplay(long seed) {
+    restoreWithoutReplay(seed);
+
+    cluster.await(cluster.getAdmin().forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.SPLIT, 2));
+    cluster.handOff(Keys.LOWER, List.of(1, 2, 0));
+    assertThat(cluster.sendRecord(2, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    cluster.handOff(Keys.LOWER, List.of(2, 0, 1));
+    List<CompletableFuture<SendResult>> resends = startSends(cluster.createHost(), 0, 1, 2);
+    cluster.runForSeconds(5);
+    assertThat(resends).noneMatch(CompletableFuture::isDone);
+    assertThat(cluster.getHealth().getFindingsList()).isEmpty();
+    replay.release();
+
+    assertThat(resends).map(cluster::await).containsExactly(SendResult.DUPLICATE, SendResult.APPENDED, SendResult.DUPLICATE);
+    cluster.runForSeconds(5);
+    FrameRules.Rule transfers = new FrameRules(cluster.getNetwork()).record(Frames.hasType(FrameType.TRANSFER_REQUEST));
+    cluster.runForSeconds(2);
+    assertThat(transfers.getMatches()).noneMatch(frame -> parseRequest(frame).hasFetchProducerState());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorContinuesTheReplay(boolean isFailover) {
+    cluster = new UncheckedCluster(1, REPLICA_IDS.size());
+    cluster.sendRecord(0, Keys.LOWER);
+    long firstPosition = cluster.createHost().getProcess().getWallClockNanos();
+    for (List<Integer> replicaIds : List.of(List.of(1, 2, 0), List.of(2, 0, 1))) {
+      cluster.runForSeconds(3);
+      cluster.handOff(Keys.LOWER, replicaIds);
+    }
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.runForSeconds(3);
+    FrameRules rules = new FrameRules(cluster.getNetwork());
+    replay = rules.hold(isBlockRequest(position -> position > firstPosition));
+    UncheckedCluster.startOnNewMachines(UncheckedCluster.takeSnapshots(cluster.getBrokers()));
+    cluster.declareRestore();
+    cluster.runForSeconds(5);
+    FrameRules.Rule repeatedReads = rules.hold(isBlockRequest(position -> position <= firstPosition));
+
+    if (isFailover) {
+      cluster.getBrokers().get(getLeaderId()).crash();
+    } else {
+      int leaderId = getLeaderId();
+      cluster.handOff(Keys.LOWER, List.of((leaderId + 1) % 3, (leaderId + 2) % 3, leaderId));
+    }
+    replay.release();
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(repeatedReads.getMatches()).isEmpty();
+  }
+
+  private int getLeaderId() {
+    TopicState topic = cluster.await(cluster.getAdmin().describeTopicAsync(UncheckedCluster.TOPIC, true));
+    return topic.getStreamsList().stream()
+        .filter(stream -> stream.getStreamId() == topic.getRanges(0).getStreamId())
+        .findFirst()
+        .orElseThrow()
+        .getReplicaBrokerIds(0);
+  }
+
+  private static Predicate<Frame> isBlockRequest(LongPredicate afterPosition) {
+    return Frames.hasType(FrameType.TRANSFER_REQUEST)
+        .and(frame -> parseRequest(frame).hasFetchBlocks())
+        .and(frame -> afterPosition.test(parseRequest(frame).getFetchBlocks().getAfterPosition()));
+  }
+
+  private static TransferRequest parseRequest(Frame frame) {
+    return Messages.parse(TransferRequest.parser(), frame.payload());
+  }
+
   private List<CompletableFuture<SendResult>> startSends(ClientHost host, int... sequences) {
     SequencedProducer producer = cluster.createProducer(host);
     return IntStream.of(sequences)
@@ -83,12 +162,7 @@ class ScopeReplayTest {
     cluster.sendRecord(1, Keys.LOWER);
     replay =
         new FrameRules(cluster.getNetwork())
-            .hold(
-                Frames.hasType(FrameType.TRANSFER_REQUEST)
-                    .and(
-                        frame ->
-                            Messages.parse(TransferRequest.parser(), frame.payload())
-                                .hasFetchBlocks()));
+            .hold(isBlockRequest(_ -> true));
     UncheckedCluster.startOnNewMachines(backups);
     cluster.declareRestore();
   }

@@ -69,14 +69,13 @@ final class LeaderOperations {
   }
 
   private static final class Progress {
-    final Operation operation;
-    final HashInterval interval;
+    final Operation operation; final Operation coverageRequest; final HashInterval interval;
     final Set<Integer> coveredBrokerIds = new HashSet<>(0);
     final LeaderStatus.Completion.Builder completion;
     Stage stage = Stage.AWAITING_END;
 
     Progress(Operation operation) {
-      this.operation = operation;
+      this.operation = operation; this.coverageRequest = ReplayWaits.createCoverageRequest(operation);
       this.interval = HashInterval.fromProto(operation.getInterval());
       this.completion =
           LeaderStatus.Completion.newBuilder().setOperationId(operation.getOperationId());
@@ -167,8 +166,7 @@ final class LeaderOperations {
       Progress known = previous.get(operation.getOperationId());
       Progress progress = known == null ? new Progress(operation) : known;
       progressById.put(operation.getOperationId(), progress);
-      if (known == null && operation.hasOpen()) {
-        stateCopies.addOpen(operation, findPreparedBrokerIds(previous, progress.interval));
+      if (known == null && operation.hasOpen() && !operation.getOpen().getIsReplay()) { stateCopies.addOpen(progress.coverageRequest, findPreparedBrokerIds(previous, progress.interval));
       }
       if (operation.hasPrepare() || (operation.hasOpen() && !operation.getOpen().hasPendingEnd())) {
         requestCoverage(progress);
@@ -186,7 +184,8 @@ final class LeaderOperations {
         marked.add(progress);
       }
     }
-    appendMarkers(marked, endSchedule.getClockPosition());
+    previous.values().forEach(this::cancelIfAbandoned);
+appendMarkers(marked, endSchedule.getClockPosition());
     endsByDelayNanos.forEach(this::scheduleEnds);
     listener.onIntervalsChanged(leader);
   }
@@ -194,7 +193,7 @@ final class LeaderOperations {
   void sendCoverageRequests(FollowerProgress follower) {
     for (Progress progress : progressById.values()) {
       if (progress.isAwaitingCoverage()) {
-        follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(progress.operation));
+        follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(progress.coverageRequest));
       }
     }
     for (Operation open : stateCopies.listMissingOpens(follower.getBrokerId())) {
@@ -252,30 +251,41 @@ final class LeaderOperations {
       return;
     }
     Operation operation = progress.operation;
-    progress.stage =
-        operation.hasOpen() ? Stage.AWAITING_PRODUCER_STATE : Stage.AWAITING_DURABLE_MAJORITY;
-    for (FollowerProgress follower : leader.getFollowers()) {
-      follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(operation));
-    }
-    boolean needsReplay =
-        operation.getOpen().getScopesList().stream().anyMatch(ProducerScope::getRebuilding);
-    if (needsReplay) {
+    boolean needsMarker = operation.hasOpen() && !operation.getOpen().getIsReplay();
+    progress.stage = needsMarker ? Stage.AWAITING_PRODUCER_STATE : Stage.AWAITING_DURABLE_MAJORITY;
+    sendCoverageRequest(progress.coverageRequest);
+    if (needsMarker && operation.getOpen().getScopesList().stream().anyMatch(ProducerScope::getRebuilding)) {
       startReplay(progress);
     }
     coverageFetcher.fetchLeaderCoverage(
-        operation,
+        progress.coverageRequest,
         () -> isAssigned(progress),
-        needsReplay
-            ? () -> replayWaits.finishReplay(progress.interval)
-            : () -> openInterval(progress),
+        () -> onCoveredInMemory(progress),
         () -> onCovered(operation.getOperationId(), localBrokerId));
   }
 
+  private void sendCoverageRequest(Operation request) {
+    for (FollowerProgress follower : leader.getFollowers()) {
+      follower.sendNotice(StreamNotice.newBuilder().setCoverageRequest(request));
+    }
+  }
+
+  /** Followers would otherwise keep asking for the rows of keys that have left the stream. */
+  private void cancelIfAbandoned(Progress progress) {
+    if (progress.operation.getOpen().getIsReplay() && progress.isAwaitingCoverage() && !isAssigned(progress)) {
+      sendCoverageRequest(progress.coverageRequest.toBuilder().clearKind().build());
+    }
+  }
+
+  private void onCoveredInMemory(Progress progress) {
+    if (progress.operation.hasOpen() && !progress.operation.getOpen().getDefersReplay() && isAssigned(progress)) {
+      replayWaits.finishReplay(progress.interval);
+    }
+    openInterval(progress);
+  }
+
   /**
-   * Opens an interval before its scope is rebuilt, so that reads and new sequences do not wait. The
-   * Open stays pending until then, which keeps the history and makes a successor repeat the
-   * rebuild.
-   */
+   * Opens an interval before its scope is rebuilt, so that reads and new sequences do not wait. */
   private void startReplay(Progress progress) {
     replayWaits.startReplay(progress.interval);
     loop.execute(() -> openInterval(progress));
@@ -304,6 +314,10 @@ final class LeaderOperations {
     if (progress.stage == Stage.AWAITING_DURABLE_MAJORITY
         && progress.coveredBrokerIds.contains(localBrokerId)
         && progress.coveredBrokerIds.size() >= leader.getMajoritySize()) {
+if (progress.operation.getOpen().getIsReplay()) {
+  stateCopies.addOpen(progress.coverageRequest, Set.of());
+  progress.coveredBrokerIds.forEach(brokerId -> stateCopies.onCovered(progress.operation.getOperationId(), brokerId));
+}
       complete(progress);
     }
   }

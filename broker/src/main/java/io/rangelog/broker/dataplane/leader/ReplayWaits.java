@@ -1,5 +1,8 @@
 package io.rangelog.broker.dataplane.leader;
 
+import io.rangelog.broker.proto.Operation;
+import io.rangelog.broker.proto.ProducerScope;
+import java.util.List;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -21,6 +24,20 @@ final class ReplayWaits {
 
   ReplayWaits(ScopeMap scopes) {
     this.scopes = scopes;
+  }
+
+  /** Returns {@code operation} with only the scopes that its completion needs, without sources. */
+  static Operation createCoverageRequest(Operation operation) {
+    Operation.Open open = operation.getOpen();
+    if (open.getScopesCount() == 0) {
+      return operation;
+    }
+    List<ProducerScope> scopes =
+        open.getScopesList().stream()
+            .filter(scope -> !scope.getRebuilding() || !open.getDefersReplay())
+            .map(scope -> scope.toBuilder().clearSources().build())
+            .toList();
+    return operation.toBuilder().setOpen(open.toBuilder().clearScopes().addAllScopes(scopes)).build();
   }
 
   void startReplay(HashInterval interval) {

@@ -78,6 +78,11 @@ final class StreamFollower implements ReplicaRole {
 
   void onCoverageRequest(Operation operation) {
     long operationId = operation.getOperationId();
+    if (operation.getKindCase() == Operation.KindCase.KIND_NOT_SET) {
+      // The leader has abandoned a replay.
+      fetchingOperationIds.remove(operationId);
+      return;
+    }
     if (!fetchingOperationIds.add(operationId)) {
       return;
     }
@@ -85,8 +90,7 @@ final class StreamFollower implements ReplicaRole {
         .producerStates()
         .openTopic(replica.getTopicId())
         .fetchCoverage(
-            operation,
-            () -> !stopped,
+            operation, () -> !stopped && fetchingOperationIds.contains(operationId),
             () -> {
               fetchingOperationIds.remove(operationId);
               sendNotice(StreamNotice.newBuilder().setCoveredOperationId(operationId));

@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.producerstate.loss;
 
+import java.util.Comparator;
+import java.util.Optional;
 import io.rangelog.broker.dataplane.common.ArchivedBlockReader;
 import io.rangelog.broker.dataplane.common.TransferClient;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerLookup;
@@ -94,6 +96,10 @@ public final class ScopeRebuilder {
       for (ProducerScope scope : operation.getOpen().getScopesList()) {
         state.addIdMask(scope.getIdMask());
         state.coverLostRuns(scope);
+if (needsReplay(scope)) {
+      startSources(scope);
+      findNextSource(scope).ifPresent(source -> state.addReplayProgress(scope, getReadPosition(source)));
+}
       }
     }
     repair.startSearch(operations);
@@ -103,15 +109,22 @@ public final class ScopeRebuilder {
   private void requestBlocks() {
     for (Operation operation : operations) {
       for (ProducerScope scope : operation.getOpen().getScopesList()) {
-        if (!requesting && scope.getRebuilding() && !state.hasScope(scope)) {
-          startSources(scope);
-          scope.getSourcesList().stream()
-              .filter(source -> getReadPosition(source) < source.getEndPosition())
-              .findFirst()
+        if (!requesting && needsReplay(scope)) { findNextSource(scope)
               .ifPresentOrElse(this::sendRequest, () -> finishScope(scope, operation));
         }
       }
     }
+  }
+
+  private boolean needsReplay(ProducerScope scope) {
+    return scope.getRebuilding() && !state.hasScope(scope);
+  }
+
+  /** Returns the source with the oldest unread blocks, so that one position is the progress. */
+  private Optional<Source> findNextSource(ProducerScope scope) {
+    return scope.getSourcesList().stream()
+        .filter(source -> getReadPosition(source) < source.getEndPosition())
+        .min(Comparator.comparingLong(this::getReadPosition));
   }
 
   /**
@@ -150,14 +163,14 @@ public final class ScopeRebuilder {
     state.addScope(scope, open.getStartPosition());
   }
 
-  private void sendRequest(Source source) {
+  private void sendRequest(Source source) { Progress requested = getProgress(source);
     if (source.getArchiveId() != 0) {
       requesting = true;
       archive.readBlocks(
           source.getStreamId(),
           source.getArchiveId(),
           getReadPosition(source),
-          blocks -> onBlocks(source, blocks));
+          blocks -> onBlocks(source, requested, blocks));
       return;
     }
     if (source.getReplicasCount() == 0) {
@@ -173,25 +186,30 @@ public final class ScopeRebuilder {
     transferClient.send(
         source.getReplicas(replicaIndex % source.getReplicasCount()),
         request,
-        response -> onResponse(source, response));
+        response -> onBlocks(source, requested, parseBlocks(response)));
   }
 
-  private void onResponse(Source source, TransferResponse response) {
+  private static List<Block> parseBlocks(TransferResponse response) {
     List<Block> blocks = new ArrayList<>();
     WireReader reader = new WireReader(response.getBlocks().toByteArray());
     while (reader.hasRemaining()) {
       blocks.add(Block.read(reader));
     }
-    onBlocks(source, blocks);
+    return blocks;
   }
 
-  private void onBlocks(Source source, List<Block> blocks) {
+  private void onBlocks(Source source, Progress requested, List<Block> blocks) {
     requesting = false;
     if (blocks.isEmpty()) {
       replicaIndex++;
       return;
     }
-    for (Block block : blocks) {
+    if (!getProgress(source).equals(requested)) {
+  // Further keys have arrived meanwhile, and need the earlier blocks too.
+  requestBlocks();
+  return;
+}
+for (Block block : blocks) {
       if (operations.isEmpty() || block.getPreviousPosition() >= source.getEndPosition()) {
         break;
       }
@@ -207,19 +225,20 @@ public final class ScopeRebuilder {
     requestBlocks();
   }
 
-  /** One pass over a source serves all scopes with the same mask. */
+  /** One pass over a source serves all scopes with the same mask, from where any leader left them. */
   private void startSources(ProducerScope scope) {
     IntervalSet needed = IntervalSet.of(HashInterval.fromProto(scope.getInterval()));
-    IntervalSet intervals =
+    List<ProducerScope> scopes =
         operations.stream()
             .flatMap(operation -> operation.getOpen().getScopesList().stream())
-            .filter(other -> other.getIdMask() == scope.getIdMask())
-            .map(other -> IntervalSet.of(HashInterval.fromProto(other.getInterval())))
-            .reduce(needed, IntervalSet::union);
+            .filter(other -> other.getIdMask() == scope.getIdMask() && needsReplay(other))
+            .toList();
+    IntervalSet intervals = IntervalSet.fromProto(scopes.stream().map(ProducerScope::getInterval).toList());
+    long replayedPosition = scopes.stream().mapToLong(state::getReplayedPosition).min().orElseThrow();
     for (Source source : scope.getSourcesList()) {
       progressBySource.merge(
           removeReplicas(source),
-          new Progress(intervals, source.getStartPosition()),
+          new Progress(intervals, Math.max(source.getStartPosition(), replayedPosition)),
           (existing, restarted) ->
               needed.subtract(existing.intervals()).isEmpty() ? existing : restarted);
     }

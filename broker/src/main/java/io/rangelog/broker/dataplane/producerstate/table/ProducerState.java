@@ -280,7 +280,8 @@ public final class ProducerState {
   /** Declares that the rows of {@code scope} include all its records through {@code position}. */
   public void addScope(ProducerScope scope, long position) {
     HashInterval interval = HashInterval.fromProto(scope.getInterval());
-    coverage.add(interval, 0, position);
+    ReplayProgress.fillWindow(coverage, scope);
+coverage.add(interval, 0, position);
     coverage.add(interval, getScopePosition(scope) - 1, getScopePosition(scope));
     onCoverageAdded.run();
   }
@@ -306,6 +307,15 @@ public final class ProducerState {
   public boolean hasScope(ProducerScope scope) {
     long position = getScopePosition(scope);
     return getCoveredThrough(HashInterval.fromProto(scope.getInterval()), position - 1) >= position;
+  }
+
+  /** Declares that the rows of {@code scope} include its surviving records through {@code position}. */
+  public void addReplayProgress(ProducerScope scope, long position) {
+    ReplayProgress.addPosition(coverage, scope, position);
+  }
+
+  public long getReplayedPosition(ProducerScope scope) {
+    return ReplayProgress.getPosition(coverage, scope);
   }
 
   /**
