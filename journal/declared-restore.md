@@ -91,6 +91,8 @@ that they lack is new. The leader therefore opens the keys at once, and rejects 
   Leaving the replay on the old stream would have been simpler, but after two handoffs no source of the owner would have had the rows.
 - The progress is one position per interval in the table's coverage (`ReplayProgress`). Followers and successors therefore get it together with the rows, in the released format.
   Progress in the shard's metadata would have needed a round of durability reports for each step.
+- My first version shared a source's pass only among scopes with one mask, but started all scopes at once. Two scopes with different earlier losses then overwrote each other's keys, and 3 of
+  about 150 loss seeds stored a retry twice.
 - A further loss still starts again. The partly rebuilt rows also list the records since the first loss, which the second may have destroyed, and a row does not say which sequence came from where.
 - Retention no longer waits for the replay. The resend of a record that expires before its replay gets `STALE_SEQUENCE`.
 - I first held only the resending producer's records. That gained nothing: a client probes a rejected interval with its oldest record, so its other producers waited anyway.

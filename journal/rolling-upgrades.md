@@ -32,6 +32,8 @@ the registry, and only that version's successor can finalize. A broker therefore
 is prepared". Any other change during an attempt costs another round of confirmations, about 0.5 s.
 
 The price is that a broker which stops during an attempt that fails must run once more on the new release before it can roll back.
+That is the blocking of any two-phase commit: its disk is the same whether or not the attempt succeeded, and 0.2.0 cannot be taught to ask. An offline command that asks the cluster would only replace
+that start. An attempt is now refused while a broker is known to be down, so only a broker that fails at about the same time can make one fail after the preparation.
 
 After the finalization, brokers close their links to old peers. A decommissioned broker of 0.2.0 would otherwise pass on the
 finalized registry without its feature version, under the same version number.

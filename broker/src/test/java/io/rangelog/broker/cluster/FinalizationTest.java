@@ -73,9 +73,23 @@ class FinalizationTest {
     assertThat(cluster.getStatus(first).getBrokers(4).getRelease()).isEmpty();
     assertThat(finalizeUpgrade().getFailure().getCode()).isEqualTo(StatusCode.UNSUPPORTED_VERSION);
 
-    assertThat(cluster.declareLost(first, 4, false).hasBrokerLost()).isTrue();
+    cluster.runFor(4_000);
+assertThat(cluster.declareLost(first, 4, false).hasBrokerLost()).isTrue();
 
     assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+  }
+
+  @Test
+  void noBrokerIsPreparedWhileAnotherIsKnownToBeDown() {
+    startUpgraded();
+    last.crash();
+    cluster.waitUntilHealthy(5_000);
+    long startNanos = cluster.scheduler.getNowNanos();
+
+    assertThat(finalizeUpgrade().getFailure().getMessage()).contains("brokers [4] have not confirmed");
+
+    // An attempt keeps the brokers prepared for 4 s.
+assertThat(cluster.scheduler.getNowNanos() - startNanos).isLessThan(100_000_000);
   }
 
   @Test

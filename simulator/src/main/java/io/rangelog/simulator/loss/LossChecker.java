@@ -33,7 +33,7 @@ record LossChecker(
             .filter(
                 stored ->
                     !finalRead.hasReceived(stored)
-                        && (finalRead.isReportedLost(stored) || wasDelivered(stored)))
+                        && (finalRead.isReportedLost(stored) || wasDelivered(stored) || ledger.getAppearances(stored.record()).getLast().equals(stored)))
             .allMatch(
                 stored ->
                     (mayBeDropped(stored)
@@ -190,10 +190,9 @@ record LossChecker(
     String reason = "no restore dropped it, and each later loss left it on a disk";
     for (StoredRecord stored : candidates) {
       if (mayHaveExpired(stored, checkNanos)
-          && !wasRemovedBefore(stored, storedNanos)
-          && listUninformedReads(stored).isEmpty()) {
-        return;
-      }
+          && !wasRemovedBefore(stored, storedNanos)) {
+if (listUninformedReads(stored).isEmpty()) { return; }
+reason = "no error reported its expiry to " + listUninformedReads(stored); }
       for (Incident incident : laterIncidents) {
         if (incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored)) {
           // Producers resend the reported span, so it also covers what the application has read.

@@ -1,5 +1,6 @@
 package io.rangelog.broker.cluster.registry;
 
+import java.util.ArrayList;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -44,7 +45,8 @@ public final class FeatureRules {
   }
 
   /**
-   * Refuses a finalization that the hints show to be futile.
+   * Refuses a finalization that the hints show to be futile. A broker that stopped during the attempt
+   * could not roll back, so none starts.
    *
    * @param findRelease returns the newest version that a broker's running process supports
    */
@@ -52,20 +54,26 @@ public final class FeatureRules {
       List<Registration> brokers,
       DeclaredLosses losses,
       IntFunction<Optional<FeatureVersion>> findRelease) {
-    List<Integer> oldIds =
-        listRequiredBrokers(brokers, losses).stream()
-            .map(broker -> broker.getEndpoint().getBrokerId())
-            .filter(
-                id ->
-                    !findRelease
-                        .apply(id)
-                        .orElse(FeatureVersion.NEWEST)
-                        .isAtLeast(FeatureVersion.NEWEST))
-            .toList();
-    return oldIds.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            createFinalizationFailure("the brokers %s run an older release".formatted(oldIds)));
+    List<Integer> oldIds = new ArrayList<>();
+    List<Integer> unknownIds = new ArrayList<>();
+    for (Registration broker : listRequiredBrokers(brokers, losses)) {
+      int brokerId = broker.getEndpoint().getBrokerId();
+      Optional<FeatureVersion> release = findRelease.apply(brokerId);
+      if (release.isEmpty()) {
+        unknownIds.add(brokerId);
+      } else if (!release.get().isAtLeast(FeatureVersion.NEWEST)) {
+        oldIds.add(brokerId);
+      }
+    }
+    if (!oldIds.isEmpty()) {
+      return Optional.of(createFinalizationFailure("the brokers %s run an older release".formatted(oldIds)));
+    }
+    return unknownIds.isEmpty() ? Optional.empty() : Optional.of(createUnconfirmedFailure(unknownIds));
+  }
+
+  static Failure createUnconfirmedFailure(List<Integer> brokerIds) {
+    return createFinalizationFailure(
+        "the brokers %s have not confirmed their release. Start them on this release, or decommission them".formatted(brokerIds));
   }
 
   static Failure createFinalizationFailure(String reason) {

@@ -81,11 +81,9 @@ public final class UpgradeFinalizer {
           ControlResponse.newBuilder().setFeatureVersion(FeatureVersion.NEWEST.getRelease()));
     }
     if (!isConfirmed && local.getUptimeNanos() >= deadlineNanos) {
-      String reason =
-          "the brokers %s have not confirmed their release. Start them on this release, or decommission them"
-              .formatted(unconfirmedIds);
+      
       return finishCalls(
-          ControlResponse.newBuilder().setFailure(FeatureRules.createFinalizationFailure(reason)));
+          ControlResponse.newBuilder().setFailure(FeatureRules.createUnconfirmedFailure(unconfirmedIds)));
     }
     next.setPreparedFeatureVersion(target);
     return List.of();

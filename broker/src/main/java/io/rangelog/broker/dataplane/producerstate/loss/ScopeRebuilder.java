@@ -225,13 +225,13 @@ for (Block block : blocks) {
     requestBlocks();
   }
 
-  /** One pass over a source serves all scopes with the same mask, from where any leader left them. */
+  /** One pass over a source serves all scopes that list it, from where any leader left them. */
   private void startSources(ProducerScope scope) {
     IntervalSet needed = IntervalSet.of(HashInterval.fromProto(scope.getInterval()));
     List<ProducerScope> scopes =
         operations.stream()
             .flatMap(operation -> operation.getOpen().getScopesList().stream())
-            .filter(other -> other.getIdMask() == scope.getIdMask() && needsReplay(other))
+            .filter(this::needsReplay)
             .toList();
     IntervalSet intervals = IntervalSet.fromProto(scopes.stream().map(ProducerScope::getInterval).toList());
     long replayedPosition = scopes.stream().mapToLong(state::getReplayedPosition).min().orElseThrow();
