@@ -112,5 +112,16 @@ that they lack is new. The leader therefore opens the keys at once, and rejects 
 | 31100712 | [A returned tail that a handoff had sealed](bugs/loss-starts-above-lost-record.md) lay below the reported span. |
 | 31100837, 31101989 | [The reported span started at the consumer's cursor](bugs/loss-starts-above-lost-record.md). I first blamed that seed's wrong clocks, until a run with real processes showed it with right ones. |
 
-On real processes, the schedules `cluster_restore`, `return_to_smaller_cluster`, `backup_before_growth` and `expired_retries_after_loss` pass. How the duration of a restore grows
-with the stored bytes has not been measured.
+On real processes, the schedules `cluster_restore`, `return_to_smaller_cluster`, `backup_before_growth` and `expired_retries_after_loss` pass. 
+
+## Duration
+
+One broker held 8 ranges with records of 1,000 bytes from one named producer, on a virtual disk without an added fsync delay. It shared a 32-core machine whose load average was 100 to 250, so only the
+comparison counts. Each column is the seconds from the start of `cluster restore`, in three runs, and each step follows the previous one.
+
+| History | Command | First read | New records | A split | Resends |
+|---|---|---|---|---|---|
+| 1 GB | 2.6, 2.7, 2.6 | 3.4, 3.2, 3.8 | 3.5, 3.5, 3.9 | 3.7, 3.6, 4.2 | 8, 12, 11 |
+| 10 GB | 2.6, 2.9, 2.7 | 3.2, 3.9, 3.4 | 3.3, 4.0, 3.5 | 3.4, 4.2, 3.6 | 67, 66, 67 |
+
+Only resends wait longer. At 10 GB they exceeded the send timeout of 60 s once, and then got `DUPLICATE`. The replay has one request in flight per stream, and transfers whole blocks although it needs only their summaries.

@@ -27,7 +27,7 @@ record RecoveryOperator(
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** By this time after its start, a broker is known to be alive and has replied. */
-  private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Runs no command. */
   void waitForHealth() {
