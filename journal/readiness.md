@@ -13,7 +13,8 @@ streams still named the first broker's earlier lineage when the second was kille
 `CatchUpCheck` polls only the groups that still object. Health had to become exact for it. It now names a restarted replica as missing by its incarnation, before any
 report arrives. It also names a broker whose promotion to a voter is not committed.
 
-**Cost.** A shard without a leader keeps every broker that starts meanwhile unready, also one that is no member. Its streams cannot be recovered, so a second restart would stop their keys.
+**Cost.** A shard without a leader keeps its members and the replicas of its open streams unready if they start meanwhile. Those streams cannot be recovered, so a second restart would stop their keys.
+At first it kept every starting broker unready, also a new one. A timeout was rejected, because it would let a rolling restart go on through the outage.
 Closed streams do not count, because repair can take hours and one copy serves.
 
 **The state directory.** Readiness does not help if all containers restart at once and lose their state. A broker therefore refuses a state directory that is shorter-lived than its data,

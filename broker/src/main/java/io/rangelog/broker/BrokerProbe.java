@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -52,7 +53,9 @@ public final class BrokerProbe {
   }
 
   public CatchUpCheck startCatchUpCheck() {
-    CatchUpCheck check = new CatchUpCheck(brokerId, runtime.controlLoop(), clusterNode);
+    CatchUpCheck check =
+        new CatchUpCheck(
+            brokerId, runtime.controlLoop(), clusterNode, this::readShardsWithOpenCopies);
     check.start();
     return check;
   }
@@ -119,6 +122,15 @@ public final class BrokerProbe {
               });
     }
     return groups;
+  }
+
+  private CompletableFuture<Optional<Set<Integer>>> readShardsWithOpenCopies() {
+    return runOn(
+        runtime.dataLoop(),
+        callback ->
+            callback.accept(
+                Optional.ofNullable(dataNodeSupplier.get())
+                    .map(DataNode::listShardsWithOpenCopies)));
   }
 
   private static <T> CompletableFuture<T> runOn(EventLoop loop, Consumer<Consumer<T>> reader) {

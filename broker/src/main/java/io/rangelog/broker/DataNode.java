@@ -41,6 +41,7 @@ import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,10 @@ final class DataNode {
   /** Must precede {@link #start}. */
   void setAccessControl(AccessControl control) {
     replicas.setAccessControl(control);
+  }
+
+  Set<Integer> listShardsWithOpenCopies() {
+    return replicas.listShardsWithOpenCopies();
   }
 
   /** Must precede {@link #start}. */

@@ -1,7 +1,5 @@
 package io.rangelog.broker.coordinator;
 
-import io.rangelog.broker.proto.ProducerScope;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects;
@@ -13,8 +11,8 @@ import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.metadata.proto.PendingOperation;
-import io.rangelog.broker.metadata.proto.ScopeChange;
 import io.rangelog.broker.proto.Operation;
+import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StreamClosure;
@@ -24,6 +22,7 @@ import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -72,8 +71,8 @@ public final class CommandSender {
             .setAcknowledgedOperationId(stream.getTopic().getAcknowledgedOperationId())
             .setRetentionMillis(stream.getTopic().getSettings().getRetentionMillis());
     List<PendingOperation> operations = new ArrayList<>(stream.getOperations());
-operations.addAll(stream.getReplays());
-for (PendingOperation operation : operations) {
+    operations.addAll(stream.getReplays());
+    for (PendingOperation operation : operations) {
       // The leader reads an operation once, so it must never see one that lacks a source.
       if (!brokers.areRegistered(operation.getOpen().getSourceBrokerIdsList())) {
         return;
@@ -336,11 +335,12 @@ for (PendingOperation operation : operations) {
             .getRanges(HashInterval.fromProto(pending.getInterval()))
             .forEach(range -> open.addRangeFirsts(range.interval().first()));
         if (stream.getReplays().contains(pending)) {
-  open.setIsReplay(true);
-} else if (metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
-  open.setDefersReplay(open.getScopesList().stream().anyMatch(ProducerScope::getRebuilding));
-}
-if (StalledOpens.isStalled(pending, elapsedClock.getAsLong())) {
+          open.setIsReplay(true);
+        } else if (metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+          open.setDefersReplay(
+              open.getScopesList().stream().anyMatch(ProducerScope::getRebuilding));
+        }
+        if (StalledOpens.isStalled(pending, elapsedClock.getAsLong())) {
           open.setRepair(StalledOpens.describeRepair(stream, pending, brokers));
         }
         OpenStream source = stream.getTopic().findEndingSource(pending.getOpen());

@@ -102,7 +102,8 @@ public final class OpenStream {
   }
 
   /** Also finds a replay. */
-public @Nullable PendingOperation findOperation(long operationId) { return operations.getOrDefault(operationId, replays.get(operationId));
+  public @Nullable PendingOperation findOperation(long operationId) {
+    return operations.getOrDefault(operationId, replays.get(operationId));
   }
 
   /** Returns the replays: what remains of completed Opens whose producer scopes are not rebuilt. */

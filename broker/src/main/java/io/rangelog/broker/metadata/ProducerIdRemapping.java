@@ -49,7 +49,11 @@ public final class ProducerIdRemapping {
   }
 
   public boolean isRebuilding(HashInterval interval) {
-    return changes.stream().anyMatch(change -> change.getState() == ScopeChange.State.REBUILDING && getInterval(change).overlaps(interval));
+    return changes.stream()
+        .anyMatch(
+            change ->
+                change.getState() == ScopeChange.State.REBUILDING
+                    && getInterval(change).overlaps(interval));
   }
 
   /** Returns the changes that are in force, for each part of {@code interval} that has any. */

@@ -1,6 +1,5 @@
 package io.rangelog.broker.metadata;
 
-import io.rangelog.protocol.version.FeatureVersion;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.Change;
@@ -13,6 +12,7 @@ import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Interval;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.SealList.Seal;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -106,7 +106,10 @@ final class SealChanges {
       return;
     }
     if (stream.replays.remove(operation.getOperationId()) != null) {
-      stream.getTopic().producerScopes.finishRebuilds(HashInterval.fromProto(operation.getInterval()));
+      stream
+          .getTopic()
+          .producerScopes
+          .finishRebuilds(HashInterval.fromProto(operation.getInterval()));
       editor.raiseVersion(stream);
       return;
     }

@@ -177,7 +177,7 @@ public final class SnapshotDecoder {
       }
     }
     encoded.getReplaysList().forEach(replay -> stream.replays.put(replay.getOperationId(), replay));
-for (IntervalPosition start : encoded.getOwnershipStartsList()) {
+    for (IntervalPosition start : encoded.getOwnershipStartsList()) {
       topic.setOwner(HashInterval.fromProto(start.getInterval()), stream, start.getPosition());
     }
     topic.openStreams.put(stream.getStreamId(), stream);

@@ -142,7 +142,8 @@ public final class SnapshotEncoder {
             .setOpenElapsedNanos(stream.getOpenElapsedNanos())
             .setAssignmentVersion(stream.assignmentVersion)
             .setClockLeadNanos(stream.clockLeadNanos)
-            .addAllOperations(stream.getOperations()).addAllReplays(stream.getReplays())
+            .addAllOperations(stream.getOperations())
+            .addAllReplays(stream.getReplays())
             .addAllOwnershipStarts(PositionMaps.encodePositions(stream.ownershipStarts))
             .build());
     writeRuns(Snapshot.OpenStream.SEALED_RUNS_FIELD_NUMBER, stream.sealedRuns);

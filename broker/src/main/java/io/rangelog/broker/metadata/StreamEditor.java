@@ -1,6 +1,5 @@
 package io.rangelog.broker.metadata;
 
-import io.rangelog.protocol.IntervalSet;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ShardIds;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -66,15 +66,22 @@ final class StreamEditor {
     raiseVersion(stream);
   }
 
-  /** Has {@code stream} rebuild the scopes of an interval that it owns after {@code startPosition}. */
+  /**
+   * Has {@code stream} rebuild the scopes of an interval that it owns after {@code startPosition}.
+   */
   void addReplay(OpenStream stream, HashInterval interval, long startPosition) {
     PendingOperation.Builder replay = createOperation(interval, /* forcedKey= */ 0);
-    replay.getOpenBuilder().setStartPosition(startPosition).addAllSourceBrokerIds(stream.getBrokerIds());
+    replay
+        .getOpenBuilder()
+        .setStartPosition(startPosition)
+        .addAllSourceBrokerIds(stream.getBrokerIds());
     stream.replays.put(replay.getOperationId(), replay.build());
     raiseVersion(stream);
   }
 
-  /** Only the owner of a key may complete its replay, because its successor copies the rows from it. */
+  /**
+   * Only the owner of a key may complete its replay, because its successor copies the rows from it.
+   */
   private void excludeFromReplays(OpenStream stream, HashInterval interval) {
     for (PendingOperation replay : List.copyOf(stream.getReplays())) {
       HashInterval replayed = HashInterval.fromProto(replay.getInterval());
@@ -139,7 +146,8 @@ final class StreamEditor {
       stream.sealedRuns.add(run);
       stream.getTopic().runIndex.add(run);
     }
-    stream.ownershipStarts.put(interval, null); excludeFromReplays(stream, interval);
+    stream.ownershipStarts.put(interval, null);
+    excludeFromReplays(stream, interval);
   }
 
   /**

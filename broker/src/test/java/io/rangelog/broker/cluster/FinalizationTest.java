@@ -74,7 +74,7 @@ class FinalizationTest {
     assertThat(finalizeUpgrade().getFailure().getCode()).isEqualTo(StatusCode.UNSUPPORTED_VERSION);
 
     cluster.runFor(4_000);
-assertThat(cluster.declareLost(first, 4, false).hasBrokerLost()).isTrue();
+    assertThat(cluster.declareLost(first, 4, false).hasBrokerLost()).isTrue();
 
     assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
   }
@@ -86,10 +86,11 @@ assertThat(cluster.declareLost(first, 4, false).hasBrokerLost()).isTrue();
     cluster.waitUntilHealthy(5_000);
     long startNanos = cluster.scheduler.getNowNanos();
 
-    assertThat(finalizeUpgrade().getFailure().getMessage()).contains("brokers [4] have not confirmed");
+    assertThat(finalizeUpgrade().getFailure().getMessage())
+        .contains("brokers [4] have not confirmed");
 
     // An attempt keeps the brokers prepared for 4 s.
-assertThat(cluster.scheduler.getNowNanos() - startNanos).isLessThan(100_000_000);
+    assertThat(cluster.scheduler.getNowNanos() - startNanos).isLessThan(100_000_000);
   }
 
   @Test

@@ -129,9 +129,17 @@ record IncidentInjector(
     if (options.usesPartitions()) {
       // The operator would otherwise declare running brokers lost.
       network.heal();
-// Blocks that the partition has delayed still reach the intact brokers.
-scheduler.schedule(RecoveryOperator.SETTLE_NANOS, () -> brokers.stream().filter(broker -> !targets.contains(broker)).forEach(broker -> loss.addSurvivingCopies(ledger.getHeldPositions(broker.getBrokerId()))));
-} return loss;
+      // Blocks that the partition has delayed still reach the intact brokers.
+      scheduler.schedule(
+          RecoveryOperator.SETTLE_NANOS,
+          () ->
+              brokers.stream()
+                  .filter(broker -> !targets.contains(broker))
+                  .forEach(
+                      broker ->
+                          loss.addSurvivingCopies(ledger.getHeldPositions(broker.getBrokerId()))));
+    }
+    return loss;
   }
 
   private void addSurvivingCopies(Incident.DiskLoss loss, BrokerHost broker) {

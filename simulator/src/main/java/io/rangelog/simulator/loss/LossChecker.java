@@ -33,7 +33,9 @@ record LossChecker(
             .filter(
                 stored ->
                     !finalRead.hasReceived(stored)
-                        && (finalRead.isReportedLost(stored) || wasDelivered(stored) || ledger.getAppearances(stored.record()).getLast().equals(stored)))
+                        && (finalRead.isReportedLost(stored)
+                            || wasDelivered(stored)
+                            || ledger.getAppearances(stored.record()).getLast().equals(stored)))
             .allMatch(
                 stored ->
                     (mayBeDropped(stored)
@@ -189,10 +191,12 @@ record LossChecker(
         incidents.stream().filter(incident -> incident.getEndNanos() >= storedNanos).toList();
     String reason = "no restore dropped it, and each later loss left it on a disk";
     for (StoredRecord stored : candidates) {
-      if (mayHaveExpired(stored, checkNanos)
-          && !wasRemovedBefore(stored, storedNanos)) {
-if (listUninformedReads(stored).isEmpty()) { return; }
-reason = "no error reported its expiry to " + listUninformedReads(stored); }
+      if (mayHaveExpired(stored, checkNanos) && !wasRemovedBefore(stored, storedNanos)) {
+        if (listUninformedReads(stored).isEmpty()) {
+          return;
+        }
+        reason = "no error reported its expiry to " + listUninformedReads(stored);
+      }
       for (Incident incident : laterIncidents) {
         if (incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored)) {
           // Producers resend the reported span, so it also covers what the application has read.

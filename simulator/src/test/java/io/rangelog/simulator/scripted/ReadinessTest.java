@@ -6,7 +6,10 @@ import io.rangelog.broker.cluster.node.CatchUpCheck;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.simulator.cluster.BrokerHost;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Once a restarted broker has caught up, any other one may stop. */
@@ -64,6 +67,30 @@ class ReadinessTest {
     assertThat(earlierCheck.findObstacle()).isEmpty();
     run.getBroker(2).start();
     waitForCatchUp(run, check);
+  }
+
+  @Test
+  void shardWithoutALeaderDelaysOnlyItsMembersAndTheReplicasOfItsOpenStreams() {
+    UncheckedCluster cluster = new UncheckedCluster(1, 11);
+    List<Integer> memberIds = cluster.listShardMemberIds();
+    List<Integer> replicaIds = cluster.selectNonMemberIds();
+    List.of(Keys.LOWER, Keys.UPPER).forEach(key -> cluster.handOff(key, replicaIds));
+    cluster.runForSeconds(5);
+    cluster.getBrokers().forEach(BrokerHost::crash);
+
+    Map<Integer, CatchUpCheck> checksByBrokerId = new TreeMap<>();
+    for (BrokerHost broker : cluster.getBrokers()) {
+      if (!memberIds.subList(0, 3).contains(broker.getBrokerId())) {
+        checksByBrokerId.put(broker.getBrokerId(), startBroker(broker));
+      }
+    }
+    cluster.runForSeconds(30);
+
+    assertThat(checksByBrokerId)
+        .allSatisfy(
+            (brokerId, check) ->
+                assertThat(check.findObstacle().isPresent())
+                    .isEqualTo(memberIds.contains(brokerId) || replicaIds.contains(brokerId)));
   }
 
   private static CatchUpCheck startBroker(BrokerHost host) {

@@ -1,12 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.protocol.proto.TopicState;
-import io.rangelog.protocol.proto.ForceOperations;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.rangelog.simulated.Frame;
 import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.startSend;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,11 +11,18 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore keeps record 0 and drops record 1, and the replay of the history makes no progress. */
 class ScopeReplayTest {
@@ -79,7 +79,10 @@ class ScopeReplayTest {
   void rangesSplitAndMoveDuringTheReplay(long seed) {
     restoreWithoutReplay(seed);
 
-    cluster.await(cluster.getAdmin().forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.SPLIT, 2));
+    cluster.await(
+        cluster
+            .getAdmin()
+            .forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.SPLIT, 2));
     cluster.handOff(Keys.LOWER, List.of(1, 2, 0));
     assertThat(cluster.sendRecord(2, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
     cluster.handOff(Keys.LOWER, List.of(2, 0, 1));
@@ -89,11 +92,15 @@ class ScopeReplayTest {
     assertThat(cluster.getHealth().getFindingsList()).isEmpty();
     replay.release();
 
-    assertThat(resends).map(cluster::await).containsExactly(SendResult.DUPLICATE, SendResult.APPENDED, SendResult.DUPLICATE);
+    assertThat(resends)
+        .map(cluster::await)
+        .containsExactly(SendResult.DUPLICATE, SendResult.APPENDED, SendResult.DUPLICATE);
     cluster.runForSeconds(5);
-    FrameRules.Rule transfers = new FrameRules(cluster.getNetwork()).record(Frames.hasType(FrameType.TRANSFER_REQUEST));
+    FrameRules.Rule transfers =
+        new FrameRules(cluster.getNetwork()).record(Frames.hasType(FrameType.TRANSFER_REQUEST));
     cluster.runForSeconds(2);
-    assertThat(transfers.getMatches()).noneMatch(frame -> parseRequest(frame).hasFetchProducerState());
+    assertThat(transfers.getMatches())
+        .noneMatch(frame -> parseRequest(frame).hasFetchProducerState());
   }
 
   @ParameterizedTest
@@ -113,7 +120,8 @@ class ScopeReplayTest {
     UncheckedCluster.startOnNewMachines(UncheckedCluster.takeSnapshots(cluster.getBrokers()));
     cluster.declareRestore();
     cluster.runForSeconds(5);
-    FrameRules.Rule repeatedReads = rules.hold(isBlockRequest(position -> position <= firstPosition));
+    FrameRules.Rule repeatedReads =
+        rules.hold(isBlockRequest(position -> position <= firstPosition));
 
     if (isFailover) {
       cluster.getBrokers().get(getLeaderId()).crash();
@@ -129,7 +137,8 @@ class ScopeReplayTest {
   }
 
   private int getLeaderId() {
-    TopicState topic = cluster.await(cluster.getAdmin().describeTopicAsync(UncheckedCluster.TOPIC, true));
+    TopicState topic =
+        cluster.await(cluster.getAdmin().describeTopicAsync(UncheckedCluster.TOPIC, true));
     return topic.getStreamsList().stream()
         .filter(stream -> stream.getStreamId() == topic.getRanges(0).getStreamId())
         .findFirst()
@@ -160,9 +169,7 @@ class ScopeReplayTest {
     cluster.runForSeconds(3);
     var backups = UncheckedCluster.takeSnapshots(cluster.getBrokers());
     cluster.sendRecord(1, Keys.LOWER);
-    replay =
-        new FrameRules(cluster.getNetwork())
-            .hold(isBlockRequest(_ -> true));
+    replay = new FrameRules(cluster.getNetwork()).hold(isBlockRequest(_ -> true));
     UncheckedCluster.startOnNewMachines(backups);
     cluster.declareRestore();
   }

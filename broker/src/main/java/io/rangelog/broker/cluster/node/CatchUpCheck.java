@@ -11,7 +11,11 @@ import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Finds out when a new process has <i>caught up</i>: the leader of every Raft group has reported
  * that it lacks this broker neither as a voter nor as a replica of an open stream. Another broker
  * may then restart. The result is final, so that a later outage of other brokers does not take this
- * one out of a load balancer.
+ * one out of a load balancer. A group without a leader counts only if this broker is one of its
+ * members, or has a copy of one of its open streams.
  */
 public final class CatchUpCheck {
   private static final long MIN_POLL_DELAY_NANOS = 100_000_000;
@@ -28,10 +33,17 @@ public final class CatchUpCheck {
   private final int brokerId;
   private final EventLoop controlLoop;
   private final ClusterNode node;
+  private final Supplier<CompletableFuture<Optional<Set<Integer>>>> openCopyShardsReader;
   private final Backoff backoff;
   private volatile @Nullable String obstacle = "the shards have not reported yet";
 
-  public CatchUpCheck(int brokerId, EventLoop controlLoop, ClusterNode node) {
+  /** {@code openCopyShardsReader} yields nothing until the data plane has started. */
+  public CatchUpCheck(
+      int brokerId,
+      EventLoop controlLoop,
+      ClusterNode node,
+      Supplier<CompletableFuture<Optional<Set<Integer>>>> openCopyShardsReader) {
+    this.openCopyShardsReader = openCopyShardsReader;
     this.brokerId = brokerId;
     this.controlLoop = controlLoop;
     this.node = node;
@@ -72,11 +84,21 @@ public final class CatchUpCheck {
                 GetHealth.getDefaultInstance(),
                 groups,
                 node::routeRequest,
-                response -> onHealth(response.getHealth())));
+                response -> readOpenCopyShards(response.getHealth())));
   }
 
-  private void onHealth(Health health) {
-    List<Finding> findings = health.getFindingsList().stream().filter(this::isObstacle).toList();
+  private void readOpenCopyShards(Health health) {
+    var _ =
+        openCopyShardsReader
+            .get()
+            .thenAccept(shards -> controlLoop.execute(() -> onHealth(health, shards)));
+  }
+
+  private void onHealth(Health health, Optional<Set<Integer>> openCopyShards) {
+    List<Finding> findings =
+        health.getFindingsList().stream()
+            .filter(finding -> isObstacle(finding, openCopyShards))
+            .toList();
     if (findings.isEmpty()) {
       obstacle = null;
     } else {
@@ -86,10 +108,14 @@ public final class CatchUpCheck {
   }
 
   /** Closed streams do not count: each needs only one copy to serve, and repair can take hours. */
-  private boolean isObstacle(Finding finding) {
+  private boolean isObstacle(Finding finding, Optional<Set<Integer>> openCopyShards) {
     boolean lacksBroker = finding.getMissingBrokerIdsList().contains(brokerId);
     return switch (finding.getKind()) {
-      case METADATA_UNAVAILABLE -> true;
+      case METADATA_UNAVAILABLE ->
+          Objects.requireNonNull(node.getMemberStatus())
+                  .raftStatusesByGroup()
+                  .containsKey(finding.getShard())
+              || openCopyShards.map(shards -> shards.contains(finding.getShard())).orElse(true);
       // A leader of release 0.2 does not name a broker that has yet to become a voter.
       case METADATA_UNDER_REPLICATED ->
           lacksBroker || (finding.getMissingBrokerIdsCount() == 0 && finding.getError().isEmpty());

@@ -1,6 +1,5 @@
 package io.rangelog.broker.cluster.registry;
 
-import java.util.ArrayList;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -11,6 +10,7 @@ import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.protocol.version.RequestFeatures;
 import io.rangelog.protocol.version.VersionFailures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -45,8 +45,8 @@ public final class FeatureRules {
   }
 
   /**
-   * Refuses a finalization that the hints show to be futile. A broker that stopped during the attempt
-   * could not roll back, so none starts.
+   * Refuses a finalization that the hints show to be futile. A broker that stopped during the
+   * attempt could not roll back, so none starts.
    *
    * @param findRelease returns the newest version that a broker's running process supports
    */
@@ -66,14 +66,18 @@ public final class FeatureRules {
       }
     }
     if (!oldIds.isEmpty()) {
-      return Optional.of(createFinalizationFailure("the brokers %s run an older release".formatted(oldIds)));
+      return Optional.of(
+          createFinalizationFailure("the brokers %s run an older release".formatted(oldIds)));
     }
-    return unknownIds.isEmpty() ? Optional.empty() : Optional.of(createUnconfirmedFailure(unknownIds));
+    return unknownIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(createUnconfirmedFailure(unknownIds));
   }
 
   static Failure createUnconfirmedFailure(List<Integer> brokerIds) {
     return createFinalizationFailure(
-        "the brokers %s have not confirmed their release. Start them on this release, or decommission them".formatted(brokerIds));
+        "the brokers %s have not confirmed their release. Start them on this release, or decommission them"
+            .formatted(brokerIds));
   }
 
   static Failure createFinalizationFailure(String reason) {

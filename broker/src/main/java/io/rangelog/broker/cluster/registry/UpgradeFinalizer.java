@@ -81,9 +81,10 @@ public final class UpgradeFinalizer {
           ControlResponse.newBuilder().setFeatureVersion(FeatureVersion.NEWEST.getRelease()));
     }
     if (!isConfirmed && local.getUptimeNanos() >= deadlineNanos) {
-      
+
       return finishCalls(
-          ControlResponse.newBuilder().setFailure(FeatureRules.createUnconfirmedFailure(unconfirmedIds)));
+          ControlResponse.newBuilder()
+              .setFailure(FeatureRules.createUnconfirmedFailure(unconfirmedIds)));
     }
     next.setPreparedFeatureVersion(target);
     return List.of();

@@ -201,7 +201,8 @@ public final class AssignmentDriver {
       boolean isAwaitingStatus = state.awaitedVersion != NO_VERSION;
       if (services.metadata().findOpenStream(stream.getStreamId()) == null
           || recoveries.isRecovering(stream)
-          || (!isAwaitingStatus && stream.getReplays().isEmpty()
+          || (!isAwaitingStatus
+              && stream.getReplays().isEmpty()
               && stream.getOperations().stream().noneMatch(AssignmentDriver::isIncomplete))) {
         activeStates.remove(state);
         continue;

@@ -69,13 +69,16 @@ final class LeaderOperations {
   }
 
   private static final class Progress {
-    final Operation operation; final Operation coverageRequest; final HashInterval interval;
+    final Operation operation;
+    final Operation coverageRequest;
+    final HashInterval interval;
     final Set<Integer> coveredBrokerIds = new HashSet<>(0);
     final LeaderStatus.Completion.Builder completion;
     Stage stage = Stage.AWAITING_END;
 
     Progress(Operation operation) {
-      this.operation = operation; this.coverageRequest = ReplayWaits.createCoverageRequest(operation);
+      this.operation = operation;
+      this.coverageRequest = ReplayWaits.createCoverageRequest(operation);
       this.interval = HashInterval.fromProto(operation.getInterval());
       this.completion =
           LeaderStatus.Completion.newBuilder().setOperationId(operation.getOperationId());
@@ -166,7 +169,9 @@ final class LeaderOperations {
       Progress known = previous.get(operation.getOperationId());
       Progress progress = known == null ? new Progress(operation) : known;
       progressById.put(operation.getOperationId(), progress);
-      if (known == null && operation.hasOpen() && !operation.getOpen().getIsReplay()) { stateCopies.addOpen(progress.coverageRequest, findPreparedBrokerIds(previous, progress.interval));
+      if (known == null && operation.hasOpen() && !operation.getOpen().getIsReplay()) {
+        stateCopies.addOpen(
+            progress.coverageRequest, findPreparedBrokerIds(previous, progress.interval));
       }
       if (operation.hasPrepare() || (operation.hasOpen() && !operation.getOpen().hasPendingEnd())) {
         requestCoverage(progress);
@@ -185,7 +190,7 @@ final class LeaderOperations {
       }
     }
     previous.values().forEach(this::cancelIfAbandoned);
-appendMarkers(marked, endSchedule.getClockPosition());
+    appendMarkers(marked, endSchedule.getClockPosition());
     endsByDelayNanos.forEach(this::scheduleEnds);
     listener.onIntervalsChanged(leader);
   }
@@ -254,7 +259,8 @@ appendMarkers(marked, endSchedule.getClockPosition());
     boolean needsMarker = operation.hasOpen() && !operation.getOpen().getIsReplay();
     progress.stage = needsMarker ? Stage.AWAITING_PRODUCER_STATE : Stage.AWAITING_DURABLE_MAJORITY;
     sendCoverageRequest(progress.coverageRequest);
-    if (needsMarker && operation.getOpen().getScopesList().stream().anyMatch(ProducerScope::getRebuilding)) {
+    if (needsMarker
+        && operation.getOpen().getScopesList().stream().anyMatch(ProducerScope::getRebuilding)) {
       startReplay(progress);
     }
     coverageFetcher.fetchLeaderCoverage(
@@ -272,20 +278,23 @@ appendMarkers(marked, endSchedule.getClockPosition());
 
   /** Followers would otherwise keep asking for the rows of keys that have left the stream. */
   private void cancelIfAbandoned(Progress progress) {
-    if (progress.operation.getOpen().getIsReplay() && progress.isAwaitingCoverage() && !isAssigned(progress)) {
+    if (progress.operation.getOpen().getIsReplay()
+        && progress.isAwaitingCoverage()
+        && !isAssigned(progress)) {
       sendCoverageRequest(progress.coverageRequest.toBuilder().clearKind().build());
     }
   }
 
   private void onCoveredInMemory(Progress progress) {
-    if (progress.operation.hasOpen() && !progress.operation.getOpen().getDefersReplay() && isAssigned(progress)) {
+    if (progress.operation.hasOpen()
+        && !progress.operation.getOpen().getDefersReplay()
+        && isAssigned(progress)) {
       replayWaits.finishReplay(progress.interval);
     }
     openInterval(progress);
   }
 
-  /**
-   * Opens an interval before its scope is rebuilt, so that reads and new sequences do not wait. */
+  /** Opens an interval before its scope is rebuilt, so that reads and new sequences do not wait. */
   private void startReplay(Progress progress) {
     replayWaits.startReplay(progress.interval);
     loop.execute(() -> openInterval(progress));
@@ -314,10 +323,11 @@ appendMarkers(marked, endSchedule.getClockPosition());
     if (progress.stage == Stage.AWAITING_DURABLE_MAJORITY
         && progress.coveredBrokerIds.contains(localBrokerId)
         && progress.coveredBrokerIds.size() >= leader.getMajoritySize()) {
-if (progress.operation.getOpen().getIsReplay()) {
-  stateCopies.addOpen(progress.coverageRequest, Set.of());
-  progress.coveredBrokerIds.forEach(brokerId -> stateCopies.onCovered(progress.operation.getOperationId(), brokerId));
-}
+      if (progress.operation.getOpen().getIsReplay()) {
+        stateCopies.addOpen(progress.coverageRequest, Set.of());
+        progress.coveredBrokerIds.forEach(
+            brokerId -> stateCopies.onCovered(progress.operation.getOperationId(), brokerId));
+      }
       complete(progress);
     }
   }

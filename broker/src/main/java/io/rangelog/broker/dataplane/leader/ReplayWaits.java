@@ -1,12 +1,12 @@
 package io.rangelog.broker.dataplane.leader;
 
+import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ProducerScope;
-import java.util.List;
-import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import java.util.List;
 
 /**
  * Selects the records that wait while the rows of their new scope are rebuilt from the keys'
@@ -37,7 +37,9 @@ final class ReplayWaits {
             .filter(scope -> !scope.getRebuilding() || !open.getDefersReplay())
             .map(scope -> scope.toBuilder().clearSources().build())
             .toList();
-    return operation.toBuilder().setOpen(open.toBuilder().clearScopes().addAllScopes(scopes)).build();
+    return operation.toBuilder()
+        .setOpen(open.toBuilder().clearScopes().addAllScopes(scopes))
+        .build();
   }
 
   void startReplay(HashInterval interval) {

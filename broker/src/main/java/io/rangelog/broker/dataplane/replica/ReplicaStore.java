@@ -29,6 +29,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -316,6 +317,13 @@ public final class ReplicaStore {
     return loadedReplicasById.values().stream()
         .filter(replica -> replica.getRole() != null)
         .count();
+  }
+
+  public Set<Integer> listShardsWithOpenCopies() {
+    return loadedReplicasById.values().stream()
+        .filter(replica -> !replica.isClosed())
+        .map(replica -> ShardIds.getShard(replica.getStreamId()))
+        .collect(Collectors.toSet());
   }
 
   public int getReplicaCount() {

@@ -90,7 +90,8 @@ final class StreamFollower implements ReplicaRole {
         .producerStates()
         .openTopic(replica.getTopicId())
         .fetchCoverage(
-            operation, () -> !stopped && fetchingOperationIds.contains(operationId),
+            operation,
+            () -> !stopped && fetchingOperationIds.contains(operationId),
             () -> {
               fetchingOperationIds.remove(operationId);
               sendNotice(StreamNotice.newBuilder().setCoveredOperationId(operationId));

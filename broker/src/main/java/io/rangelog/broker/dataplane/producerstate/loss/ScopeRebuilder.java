@@ -1,7 +1,5 @@
 package io.rangelog.broker.dataplane.producerstate.loss;
 
-import java.util.Comparator;
-import java.util.Optional;
 import io.rangelog.broker.dataplane.common.ArchivedBlockReader;
 import io.rangelog.broker.dataplane.common.TransferClient;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerLookup;
@@ -20,10 +18,12 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -96,10 +96,11 @@ public final class ScopeRebuilder {
       for (ProducerScope scope : operation.getOpen().getScopesList()) {
         state.addIdMask(scope.getIdMask());
         state.coverLostRuns(scope);
-if (needsReplay(scope)) {
-      startSources(scope);
-      findNextSource(scope).ifPresent(source -> state.addReplayProgress(scope, getReadPosition(source)));
-}
+        if (needsReplay(scope)) {
+          startSources(scope);
+          findNextSource(scope)
+              .ifPresent(source -> state.addReplayProgress(scope, getReadPosition(source)));
+        }
       }
     }
     repair.startSearch(operations);
@@ -109,7 +110,8 @@ if (needsReplay(scope)) {
   private void requestBlocks() {
     for (Operation operation : operations) {
       for (ProducerScope scope : operation.getOpen().getScopesList()) {
-        if (!requesting && needsReplay(scope)) { findNextSource(scope)
+        if (!requesting && needsReplay(scope)) {
+          findNextSource(scope)
               .ifPresentOrElse(this::sendRequest, () -> finishScope(scope, operation));
         }
       }
@@ -163,7 +165,8 @@ if (needsReplay(scope)) {
     state.addScope(scope, open.getStartPosition());
   }
 
-  private void sendRequest(Source source) { Progress requested = getProgress(source);
+  private void sendRequest(Source source) {
+    Progress requested = getProgress(source);
     if (source.getArchiveId() != 0) {
       requesting = true;
       archive.readBlocks(
@@ -205,11 +208,11 @@ if (needsReplay(scope)) {
       return;
     }
     if (!getProgress(source).equals(requested)) {
-  // Further keys have arrived meanwhile, and need the earlier blocks too.
-  requestBlocks();
-  return;
-}
-for (Block block : blocks) {
+      // Further keys have arrived meanwhile, and need the earlier blocks too.
+      requestBlocks();
+      return;
+    }
+    for (Block block : blocks) {
       if (operations.isEmpty() || block.getPreviousPosition() >= source.getEndPosition()) {
         break;
       }
@@ -233,8 +236,10 @@ for (Block block : blocks) {
             .flatMap(operation -> operation.getOpen().getScopesList().stream())
             .filter(this::needsReplay)
             .toList();
-    IntervalSet intervals = IntervalSet.fromProto(scopes.stream().map(ProducerScope::getInterval).toList());
-    long replayedPosition = scopes.stream().mapToLong(state::getReplayedPosition).min().orElseThrow();
+    IntervalSet intervals =
+        IntervalSet.fromProto(scopes.stream().map(ProducerScope::getInterval).toList());
+    long replayedPosition =
+        scopes.stream().mapToLong(state::getReplayedPosition).min().orElseThrow();
     for (Source source : scope.getSourcesList()) {
       progressBySource.merge(
           removeReplicas(source),

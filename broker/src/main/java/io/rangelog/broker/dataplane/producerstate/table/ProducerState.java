@@ -281,7 +281,7 @@ public final class ProducerState {
   public void addScope(ProducerScope scope, long position) {
     HashInterval interval = HashInterval.fromProto(scope.getInterval());
     ReplayProgress.fillWindow(coverage, scope);
-coverage.add(interval, 0, position);
+    coverage.add(interval, 0, position);
     coverage.add(interval, getScopePosition(scope) - 1, getScopePosition(scope));
     onCoverageAdded.run();
   }
@@ -309,7 +309,9 @@ coverage.add(interval, 0, position);
     return getCoveredThrough(HashInterval.fromProto(scope.getInterval()), position - 1) >= position;
   }
 
-  /** Declares that the rows of {@code scope} include its surviving records through {@code position}. */
+  /**
+   * Declares that the rows of {@code scope} include its surviving records through {@code position}.
+   */
   public void addReplayProgress(ProducerScope scope, long position) {
     ReplayProgress.addPosition(coverage, scope, position);
   }

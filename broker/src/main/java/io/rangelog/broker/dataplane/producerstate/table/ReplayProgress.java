@@ -3,6 +3,7 @@ package io.rangelog.broker.dataplane.producerstate.table;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.protocol.HashInterval;
+
 /**
  * Keeps the progress of a scope's replay in a table's {@link Coverage}, so that it is stored and
  * copied together with the rows. Each scope has a window of positions above all real ones, in which
@@ -18,7 +19,8 @@ final class ReplayProgress {
 
   static void addPosition(Coverage coverage, ProducerScope scope, long position) {
     long start = computeWindowStart(scope);
-    coverage.add(HashInterval.fromProto(scope.getInterval()), start, start + (position >> UNIT_BITS));
+    coverage.add(
+        HashInterval.fromProto(scope.getInterval()), start, start + (position >> UNIT_BITS));
   }
 
   /** Equal windows let the coverage merge the intervals of a complete scope. */
@@ -28,11 +30,13 @@ final class ReplayProgress {
 
   static long getPosition(Coverage coverage, ProducerScope scope) {
     long start = computeWindowStart(scope);
-    return (coverage.getCoveredThrough(HashInterval.fromProto(scope.getInterval()), start) - start) << UNIT_BITS;
+    return (coverage.getCoveredThrough(HashInterval.fromProto(scope.getInterval()), start) - start)
+        << UNIT_BITS;
   }
 
   private static long computeWindowStart(ProducerScope scope) {
-    long index = Hashing.xxh3_64().hashLongToLong(scope.getIdMask()) >>> (Long.SIZE - WINDOW_INDEX_BITS);
+    long index =
+        Hashing.xxh3_64().hashLongToLong(scope.getIdMask()) >>> (Long.SIZE - WINDOW_INDEX_BITS);
     return FIRST_WINDOW_POSITION + (index << WINDOW_BITS);
   }
 }
