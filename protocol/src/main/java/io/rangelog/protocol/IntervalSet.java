@@ -141,7 +141,7 @@ public final class IntervalSet implements Iterable<HashInterval> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof IntervalSet set && intervals.equals(set.intervals);
+    return this == other || (other instanceof IntervalSet set && intervals.equals(set.intervals));
   }
 
   @Override

@@ -60,10 +60,14 @@ class DeliveryCostTest {
         requireNonNull(run.getBroker(0).getRunningBroker()).broker().getDelivery();
     waitForRecord(run, consumers, producer.sendAndWait(Keys.LOWER));
     DeliveryStatistics before = delivery.getStatistics();
-    run.getNetwork().setIncomingBandwidth(host.getHost(), consumerCount * 2_000_000L);
+    run.getNetwork().setIncomingBandwidth(host.getHost(), consumerCount * 500_000L);
 
     producer.setValueBytes(valueBytes);
-    IntStream.range(0, recordCount).forEach(_ -> producer.sendAndWait(Keys.LOWER));
+    for (int index = 0; index < recordCount; index++) {
+      producer.send(Keys.LOWER);
+      run.runFor(Duration.ofMillis(20));
+    }
+    producer.waitForSends();
     waitForRecord(run, consumers, producer.getRecords().getLast());
 
     assertThat(delivery.getStatistics().cacheHitCount()).isEqualTo(before.cacheHitCount());

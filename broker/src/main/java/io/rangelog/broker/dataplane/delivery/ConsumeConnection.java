@@ -63,6 +63,7 @@ final class ConsumeConnection implements ConnectionHandler {
   private long creditBytes;
   private long quotaPauseNanos;
   private long lastTaskNumber;
+  private boolean skipsHeartbeatTick;
   private HeaderFilter filter = HeaderFilter.MATCH_ALL;
 
   /** Never reset: the token may lack the consume right for any stream that it has subscribed. */
@@ -176,13 +177,21 @@ final class ConsumeConnection implements ConnectionHandler {
     connection.send(FrameType.REDIRECT, redirect.addAllIntervals(intervals.toProto()).build());
   }
 
+  /** A frame that this tick has sent is not a tick old yet. */
+  void skipHeartbeatTick() {
+    skipsHeartbeatTick = nanosSinceReceipt < MAX_RECEIPT_INTERVAL_NANOS;
+  }
+
   void onTick() {
     nanosSinceReceipt += DataPlaneConfig.TICK_NANOS;
     if (quotaPauseNanos > 0) {
       quotaPauseNanos -= DataPlaneConfig.TICK_NANOS;
       resumeSubscriptions();
     }
-    heartbeat.onTick();
+    if (!skipsHeartbeatTick) {
+      heartbeat.onTick();
+    }
+    skipsHeartbeatTick = false;
     subscriptions.removeIf(subscription -> subscription.removed);
     reportStateBytes();
   }

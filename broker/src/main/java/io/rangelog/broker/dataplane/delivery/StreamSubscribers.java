@@ -38,6 +38,7 @@ final class StreamSubscribers {
   private final TaskMeter meter;
   private final Consumer<StreamSubscribers> serviceQueue;
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Map<ConsumeConnection, Integer> subscriptionCountsByConsumer = new HashMap<>();
   private StreamView view = StreamView.UNKNOWN;
   private StreamView latestView = StreamView.UNKNOWN;
   private NewBlocks newBlocks = NewBlocks.NONE;
@@ -81,6 +82,7 @@ final class StreamSubscribers {
 
   void add(Subscription subscription) {
     subscriptions.add(subscription);
+    subscriptionCountsByConsumer.merge(subscription.consumer, 1, Integer::sum);
     subscription.consumer.addSubscription(subscription);
     mergeRequested = true;
     requestService();
@@ -120,6 +122,7 @@ final class StreamSubscribers {
   boolean continueFlush() {
     Chunk chunk = null;
     boolean hasReadTail = false;
+    Map<Selection, Selection> selections = new HashMap<>();
     for (int count = 0; !unflushedSubscriptions.isEmpty(); count++) {
       if (count % CLOCK_READ_INTERVAL == 0
           && meter.estimateDurationNanos() >= MAX_FLUSH_TASK_NANOS) {
@@ -136,6 +139,7 @@ final class StreamSubscribers {
         chunk = reader.createTailChunk(streamId, tailBlocks, tailPosition, view.readablePosition());
       }
       if (isTailing && chunk != null) {
+        subscription.internSelection(selections);
         sendChunk(subscription, chunk, /* isTail= */ true);
       } else {
         subscription.requestTurn();
@@ -193,8 +197,11 @@ final class StreamSubscribers {
       if (subscription.removed) {
         continue;
       }
-      if (subscription.hasUnsentAdvance && subscription.consumer.hasWindow()) {
+      if (subscription.hasFrameSinceTick) {
+        subscription.hasFrameSinceTick = false;
+      } else if (subscription.hasUnsentAdvance && subscription.consumer.hasWindow()) {
         sendAdvance(subscription);
+        subscription.consumer.skipHeartbeatTick();
       }
       if (subscription.reading) {
         continue;
@@ -274,13 +281,15 @@ final class StreamSubscribers {
             chunk, subscription.position, Math.min(readablePosition, chunk.getThroughPosition()));
     subscription.isLagging = part.throughPosition() < readablePosition;
     long throughPosition = subscription.isLagging ? part.throughPosition() : maxPosition;
-    Selection selection = subscription.createSelection();
+    Selection selection = subscription.getSelection();
     DeliveryFrame frame =
         throughPosition == part.throughPosition()
             ? encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ isTail)
             : encoder.encodeFrame(selection, List.of(part), throughPosition);
-    subscription.hasUnsentAdvance = frame.recordCount() == 0;
-    if (frame.recordCount() > 0) {
+    // The end of a backlog may be the end of the consumer's read.
+    subscription.hasUnsentAdvance = frame.recordCount() == 0 && (isTail || subscription.isLagging);
+    if (!subscription.hasUnsentAdvance) {
+      subscription.hasFrameSinceTick = true;
       subscription.consumer.sendDelivery(frame);
     } else {
       frame.release();
@@ -388,16 +397,17 @@ final class StreamSubscribers {
       subscription.hasUnsentAdvance = false;
       subscription.isLagging = true;
       chains
-          .encodeFrames(encoder, subscription.createSelection(), chunks)
+          .encodeFrames(encoder, subscription.getSelection(), chunks)
           .forEach(subscription.consumer::sendDelivery);
     }
     subscription.requestTurn();
   }
 
   private void sendAdvance(Subscription subscription) {
+    subscription.hasFrameSinceTick = true;
     subscription.hasUnsentAdvance = false;
     subscription.consumer.sendDelivery(
-        encoder.encodeFrame(subscription.createSelection(), List.of(), subscription.position));
+        encoder.encodeFrame(subscription.getSelection(), List.of(), subscription.position));
   }
 
   private void redirectUnavailable(Subscription subscription) {
@@ -409,10 +419,14 @@ final class StreamSubscribers {
   /** Joins a consumer's subscriptions that have met, so that it gets one frame per flush. */
   private void mergeSubscriptions() {
     mergeRequested = false;
+    dropRemovedSubscriptions();
+    if (subscriptionCountsByConsumer.size() == subscriptions.size()) {
+      return;
+    }
     Map<MergeKey, Subscription> targets = new HashMap<>();
     Map<Subscription, List<HashInterval>> mergedIntervals = new LinkedHashMap<>();
     for (Subscription subscription : subscriptions) {
-      if (subscription.removed || subscription.reading || !subscription.isOwned()) {
+      if (subscription.reading || !subscription.isOwned()) {
         continue;
       }
       Subscription target =
@@ -431,6 +445,16 @@ final class StreamSubscribers {
     // One union per target: a union per subscription takes quadratic time.
     mergedIntervals.forEach(
         (target, intervals) -> target.intervals = IntervalSet.copyOf(intervals));
+    dropRemovedSubscriptions();
+  }
+
+  private void dropRemovedSubscriptions() {
+    for (Subscription subscription : subscriptions) {
+      if (subscription.removed) {
+        subscriptionCountsByConsumer.computeIfPresent(
+            subscription.consumer, (_, count) -> count == 1 ? null : count - 1);
+      }
+    }
     subscriptions.removeIf(subscription -> subscription.removed);
   }
 }

@@ -1,6 +1,8 @@
 package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.protocol.IntervalSet;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The intervals that one consumer reads from one stream at one position. */
@@ -39,7 +41,13 @@ final class Subscription {
   /** The position after which the latest read for it began. */
   long lastReadPosition = -1;
 
+  /** An advance then waits for the next tick, since further records may make it needless. */
+  boolean hasFrameSinceTick;
+
   boolean removed;
+
+  private @Nullable Selection selection;
+  private @Nullable IntervalSet selectedIntervals;
 
   Subscription(
       StreamSubscribers stream, ConsumeConnection consumer, IntervalSet intervals, long position) {
@@ -49,8 +57,19 @@ final class Subscription {
     this.position = position;
   }
 
-  Selection createSelection() {
-    return consumer.createSelection(intervals);
+  Selection getSelection() {
+    if (selection == null
+        || !intervals.equals(selectedIntervals)
+        || selection.positionsOnly() != consumer.isPositionsOnly()) {
+      selection = consumer.createSelection(intervals);
+    }
+    selectedIntervals = intervals;
+    return selection;
+  }
+
+  /** Adopts an equal selection of {@code selections}, so that they compare by identity. */
+  void internSelection(Map<Selection, Selection> selections) {
+    selection = selections.computeIfAbsent(getSelection(), Function.identity());
   }
 
   ChunkReader.Demand startRead() {
