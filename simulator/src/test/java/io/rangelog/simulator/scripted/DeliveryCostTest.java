@@ -48,8 +48,8 @@ class DeliveryCostTest {
       int consumerCount, int valueBytes, int recordCount) {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(1 << 20).start();
     ClientHost host = run.createClient(config -> config.setRack(run.getScenario().getRack(0)));
-    List<TestConsumer> consumers =
-        Stream.generate(
+    run.getNetwork().setIncomingBandwidth(host.getHost(), consumerCount * 2_000_000L);
+ List<TestConsumer> consumers = Stream.generate(
                 () ->
                     new TestConsumer(
                         run, host, StartPosition.earliest(), ConsumerOptions.createDefault()))
@@ -60,12 +60,12 @@ class DeliveryCostTest {
         requireNonNull(run.getBroker(0).getRunningBroker()).broker().getDelivery();
     waitForRecord(run, consumers, producer.sendAndWait(Keys.LOWER));
     DeliveryStatistics before = delivery.getStatistics();
-    run.getNetwork().setIncomingBandwidth(host.getHost(), consumerCount * 500_000L);
+    
 
     producer.setValueBytes(valueBytes);
     for (int index = 0; index < recordCount; index++) {
       producer.send(Keys.LOWER);
-      run.runFor(Duration.ofMillis(20));
+      run.runFor(Duration.ofMillis(10));
     }
     producer.waitForSends();
     waitForRecord(run, consumers, producer.getRecords().getLast());

@@ -93,11 +93,12 @@ class LaggingConsumersTest {
   @Test
   void backlogsDoNotDelayALiveConsumerOnTheSameSlowSocket() {
     ClientHost host = createClient();
-    TestConsumer liveConsumer = startConsumer(host, StartPosition.earliest());
-    // Unlike the earliest position, a recent cursor gets no socket of its own.
-    Cursor start = resolveCursor(host, StartPosition.latest());
-    sendBacklog();
     run.getNetwork().setIncomingBandwidth(host.getHost(), 12_500_000);
+ TestConsumer liveConsumer = startConsumer(host, StartPosition.earliest());
+    // Unlike the earliest position, a recent cursor gets no socket of its own.
+    Cursor start = resolveCursor(host, StartPosition.latest()); sendBacklog();
+ run.pollUntil("the live consumer", () -> liveConsumer.getRecords().size() == RECORD_COUNT);
+    
 
     List<TestConsumer> consumers =
         startTogether(
