@@ -43,7 +43,7 @@ final class ConsumeSocket {
   void addSubscription(Subscription subscription, boolean isUrgent) {
     subscriptions.addItem(subscription, isUrgent);
     if (!isBusy) {
-      scheduler.addSocket(this, !subscription.isLagging);
+      scheduler.addSocket(this, subscription.isUrgent());
     }
   }
 

@@ -217,8 +217,11 @@ final class DeliveryWorker {
             writeCount * FLUSH_DELAY_NANOS_PER_CONNECTION
                 + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
             config.maxFlushDelayNanos());
-    long extendedDelayNanos =
-        Math.max(minDelayNanos, meter.getSocketCount() * FLUSH_DELAY_NANOS_PER_CONNECTION)
+    long largeFlushDelayNanos =
+        Math.max(
+            meter.getSocketCount() * FLUSH_DELAY_NANOS_PER_CONNECTION,
+            Math.min(writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE, 2 * config.maxFlushDelayNanos()));
+    long extendedDelayNanos = Math.max(minDelayNanos, largeFlushDelayNanos)
             * (catchUpScheduler.hasSustainedBacklog() ? BACKLOG_FLUSH_DELAY_FACTOR : 1);
     int pacedWriteCount = Math.max(0, meter.getSocketCount() - UNPACED_WRITE_COUNT);
     return Math.max(

@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The intervals that one consumer reads from one stream at one position. */
 final class Subscription {
-  final StreamSubscribers stream;
+  /** A busy stream commits more than a chunk during the longest pause between two flushes. */
+private static final int MAX_URGENT_TURN_COUNT = 4;
+
+ final StreamSubscribers stream;
   final ConsumeConnection consumer;
   IntervalSet intervals;
 
@@ -46,7 +49,8 @@ final class Subscription {
 
   boolean removed;
 
-  private @Nullable Selection selection;
+  private int urgentTurnCount;
+ private @Nullable Selection selection;
   private @Nullable IntervalSet selectedIntervals;
 
   Subscription(
@@ -88,10 +92,15 @@ final class Subscription {
     return !removed && !reading && !isQueued;
   }
 
-  /** One turn may be all that a live consumer needs, so it bypasses the lagging subscriptions. */
+  /** A few turns may be all that a live consumer needs, so they bypass the lagging subscriptions. */
   void requestTurn() {
     isQueued = true;
-    consumer.getSocket().addSubscription(this, /* isUrgent= */ !isLagging);
+    urgentTurnCount = isLagging ? Math.max(0, urgentTurnCount - 1) : MAX_URGENT_TURN_COUNT;
+    consumer.getSocket().addSubscription(this, isUrgent());
+  }
+
+  boolean isUrgent() {
+    return urgentTurnCount > 0;
   }
 
   void markRemoved() {
