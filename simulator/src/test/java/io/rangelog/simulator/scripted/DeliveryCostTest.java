@@ -49,7 +49,8 @@ class DeliveryCostTest {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(1 << 20).start();
     ClientHost host = run.createClient(config -> config.setRack(run.getScenario().getRack(0)));
     run.getNetwork().setIncomingBandwidth(host.getHost(), consumerCount * 2_000_000L);
- List<TestConsumer> consumers = Stream.generate(
+    List<TestConsumer> consumers =
+        Stream.generate(
                 () ->
                     new TestConsumer(
                         run, host, StartPosition.earliest(), ConsumerOptions.createDefault()))
@@ -59,8 +60,9 @@ class DeliveryCostTest {
     DeliveryService delivery =
         requireNonNull(run.getBroker(0).getRunningBroker()).broker().getDelivery();
     waitForRecord(run, consumers, producer.sendAndWait(Keys.LOWER));
+    // The consumers subscribe again when they move to the sockets of live sessions.
+    run.runFor(Duration.ofSeconds(1));
     DeliveryStatistics before = delivery.getStatistics();
-    
 
     producer.setValueBytes(valueBytes);
     for (int index = 0; index < recordCount; index++) {

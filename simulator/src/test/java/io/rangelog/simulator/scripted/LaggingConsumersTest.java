@@ -94,11 +94,11 @@ class LaggingConsumersTest {
   void backlogsDoNotDelayALiveConsumerOnTheSameSlowSocket() {
     ClientHost host = createClient();
     run.getNetwork().setIncomingBandwidth(host.getHost(), 12_500_000);
- TestConsumer liveConsumer = startConsumer(host, StartPosition.earliest());
+    TestConsumer liveConsumer = startConsumer(host, StartPosition.earliest());
     // Unlike the earliest position, a recent cursor gets no socket of its own.
-    Cursor start = resolveCursor(host, StartPosition.latest()); sendBacklog();
- run.pollUntil("the live consumer", () -> liveConsumer.getRecords().size() == RECORD_COUNT);
-    
+    Cursor start = resolveCursor(host, StartPosition.latest());
+    sendBacklog();
+    run.pollUntil("the live consumer", () -> liveConsumer.getRecords().size() == RECORD_COUNT);
 
     List<TestConsumer> consumers =
         startTogether(

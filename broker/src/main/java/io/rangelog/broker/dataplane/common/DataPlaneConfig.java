@@ -15,7 +15,8 @@ import java.util.concurrent.TimeUnit;
  * @param maxBufferedBytes uncommitted or unsynced bytes above which connections are not read
  * @param maxReadBytes size of one read for a subscriber, a lagging follower or a repair
  * @param chunkCacheBytes off-heap memory for the records that lagging subscribers share
- * @param maxFlushDelayNanos pause between two flushes of a busy delivery loop, which only a flush of several MB, over a hundred sockets or a backlog extends
+ * @param maxFlushDelayNanos pause between two flushes of a busy delivery loop, which only a flush
+ *     of several MB, over a hundred sockets or a backlog extends
  * @param maxProducerCount producer IDs over all topics, above which new IDs are refused
  * @param producerIdleTimeoutNanos how long an idle named producer is kept, unless its topic's
  *     retention is longer

@@ -221,7 +221,8 @@ final class DeliveryWorker {
         Math.max(
             meter.getSocketCount() * FLUSH_DELAY_NANOS_PER_CONNECTION,
             Math.min(writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE, 2 * config.maxFlushDelayNanos()));
-    long extendedDelayNanos = Math.max(minDelayNanos, largeFlushDelayNanos)
+    long extendedDelayNanos =
+        Math.max(minDelayNanos, largeFlushDelayNanos)
             * (catchUpScheduler.hasSustainedBacklog() ? BACKLOG_FLUSH_DELAY_FACTOR : 1);
     int pacedWriteCount = Math.max(0, meter.getSocketCount() - UNPACED_WRITE_COUNT);
     return Math.max(

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** The intervals that one consumer reads from one stream at one position. */
 final class Subscription {
   /** A busy stream commits more than a chunk during the longest pause between two flushes. */
-private static final int MAX_URGENT_TURN_COUNT = 4;
+  private static final int MAX_URGENT_TURN_COUNT = 4;
 
- final StreamSubscribers stream;
+  final StreamSubscribers stream;
   final ConsumeConnection consumer;
   IntervalSet intervals;
 
@@ -50,7 +50,7 @@ private static final int MAX_URGENT_TURN_COUNT = 4;
   boolean removed;
 
   private int urgentTurnCount;
- private @Nullable Selection selection;
+  private @Nullable Selection selection;
   private @Nullable IntervalSet selectedIntervals;
 
   Subscription(
@@ -92,7 +92,9 @@ private static final int MAX_URGENT_TURN_COUNT = 4;
     return !removed && !reading && !isQueued;
   }
 
-  /** A few turns may be all that a live consumer needs, so they bypass the lagging subscriptions. */
+  /**
+   * A few turns may be all that a live consumer needs, so they bypass the lagging subscriptions.
+   */
   void requestTurn() {
     isQueued = true;
     urgentTurnCount = isLagging ? Math.max(0, urgentTurnCount - 1) : MAX_URGENT_TURN_COUNT;
