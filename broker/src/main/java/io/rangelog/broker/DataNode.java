@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.dataplane.common.CommitCycle;
 import io.rangelog.broker.archive.ArchiveRuntime;
 import io.rangelog.broker.archive.ArchiveService;
 import io.rangelog.broker.cluster.BrokerInfo;
@@ -51,6 +52,7 @@ final class DataNode {
 
   private final DataContext context;
   private final DeliveryService delivery;
+  private final CommitCycle commitCycle;
   private final TransferClient transferClient;
   private final TransferScheduler transferScheduler;
   private final ProducerStates producerStates;
@@ -69,23 +71,24 @@ final class DataNode {
       Function<Hello, Network.Admission> channelAcceptor) {
     this.context = context;
     this.delivery = delivery;
+    this.commitCycle = new CommitCycle(context.loop());
     ReportSender reportSender = new ReportSender(context);
     LeaderTotals totals = new LeaderTotals();
     transferClient = new TransferClient(context);
     transferScheduler = new TransferScheduler(context.loop());
     producerStates = new ProducerStates(context, transferClient);
-    replicas = new ReplicaStore(context, delivery, producerStates, transferClient, reportSender);
+    replicas = new ReplicaStore(context, delivery, producerStates, transferClient, reportSender, commitCycle);
     leaderServices =
         new LeaderServices(
             context,
             clock,
             new FollowerLinks(context, totals),
-            new FlushPacer(context.loop(), flushPolicy, totals),
+            new FlushPacer(context.loop(), flushPolicy, commitCycle, totals),
             producerStates,
             new CommitWatcher(replicas, transferClient),
             reportSender,
             totals);
-    produceService = new ProduceService(context, totals);
+    produceService = new ProduceService(context, totals, commitCycle);
     forwarding =
         new ForwardingService(
             context.loop(),
@@ -296,6 +299,7 @@ final class DataNode {
 
   private void onTick() {
     leaderServices.links().onTick();
+    commitCycle.onTick(delivery.isSaturated());
     replicas.onTick();
     produceService.onTick();
     producerStates.onTick();

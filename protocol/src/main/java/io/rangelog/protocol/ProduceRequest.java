@@ -22,6 +22,9 @@ import java.util.concurrent.TimeUnit;
  * loss epoch. Its lowest sequence is that <i>age</i> in milliseconds. Release 0.2 ignores it as the
  * report of an unknown producer.
  *
+ * <p>A lingering client states its {@link Linger} in nanoseconds as the lowest sequence of an empty
+ * section with producer ID 4, before the first record.
+ *
  * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
  * the connection. Each record has an implicit serial number, the count of records sent before it on
  * the connection, by which acknowledgements name it.
@@ -29,6 +32,7 @@ import java.util.concurrent.TimeUnit;
  * <p>An instance iterates over the records of a received payload.
  */
 public final class ProduceRequest {
+  private static final ProducerId LINGER_ID = new ProducerId(0, 4);
   private static final ProducerId LOSS_EPOCH_ID = new ProducerId(0, 0);
   private static final ProducerId ESTABLISHED_ID = new ProducerId(0, 1);
   private static final ProducerId FIRST_USE_ID = new ProducerId(0, 2);
@@ -44,6 +48,7 @@ public final class ProduceRequest {
   private int remainingInSection;
   private long sequence;
   private long lossEpoch;
+  private long lingerNanos;
   private boolean followsEstablishedMarker;
   private boolean established;
   private long markedFirstUseSeconds;
@@ -120,6 +125,12 @@ public final class ProduceRequest {
     writeSection(writer, new ProducerSummary(ESTABLISHED_ID, 0, new SpanSet()), 0);
   }
 
+  public static void writeLinger(WireWriter writer, long lingerNanos) {
+    if (lingerNanos > 0) {
+      writeSection(writer, new ProducerSummary(LINGER_ID, lingerNanos, new SpanSet()), 0);
+    }
+  }
+
   public static void writeSection(WireWriter writer, ProducerSummary summary, int recordCount) {
     summary.write(writer);
     writer.writeVarint(recordCount);
@@ -144,6 +155,11 @@ public final class ProduceRequest {
     return lossEpoch;
   }
 
+  /** Valid once a section with records has been read. */
+  public long getLingerNanos() {
+    return lingerNanos;
+  }
+
   /** Returns whether the producer of the current section is established. */
   public boolean isEstablished() {
     return established;
@@ -164,6 +180,9 @@ public final class ProduceRequest {
     remainingInSection = reader.readCount();
     if (remainingInSection == 0 && summary.producerId().equals(LOSS_EPOCH_ID)) {
       lossEpoch = summary.lowestUnresolvedSequence();
+    }
+    if (remainingInSection == 0 && summary.producerId().equals(LINGER_ID)) {
+      lingerNanos = Linger.limitNanos(summary.lowestUnresolvedSequence());
     }
     established = followsEstablishedMarker || !summary.sequences().isEmpty();
     followsEstablishedMarker =

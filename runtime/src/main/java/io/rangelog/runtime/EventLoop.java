@@ -46,6 +46,11 @@ public interface EventLoop {
     return getUsage().timeoutExtensionNanos();
   }
 
+  /** Returns the count of cores that all threads of the process share. */
+  default int getCoreCount() {
+    return 1;
+  }
+
   /** Returns a buffer with undefined contents. Any thread may call this. */
   default SharedBuffer allocateBuffer(int sizeBytes) {
     return new SharedBuffer(ByteBuffer.allocate(sizeBytes));

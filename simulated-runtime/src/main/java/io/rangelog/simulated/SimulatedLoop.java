@@ -89,6 +89,11 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public int getCoreCount() {
+    return process.getCpu().getModel().coreCount();
+  }
+
+  @Override
   public SharedBuffer allocateBuffer(int sizeBytes) {
     return process.allocateBuffer(sizeBytes);
   }

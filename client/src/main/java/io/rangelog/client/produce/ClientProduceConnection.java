@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.Linger;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.client.common.Ticker;
@@ -73,6 +74,10 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         ClientProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint);
 
     void onQuotaPause(long pauseNanos);
+    void onLingerRecommended(long lingerNanos, long nowNanos);
+
+    /** Returns the client's current {@link Linger}, or 0. */
+    long getLingerNanos();
 
     void onBarrierResponse(BarrierResponse response);
 
@@ -478,6 +483,12 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     long inFlightBytes = window.getSizeBytes();
     window.removeSerials(SpanSet.read(reader), record -> listener.onOutcome(record, outcome));
     listener.onOutcomesApplied();
+    if (channel == null) {
+      // A channel's link has its own interval.
+      listener.onLingerRecommended(
+          reader.hasRemaining() ? Linger.limitNanos(reader.readVarint()) : 0,
+          context.loop().getMonotonicNanos());
+    }
     if (window.getSizeBytes() < inFlightBytes) {
       congestionWindow.onAcknowledged(
           inFlightBytes - window.getSizeBytes(),
@@ -550,6 +561,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     ProduceRequest.writeHeader(writer, topic.getTopicId(), attempt);
     ProduceRequest.writeLossEpoch(writer, topic.getLossEpoch());
     ProduceRequest.writeAge(writer, nowNanos - queue.getFirst().sendNanos);
+    ProduceRequest.writeLinger(writer, channel == null ? listener.getLingerNanos() : 0);
     long limitBytes = writer.getSize() + Math.min(TARGET_REQUEST_BYTES, getFreeWindowBytes(topic));
     List<PendingRecord> records = new ArrayList<>();
     while (!queue.isEmpty() && writer.getSize() < limitBytes) {

@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.Linger;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Futures;
 import io.rangelog.client.Producer;
@@ -44,6 +45,7 @@ public final class Sender implements Ticker.Listener {
   private final long sendTimeoutNanos;
   private final SendTimeoutClock timeoutClock = new SendTimeoutClock();
   private final SendBuffer buffer;
+  private final LingerPolicy lingerPolicy;
   private final UnresolvedRecords unresolvedRecords;
   private final ConnectionPool connections;
   private final TopicRegistry topics;
@@ -62,6 +64,7 @@ public final class Sender implements Ticker.Listener {
     this.context = context;
     this.loop = context.loop();
     this.calls = calls;
+    this.lingerPolicy = new LingerPolicy(loop.getMonotonicNanos());
     this.sendTimeoutNanos = context.config().sendTimeout().toNanos();
     this.buffer =
         new SendBuffer(
@@ -215,6 +218,10 @@ public final class Sender implements Ticker.Listener {
           Math.max(
               context.config().minFlushInterval().toNanos(),
               connections.getMinFlushIntervalNanos() / POLLS_PER_LINK_FLUSH);
+      long lingerNanos = lingerPolicy.getLingerNanos();
+      if (lingerNanos > intervalNanos) {
+        intervalNanos = Linger.computeDelayNanos(loop.getWallClockNanos(), lingerNanos);
+      }
       loop.schedule(intervalNanos, this::pollBuffer);
     }
   }
@@ -224,6 +231,7 @@ public final class Sender implements Ticker.Listener {
     lastDispatchNanos = nowNanos;
     long timeoutStartNanos = timeoutClock.getNanos(nowNanos);
     List<PendingRecord> records = buffer.swapRecords(spareRecordList);
+    lingerPolicy.onDispatch(records.size(), nowNanos);
     for (PendingRecord record : DispatchOrder.sortRecords(records)) {
       unresolvedRecords.addRecord(record, nowNanos, timeoutStartNanos);
       record.producer.topic.dispatchRecord(record);
@@ -310,6 +318,16 @@ public final class Sender implements Ticker.Listener {
     @Override
     public void onQuotaPause(long pauseNanos) {
       timeoutClock.addQuotaPause(pauseNanos, loop.getMonotonicNanos());
+    }
+
+    @Override
+    public void onLingerRecommended(long lingerNanos, long nowNanos) {
+      lingerPolicy.onRecommendation(lingerNanos, nowNanos);
+    }
+
+    @Override
+    public long getLingerNanos() {
+      return lingerPolicy.getLingerNanos();
     }
 
     @Override

@@ -28,6 +28,8 @@ final class NettyLoop implements EventLoop {
   /** Copying a smaller buffer to each connection costs less than sharing it. */
   private static final int MIN_DIRECT_BUFFER_BYTES = 1 << 10;
 
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
   static final long STOP_TIMEOUT_SECONDS = 10;
 
   private final PassExecutor executor;
@@ -116,6 +118,11 @@ final class NettyLoop implements EventLoop {
         timerCount.get(),
         timerDelayNanos.get(),
         starvation.getExtensionNanos());
+  }
+
+  @Override
+  public int getCoreCount() {
+    return CORE_COUNT;
   }
 
   /** Netty does not say when its wait ends, so the first input or task starts the pass. */

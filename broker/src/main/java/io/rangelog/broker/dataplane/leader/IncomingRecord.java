@@ -16,6 +16,7 @@ public final class IncomingRecord {
   final byte[] array;
   boolean established;
   private boolean lookedUp;
+  long lingerNanos;
   long serial;
   long sequence;
   long keyHash;
@@ -33,6 +34,11 @@ public final class IncomingRecord {
     this.lossEpoch = lossEpoch;
     this.producer = producer;
     this.array = requestPayload;
+  }
+
+  /** Lets the section's records wait for the commit cycle. A copy has waited already. */
+  public void setLingerNanos(long newLingerNanos) {
+    lingerNanos = newLingerNanos;
   }
 
   /** Points this instance at the next record of its section. */

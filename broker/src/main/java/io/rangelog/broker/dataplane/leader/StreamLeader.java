@@ -212,14 +212,14 @@ public final class StreamLeader implements ReplicaRole {
     if (status == SequenceStatus.STORED) {
       // Only a commit proves that the topic has not been deleted, and the record with it.
       nextBlockActions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
-      requestFlush();
+      requestFlush(record.lingerNanos);
     } else if (pendingSequences.add(section, record.sequence)) {
       if (blockBuilder.getRecordCount() == 0) {
         nextBlockStartNanos = context.loop().getMonotonicNanos();
       }
       blockBuilder.addRecord(record.keyHash, record.array, record.offset, record.length);
       nextBlockActions.addAcknowledgement(sender, ProduceOutcome.APPENDED, record.serial);
-      requestFlush();
+      requestFlush(record.lingerNanos);
       if (isNextBlockFull()) {
         flushRecords();
       }
@@ -238,7 +238,7 @@ public final class StreamLeader implements ReplicaRole {
   public void appendBarrier(ObjLongConsumer<IntervalSet> onCommitted) {
     barrierCallbacks.add(onCommitted);
     addUncommittedBytes(HEAP_BYTES_PER_BARRIER_REQUEST);
-    requestFlush();
+    requestFlush(/* lingerNanos= */ 0);
   }
 
   @Override
@@ -467,11 +467,12 @@ public final class StreamLeader implements ReplicaRole {
             >= context.config().maxBlockBytes();
   }
 
-  private void requestFlush() {
+  private void requestFlush(long lingerNanos) {
     if (!flushRequested) {
       flushRequested = true;
-      services.flushPacer().requestFlush(this);
+      services.flushPacer().addLeader(this);
     }
+    services.flushPacer().requestFlush(lingerNanos);
   }
 
   private void sendCommit() {

@@ -99,6 +99,7 @@ final class PendingRequest {
             request.getFirstUseSeconds(),
             request.isEstablished(),
             payload);
+    record.setLingerNanos(request.getLingerNanos());
     long usedBytes = 0;
     while (usedBytes < budgetBytes && request.readRecord()) {
       record.set(nextSerial++, request.getSequence(), request.getRecord());

@@ -342,6 +342,11 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
             outcome.write(payload);
             serials.write(payload);
             serials.clear();
+            long lingerNanos = service.getCommitCycle().getLingerNanos();
+            if (lingerNanos > 0) {
+              // Release 0.2 ignores these bytes.
+              payload.writeVarint(lingerNanos);
+            }
             heartbeat.onFrameSent();
             connection.send(FrameType.PRODUCE_ACKNOWLEDGEMENT, payload);
           }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.produce;
 
+import io.rangelog.broker.dataplane.common.CommitCycle;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.TickSpreader;
 import io.rangelog.broker.dataplane.leader.LeaderListener;
@@ -32,6 +33,7 @@ public final class ProduceService {
   private static final int TOTAL_LIMIT_FACTOR = 3;
 
   private final DataContext context;
+  private final CommitCycle commitCycle;
   private final SharedHeapBudget.Account heapAccount;
   private final AdmissionBudget admissionBudget;
   private final AdmissionQueue admissionQueue;
@@ -45,7 +47,8 @@ public final class ProduceService {
   private final SequencedSet<ProduceConnection> backloggedConnections = new LinkedHashSet<>();
   private long heldBytes;
 
-  public ProduceService(DataContext context, LeaderTotals leaderTotals) {
+  public ProduceService(DataContext context, LeaderTotals leaderTotals, CommitCycle commitCycle) {
+    this.commitCycle = commitCycle;
     this.context = context;
     this.heapAccount = context.sharedHeap().createAccount(1);
     this.leaderTotals = leaderTotals;
@@ -97,6 +100,10 @@ public final class ProduceService {
     if (routers.removeIf(TopicRouter::isUnused)) {
       routersByTopicId.values().removeIf(TopicRouter::isUnused);
     }
+  }
+
+  CommitCycle getCommitCycle() {
+    return commitCycle;
   }
 
   AdmissionQueue getAdmissionQueue() {

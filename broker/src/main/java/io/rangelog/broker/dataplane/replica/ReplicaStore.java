@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.replica;
 
+import io.rangelog.broker.dataplane.common.CommitCycle;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
@@ -76,7 +77,7 @@ public final class ReplicaStore {
       DeliveryService delivery,
       ProducerStates producerStates,
       TransferClient transferClient,
-      ReportSender reportSender) {
+      ReportSender reportSender, CommitCycle commitCycle) {
     this.context = context;
     this.delivery = delivery;
     this.producerStates = producerStates;
@@ -92,7 +93,7 @@ public final class ReplicaStore {
             producerStates,
             transferClient,
             reportSender,
-            new SyncBatch(context),
+            new SyncBatch(context, commitCycle),
             new RepairBudget(context.config().repairBytesPerSecond()),
             new CatchUpMonitor(context));
   }

@@ -1,5 +1,8 @@
 package io.rangelog.broker.dataplane.replica;
 
+import io.rangelog.broker.dataplane.common.CommitCycle;
+import org.jspecify.annotations.Nullable;
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.broker.cluster.MachineWatermarks;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.runtime.CoalescedTask;
@@ -8,19 +11,24 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Makes the writes of all copies in one loop pass durable with one sync, and counts their bytes.
+ * Makes the writes of all copies in one loop pass, or one {@link CommitCycle}, durable with one sync, and counts their bytes.
  */
 final class SyncBatch {
+  private final EventLoop loop;
+  private final CommitCycle cycle;
   private final Storage storage;
   private final MachineWatermarks watermarks;
   private final List<StreamReplica> unsyncedReplicas = new ArrayList<>();
   private final CoalescedTask syncTask;
+  private EventLoop.@Nullable Timer syncTimer;
   private long appendedBytes;
 
-  SyncBatch(DataContext context) {
+  SyncBatch(DataContext context, CommitCycle cycle) {
+    this.loop = context.loop();
+    this.cycle = cycle;
     this.storage = context.storage();
     this.watermarks = new MachineWatermarks(storage);
-    this.syncTask = new CoalescedTask(context.loop(), this::syncReplicas);
+    this.syncTask = new CoalescedTask(context.loop(), this::syncWhenDue);
   }
 
   void requestSync() {
@@ -41,7 +49,20 @@ final class SyncBatch {
     return appendedBytes;
   }
 
+  private void syncWhenDue() {
+    long delayNanos = cycle.getSyncDelayNanos();
+    if (delayNanos == 0) {
+      if (syncTimer != null) {
+        syncTimer.cancel();
+      }
+      syncReplicas();
+    } else if (syncTimer == null) {
+      syncTimer = loop.schedule(delayNanos, this::syncReplicas);
+    }
+  }
+
   private void syncReplicas() {
+    syncTimer = null;
     List<Runnable> completions = new ArrayList<>(unsyncedReplicas.size());
     for (StreamReplica replica : unsyncedReplicas) {
       watermarks.raisePosition(replica.getLastPosition());

@@ -1,0 +1,90 @@
+package io.rangelog.broker.dataplane.common;
+
+import io.rangelog.protocol.Linger;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.LoopUsage;
+
+/**
+ * The schedule of a busy broker. Most of its CPU time is spent per commit and not per record, so it
+ * asks its clients to {@link Linger}. In each interval, the clients then transmit, all leaders cut
+ * their blocks, and each broker syncs its own and its followed blocks together. See
+ * journal/commit-cycle.md.
+ */
+public final class CommitCycle {
+  private static final long SAMPLE_NANOS = 500_000_000;
+
+  /** The data loop's share of the broker's cores, above which the interval doubles. */
+  private static final double MAX_CPU_SHARE = 0.1;
+
+  /** The loop is one thread, so further cores do not relieve it. */
+  private static final double MAX_BUSY_FRACTION = 0.5;
+
+  /** Requests, and then blocks, each get this fraction of the interval to arrive. */
+  private static final int TRANSIT_DIVISOR = 8;
+
+  private final EventLoop loop;
+  private LoopUsage sampledUsage;
+  private long lingerNanos;
+  private boolean deliverySaturated;
+  private long syncDueNanos;
+  private long maxSyncDelayNanos;
+
+  public CommitCycle(EventLoop loop) {
+    this.loop = loop;
+    this.sampledUsage = loop.getUsage();
+  }
+
+  public void onTick(boolean isDeliverySaturated) {
+    deliverySaturated = isDeliverySaturated;
+    LoopUsage usage = loop.getUsage();
+    LoopUsage recentUsage = usage.subtract(sampledUsage);
+    if (recentUsage.elapsedNanos() < SAMPLE_NANOS) {
+      return;
+    }
+    sampledUsage = usage;
+    double maxBusyFraction = Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION);
+    if (recentUsage.getBusyFraction() > maxBusyFraction) {
+      lingerNanos = Math.clamp(2 * lingerNanos, Linger.MIN_NANOS, Linger.MAX_NANOS);
+    } else if (recentUsage.getBusyFraction() < maxBusyFraction / 2) {
+      lingerNanos = Linger.limitNanos(lingerNanos / 2);
+    }
+  }
+
+  /** Returns the interval that this broker recommends to its clients, or 0. */
+  public long getLingerNanos() {
+    return lingerNanos;
+  }
+
+  /**
+   * Returns the interval that applies to all records, or 0. While consumers lack CPU time, blocks
+   * are cut only once per recommended interval.
+   */
+  public long getMinLingerNanos() {
+    return deliverySaturated ? 2 * lingerNanos : 0;
+  }
+
+  /**
+   * Returns the monotonic time of the first cut after {@code earliestNanos}, and schedules its
+   * sync. An interval has a second cut in its middle, which only late requests use.
+   */
+  public long scheduleCut(long intervalNanos, long earliestNanos) {
+    long transitNanos = intervalNanos / TRANSIT_DIVISOR;
+    long wallClockNanos = loop.getWallClockNanos() + earliestNanos - loop.getMonotonicNanos();
+    long cutNanos =
+        earliestNanos + Linger.computeDelayNanos(wallClockNanos - transitNanos, intervalNanos / 2);
+    syncDueNanos = cutNanos + transitNanos;
+    maxSyncDelayNanos = 2 * transitNanos;
+    return cutNanos;
+  }
+
+  /** Lets the next sync start at once, because a producer may be waiting for it. */
+  public void cancelSyncDelay() {
+    maxSyncDelayNanos = 0;
+  }
+
+  /** Returns how long a sync should wait for the other blocks of the current cycle. */
+  public long getSyncDelayNanos() {
+    long delayNanos = syncDueNanos - loop.getMonotonicNanos();
+    return delayNanos > 0 && delayNanos <= maxSyncDelayNanos ? delayNanos : 0;
+  }
+}
