@@ -1,5 +1,6 @@
 package io.rangelog.storage.wal;
 
+import io.rangelog.protocol.Linger;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskQueue;
@@ -40,6 +41,7 @@ public final class WriteAheadLog {
   private final WriteCapacity capacity;
   private boolean writing;
   private long lastGroupNumber;
+  private long lastSyncEndNanos;
   private long averageWriteNanos;
   private long averageCommitNanos;
 
@@ -254,7 +256,8 @@ public final class WriteAheadLog {
 
   private synchronized void finishSync(Committer committer) {
     committer.synced = true;
-    lastCommitNanos = disk.getMonotonicNanos() - committer.startNanos;
+    lastSyncEndNanos = disk.getMonotonicNanos();
+    lastCommitNanos = lastSyncEndNanos - committer.startNanos;
     capacity.addGroup(committer.sizeBytes, committer.writeNanos, lastCommitNanos);
     while (!busyCommitters.isEmpty() && busyCommitters.getFirst().synced) {
       Committer oldest = busyCommitters.remove();
@@ -267,14 +270,14 @@ public final class WriteAheadLog {
       oldest.records = List.of();
       idleCommitters.add(oldest);
     }
-    updateBandwidthEstimate(committer.writeNanos);
+    updateBandwidthEstimate(committer.writeNanos, committer.idleNanos);
     resumeCommits();
   }
 
-  /** Where fsync latency dominates, groups are large although the disk has spare bandwidth. */
-  private void updateBandwidthEstimate(long writeNanos) {
+  /** Fsync latency or a long commit cycle makes groups large although the disk has spare bandwidth. */
+  private void updateBandwidthEstimate(long writeNanos, long idleNanos) {
     averageWriteNanos += (writeNanos - averageWriteNanos) / AVERAGED_COMMIT_COUNT;
-    averageCommitNanos += (lastCommitNanos - averageCommitNanos) / AVERAGED_COMMIT_COUNT;
+    averageCommitNanos += (idleNanos + lastCommitNanos - averageCommitNanos) / AVERAGED_COMMIT_COUNT;
     bandwidthLimited = averageWriteNanos * 100 >= averageCommitNanos * config.writeThroughPercent();
   }
 
@@ -297,6 +300,7 @@ public final class WriteAheadLog {
     private long endOffset;
     private long sizeBytes;
     private long startNanos;
+    private long idleNanos;
     private long writeNanos;
     private boolean synced;
 
@@ -307,6 +311,7 @@ public final class WriteAheadLog {
     void start() {
       synced = false;
       startNanos = disk.getMonotonicNanos();
+      idleNanos = busyCommitters.size() > 1 ? 0 : Math.clamp(startNanos - lastSyncEndNanos, 0, Linger.MAX_NANOS);
       queue.submit(this::writeGroup, this::syncGroup);
     }
 
