@@ -15,6 +15,8 @@ public final class BlockBuilder {
 
   private static final long INDEX_MASK = MAX_RECORD_COUNT - 1;
 
+  private static final int MAX_INSERTION_SORT_COUNT = 16;
+
   private final long streamId;
   private final WireWriter summaryWriter = new WireWriter();
   private long lastPosition;
@@ -127,11 +129,14 @@ public final class BlockBuilder {
 
   /** Sorts stably: a sort key is the top 48 hash bits and the arrival index, in signed order. */
   private void sortByKeyHash() {
-    for (int i = 0; i < recordCount; i++) {
-      sortKeys[i] = ((hashes[i] ^ Long.MIN_VALUE) & ~INDEX_MASK) | i;
+    if (recordCount > MAX_INSERTION_SORT_COUNT) {
+      sortIntoBuckets();
+    } else {
+      for (int i = 0; i < recordCount; i++) {
+        sortKeys[i] = i;
+      }
     }
-    Arrays.sort(sortKeys, 0, recordCount);
-    // Insertion sort orders the rare distinct hashes that share their top 48 bits.
+    // Insertion sort orders the small buckets, and distinct hashes that share their top 48 bits.
     for (int i = 1; i < recordCount; i++) {
       long key = sortKeys[i];
       long hash = hashes[getSortedIndex(i)];
@@ -140,6 +145,36 @@ public final class BlockBuilder {
         sortKeys[j] = sortKeys[j - 1];
       }
       sortKeys[j] = key;
+    }
+  }
+
+  /** Hashes are uniform, so a counting sort by their top bits leaves few records per bucket. */
+  private void sortIntoBuckets() {
+    long differentBits = 1;
+    for (int i = 1; i < recordCount; i++) {
+      differentBits |= hashes[i] ^ hashes[0];
+    }
+    int prefixBits = Long.numberOfLeadingZeros(differentBits);
+    int[] bucketEnds = new int[2 * Integer.highestOneBit(recordCount)];
+    int shift = Long.SIZE - Integer.numberOfTrailingZeros(bucketEnds.length);
+    for (int i = 0; i < recordCount; i++) {
+      bucketEnds[(int) (hashes[i] << prefixBits >>> shift)]++;
+    }
+    for (int bucket = 0, start = 0; bucket < bucketEnds.length; bucket++) {
+      int count = bucketEnds[bucket];
+      bucketEnds[bucket] = start;
+      start += count;
+    }
+    for (int i = 0; i < recordCount; i++) {
+      int rank = bucketEnds[(int) (hashes[i] << prefixBits >>> shift)]++;
+      sortKeys[rank] = ((hashes[i] ^ Long.MIN_VALUE) & ~INDEX_MASK) | i;
+    }
+    int start = 0;
+    for (int end : bucketEnds) {
+      if (end - start > MAX_INSERTION_SORT_COUNT) {
+        Arrays.sort(sortKeys, start, end);
+      }
+      start = end;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.leader;
 
+import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceStatus;
+import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.RecordView;
@@ -10,6 +12,8 @@ import java.util.Arrays;
  * instance serves all records of a request section, so a record that is kept must be copied.
  */
 public final class IncomingRecord {
+  private static final int LOOKUPS_PER_SECTION = 3;
+
   final ProducerSummary producer;
   final long lossEpoch;
   final long firstUseSeconds;
@@ -17,6 +21,13 @@ public final class IncomingRecord {
   boolean established;
   private boolean lookedUp;
   long lingerNanos;
+
+  /** How many records this instance has pointed at; 0 in a copy. */
+  private int recordCount;
+
+  /** The producer table lacks this sequence and all higher ones. */
+  private long firstNewSequence = Long.MAX_VALUE;
+
   long serial;
   long sequence;
   long keyHash;
@@ -43,11 +54,27 @@ public final class IncomingRecord {
 
   /** Points this instance at the next record of its section. */
   public void set(long newSerial, long newSequence, RecordView record) {
+    recordCount++;
     serial = newSerial;
     sequence = newSequence;
     keyHash = record.computeKeyHash();
     offset = record.getOffset();
     length = record.getLength();
+  }
+
+  /**
+   * Looks the record up under its own producer ID. A section of new records needs only its first
+   * lookups, because no block commits while one instance passes over a section.
+   */
+  SequenceStatus getStatus(ProducerTable table) {
+    if (sequence >= firstNewSequence) {
+      return SequenceStatus.NOT_STORED;
+    }
+    SequenceStatus status = table.getStatus(getProducerId(), sequence);
+    if (recordCount == LOOKUPS_PER_SECTION && status == SequenceStatus.NOT_STORED) {
+      firstNewSequence = Math.max(sequence, table.getSequenceEnd(getProducerId(), Long.MAX_VALUE));
+    }
+    return status;
   }
 
   /** Returns a copy that does not keep the rest of the request in memory. */

@@ -20,6 +20,10 @@ final class ScopeMap {
   /** {@link PendingSequences} merges a section's spans once per instance. */
   private @Nullable Translation lastTranslation;
 
+  boolean isEmpty() {
+    return scopes == null;
+  }
+
   void addScopes(List<ProducerScope> addedScopes) {
     for (ProducerScope scope : addedScopes) {
       if (scopes == null) {

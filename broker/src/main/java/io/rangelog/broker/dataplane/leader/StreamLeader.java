@@ -203,7 +203,7 @@ public final class StreamLeader implements ReplicaRole {
    */
   public boolean appendRecord(RecordSender sender, IncomingRecord record) {
     ProducerSummary section = operations.getScopes().getSection(record);
-    SequenceStatus status = producerTable.getStatus(section.producerId(), record.sequence);
+    SequenceStatus status = operations.getScopes().isEmpty() ? record.getStatus(producerTable) : producerTable.getStatus(section.producerId(), record.sequence);
     ProduceOutcome refusal = findRefusal(record, section, status);
     if (refusal != null) {
       sender.acknowledge(refusal, record.serial);
@@ -427,8 +427,8 @@ public final class StreamLeader implements ReplicaRole {
       return ProduceOutcome.DISK_FULL;
     }
     if (record.sequence != section.lowestUnresolvedSequence()
-        && producerTable.extendsLargeSet(section.producerId(), record.sequence)
         && isSpanBudgetExhausted()
+        && producerTable.extendsLargeSet(section.producerId(), record.sequence)
         && !pendingSequences.contains(section.producerId(), record.sequence)) {
       return ProduceOutcome.TOO_MANY_SPANS;
     }
@@ -448,8 +448,13 @@ public final class StreamLeader implements ReplicaRole {
   }
 
   private boolean isSpanBudgetExhausted() {
-    return producerTable.isSpanBudgetExhausted()
-        || followers.stream().anyMatch(follower -> follower.getAdmission().spansExhausted());
+    // This runs for each record, so it allocates no stream or iterator.
+    for (int index = 0; index < followers.size(); index++) {
+      if (followers.get(index).getAdmission().spansExhausted()) {
+        return true;
+      }
+    }
+    return producerTable.isSpanBudgetExhausted();
   }
 
   /** Returns whether all replicas have room for the unknown producer of {@code section}. */
