@@ -1,0 +1,63 @@
+package io.rangelog.client.produce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.Linger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LingerPolicyTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final long FLUSH_NANOS = 500_000;
+
+  private final LingerPolicy policy = new LingerPolicy(0);
+  private long nowNanos;
+  private long recordCount;
+  private long lingeringNanos;
+
+  @Test
+  void openLoopLingersNearlyAlways() {
+    sendRecords(60, 100_000, 100_000);
+
+    assertThat(lingeringNanos).isGreaterThan(59 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 50_000, 80_000})
+  void closedLoopKeepsItsRate(int lingeringRate) {
+    sendRecords(60, 100_000, lingeringRate);
+
+    assertThat(recordCount).isGreaterThan(60L * 98_000);
+  }
+
+  @Test
+  void lowRateNeverLingers() {
+    sendRecords(10, 8_000, 8_000);
+
+    assertThat(lingeringNanos).isZero();
+  }
+
+  @Test
+  void firstRecordAfterPauseDoesNotLinger() {
+    sendRecords(9, 100_000, 100_000);
+    assertThat(policy.getLingerNanos()).isEqualTo(Linger.MAX_NANOS);
+
+    policy.onDispatch(1, nowNanos + SECOND / 5);
+
+    assertThat(policy.getLingerNanos()).isZero();
+  }
+
+  /** The rates are in records per second. */
+  private void sendRecords(int seconds, long rate, long lingeringRate) {
+    while (nowNanos < seconds * SECOND) {
+      long lingerNanos = policy.getLingerNanos();
+      long count = (lingerNanos > 0 ? lingeringRate * lingerNanos : rate * FLUSH_NANOS) / SECOND;
+      nowNanos += Math.max(lingerNanos, FLUSH_NANOS);
+      lingeringNanos += lingerNanos;
+      recordCount += count;
+      policy.onDispatch((int) count, nowNanos);
+      policy.onRecommendation(Linger.MAX_NANOS, nowNanos);
+    }
+  }
+}
