@@ -3,7 +3,7 @@ package io.rangelog.protocol;
 /**
  * The interval at which a client transmits its records to a busy broker. A lingering client
  * transmits at multiples of the interval in Unix time, so that the requests of all clients reach
- * one commit cycle. A difference between two clocks costs at most half an interval.
+ * one commit cycle. A difference between two clocks costs at most one interval.
  */
 public final class Linger {
   /** The latency budget. The shorter intervals divide it, so their multiples coincide. */

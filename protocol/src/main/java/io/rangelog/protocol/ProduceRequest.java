@@ -125,6 +125,11 @@ public final class ProduceRequest {
     writeSection(writer, new ProducerSummary(ESTABLISHED_ID, 0, new SpanSet()), 0);
   }
 
+  /** Returns whether {@code summary} only carries a field of the request. */
+  public static boolean isMarker(ProducerSummary summary) {
+    return summary.producerId().high() == 0 && summary.sequences().isEmpty();
+  }
+
   public static void writeLinger(WireWriter writer, long lingerNanos) {
     if (lingerNanos > 0) {
       writeSection(writer, new ProducerSummary(LINGER_ID, lingerNanos, new SpanSet()), 0);

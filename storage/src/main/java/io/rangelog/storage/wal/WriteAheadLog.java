@@ -170,6 +170,7 @@ public final class WriteAheadLog {
   public synchronized void requestCommit() {
     if (appendedOffset > requestedOffset) {
       addWaiter(null);
+      resumeCommits();
     }
   }
 
@@ -179,12 +180,15 @@ public final class WriteAheadLog {
   }
 
   /** Runs {@code notification} under the log's lock, on any thread, so it must not block. */
-  public synchronized void sync(Runnable notification) {
-    if (appendedOffset == durableOffset) {
-      notification.run();
-    } else {
+  public void sync(Runnable notification) {
+    synchronized (this) {
+      if (appendedOffset == durableOffset) {
+        notification.run();
+        return;
+      }
       addWaiter(notification);
     }
+    resumeCommits();
   }
 
   /** Recycles the segments that a durable checkpoint of {@code groupNumber} has made obsolete. */
@@ -204,7 +208,15 @@ public final class WriteAheadLog {
   }
 
   /** Starts the next group, if one is requested and may start. */
-  public synchronized void resumeCommits() {
+  public void resumeCommits() {
+    Committer committer = claimCommitter();
+    // On a shared core, the woken thread preempts this one, which should not hold the lock then.
+    if (committer != null) {
+      committer.submitWrite();
+    }
+  }
+
+  private synchronized @Nullable Committer claimCommitter() {
     if (requestedOffset > groupedOffset
         && !writing
         && !idleCommitters.isEmpty()
@@ -215,7 +227,9 @@ public final class WriteAheadLog {
       // The most recently used thread has warm caches and an open segment.
       busyCommitters.add(idleCommitters.removeLast());
       busyCommitters.getLast().start();
+      return busyCommitters.getLast();
     }
+    return null;
   }
 
   private boolean isOverlapDue() {
@@ -227,7 +241,6 @@ public final class WriteAheadLog {
     requestedOffset = appendedOffset;
     waiters.add(new Waiter(appendedOffset, disk.getMonotonicNanos(), notification));
     oldestRequestNanos = waiters.getFirst().requestNanos();
-    resumeCommits();
   }
 
   /** Runs on the committer's thread, so the group includes what arrived while that woke up. */
@@ -312,6 +325,9 @@ public final class WriteAheadLog {
       synced = false;
       startNanos = disk.getMonotonicNanos();
       idleNanos = busyCommitters.size() > 1 ? 0 : Math.clamp(startNanos - lastSyncEndNanos, 0, Linger.MAX_NANOS);
+    }
+
+    void submitWrite() {
       queue.submit(this::writeGroup, this::syncGroup);
     }
 

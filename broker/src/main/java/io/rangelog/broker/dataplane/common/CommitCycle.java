@@ -19,8 +19,11 @@ public final class CommitCycle {
   /** The loop is one thread, so further cores do not relieve it. */
   private static final double MAX_BUSY_FRACTION = 0.5;
 
-  /** Requests, and then blocks, each get this fraction of the interval to arrive. */
-  private static final int TRANSIT_DIVISOR = 8;
+  /** The requests get this fraction of the interval to arrive before the cut. */
+  private static final int CUT_DELAY_DIVISOR = 4;
+
+  /** The blocks of other leaders then get this fraction to arrive before the sync. */
+  private static final int SYNC_DELAY_DIVISOR = 5;
 
   private final EventLoop loop;
   private LoopUsage sampledUsage;
@@ -60,20 +63,21 @@ public final class CommitCycle {
    * are cut only once per recommended interval.
    */
   public long getMinLingerNanos() {
-    return deliverySaturated ? 2 * lingerNanos : 0;
+    return deliverySaturated ? lingerNanos : 0;
   }
 
   /**
    * Returns the monotonic time of the first cut after {@code earliestNanos}, and schedules its
-   * sync. An interval has a second cut in its middle, which only late requests use.
+   * sync.
    */
   public long scheduleCut(long intervalNanos, long earliestNanos) {
-    long transitNanos = intervalNanos / TRANSIT_DIVISOR;
+    long cutDelayNanos = intervalNanos / CUT_DELAY_DIVISOR;
+    long syncDelayNanos = intervalNanos / SYNC_DELAY_DIVISOR;
     long wallClockNanos = loop.getWallClockNanos() + earliestNanos - loop.getMonotonicNanos();
     long cutNanos =
-        earliestNanos + Linger.computeDelayNanos(wallClockNanos - transitNanos, intervalNanos / 2);
-    syncDueNanos = cutNanos + transitNanos;
-    maxSyncDelayNanos = 2 * transitNanos;
+        earliestNanos + Linger.computeDelayNanos(wallClockNanos - cutDelayNanos, intervalNanos);
+    syncDueNanos = cutNanos + syncDelayNanos;
+    maxSyncDelayNanos = cutDelayNanos + syncDelayNanos;
     return cutNanos;
   }
 

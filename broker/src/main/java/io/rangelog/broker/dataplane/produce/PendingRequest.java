@@ -71,8 +71,12 @@ final class PendingRequest {
     long usedBytes = 0;
     while (usedBytes < budgetBytes && !isFinished()) {
       if (section == null) {
-        section = connection.applyNamespace(request.readSection());
+        ProducerSummary summary = request.readSection();
         usedBytes += ITEM_OVERHEAD_BYTES;
+        if (!request.hasNextRecord() && ProduceRequest.isMarker(summary)) {
+          continue;
+        }
+        section = connection.applyNamespace(summary);
       }
       usedBytes += routeSection(section, router, Math.max(1, budgetBytes - usedBytes));
       if (!request.hasNextRecord()) {
