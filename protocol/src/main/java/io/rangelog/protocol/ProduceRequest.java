@@ -127,7 +127,8 @@ public final class ProduceRequest {
 
   /** Returns whether {@code summary} only carries a field of the request. */
   public static boolean isMarker(ProducerSummary summary) {
-    return summary.producerId().high() == 0 && summary.sequences().isEmpty();
+    ProducerId id = summary.producerId();
+    return id.high() == 0 && Long.compareUnsigned(id.low(), LINGER_ID.low()) <= 0;
   }
 
   public static void writeLinger(WireWriter writer, long lingerNanos) {

@@ -1,5 +1,10 @@
 package io.rangelog.protocol;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
+import java.util.SplittableRandom;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +29,29 @@ class BlockTest {
     for (int i = 0; i < records.size(); i++) {
       assertThat(deliver(IntervalSet.ALL, records.get(i).position()))
           .isEqualTo(records.subList(i + 1, records.size()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 0, 0xffff, 0x3fffffffffffffffL, 0x80000000ff0000ffL})
+  void sortIsStableForEachSizeAndHashDistribution(long hashMask) {
+    SplittableRandom random = new SplittableRandom(hashMask);
+    BlockBuilder builder = new BlockBuilder(1);
+    for (int recordCount : new int[] {1, 16, 17, 64, 3000}) {
+      long[] hashes = random.longs(recordCount).map(hash -> hash & hashMask).toArray();
+      for (int index = 0; index < recordCount; index++) {
+        builder.addRecord(hashes[index], ByteBuffer.allocate(4).putInt(index).array(), 0, 4);
+      }
+
+      Block sorted = builder.buildRecordBlock(1, List.of());
+
+      ByteBuffer bytes = ByteBuffer.wrap(sorted.getArray());
+      assertThat(IntStream.range(0, recordCount).map(sorted::getRecordOffset).map(bytes::getInt).boxed().toList())
+          .isEqualTo(
+              IntStream.range(0, recordCount)
+                  .boxed()
+                  .sorted((left, right) -> Long.compareUnsigned(hashes[left], hashes[right]))
+                  .toList());
     }
   }
 

@@ -37,7 +37,7 @@ class CommitCycleTest {
     List<SentRecord> records =
         List.copyOf(producer.getRecords().subList(firstIndex, producer.getRecords().size()));
     run.finish();
-    assertThat(records.stream().map(CommitCycleTest::getDelay).max(Duration::compareTo).get())
+    assertThat(records.stream().map(CommitCycleTest::getDelay).max(Duration::compareTo).orElseThrow())
         .isLessThan(Duration.ofMillis(12));
   }
 
@@ -75,6 +75,23 @@ class CommitCycleTest {
     IntStream.range(0, BROKER_COUNT).forEach(id -> run.getBroker(id).start());
 
     assertThat(run.finish()).hasSameSizeAs(producer.getRecords());
+  }
+
+  @Test
+  void duplicateAfterNewRecordsOfOneSectionIsDetected() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(BROKER_COUNT).start();
+    TestProducer producer = run.startProducer("producer");
+    List<SentRecord> records =
+        KEYS.stream()
+            .map(key -> run.getModel().getHistory().createRecord(run.getTopic(), "producer", key, 8))
+            .toList();
+    SentRecord stored = records.get(records.size() / 2);
+    producer.resendAndWait(stored);
+
+    records.forEach(producer::resend);
+
+    assertThat(run.finish()).hasSameSizeAs(records);
+    assertThat(stored.getSends().getLast().outcome()).isEqualTo(SentRecord.Outcome.DUPLICATE);
   }
 
   private static ScriptedRun startRun(long seed, int coreCount) {
