@@ -14,10 +14,13 @@ public final class CommitCycle {
   private static final long SAMPLE_NANOS = 500_000_000;
 
   /** The data loop's share of the broker's cores, above which the interval doubles. */
-  private static final double MAX_CPU_SHARE = 0.1;
+  private static final double MAX_CPU_SHARE = 1.0 / 6;
 
   /** The loop is one thread, so further cores do not relieve it. */
-  private static final double MAX_BUSY_FRACTION = 0.5;
+  private static final double MAX_BUSY_FRACTION = 2.0 / 3;
+
+  /** Divides both limits while the delivery loops are saturated. */
+  private static final int SATURATION_DIVISOR = 4;
 
   /** The requests get this fraction of the interval to arrive before the cut. */
   private static final int CUT_DELAY_DIVISOR = 4;
@@ -45,7 +48,7 @@ public final class CommitCycle {
       return;
     }
     sampledUsage = usage;
-    double maxBusyFraction = Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION);
+    double maxBusyFraction = Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION) / (deliverySaturated ? SATURATION_DIVISOR : 1);
     if (recentUsage.getBusyFraction() > maxBusyFraction) {
       lingerNanos = Math.clamp(2 * lingerNanos, Linger.MIN_NANOS, Linger.MAX_NANOS);
     } else if (recentUsage.getBusyFraction() < maxBusyFraction / 2) {
