@@ -20,6 +20,9 @@ A longer cycle lowers the rate of a producer that waits for its acknowledgements
 | The client looks for pauses between its sends | Threads with random think times show none, and bursts of an open loop show many. |
 | **The client compares its send rate with and without lingering, and marks its requests** | It measures the harm itself. A closed loop loses about 1% in trials, and at most 5% can go unnoticed. |
 
+At first, one successful comparison held for 10 s. On a noisy machine, a window of 1,024 sends then reached 58,000 and 95,000 records/s, against 83,000 and 130,000 with 0.2.0.
+The probable cause was that a reference rate which was too low by chance kept the client lingering. Trials now start at 300 ms, and double with each success.
+
 One unmarked request cuts the blocks of all streams by the [earlier rule](flush-policy.md), so a synchronous producer stays fast beside a heavy load, and cancels the saving meanwhile.
 Clients below 10,000 records/s, released clients and forwarded channels never linger. A fleet of many slow clients therefore gains nothing from this.
 

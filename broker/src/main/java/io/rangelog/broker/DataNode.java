@@ -1,12 +1,12 @@
 package io.rangelog.broker;
 
-import io.rangelog.broker.dataplane.common.CommitCycle;
 import io.rangelog.broker.archive.ArchiveRuntime;
 import io.rangelog.broker.archive.ArchiveService;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.ClusterClock;
 import io.rangelog.broker.cluster.proto.ArchiveCheck;
+import io.rangelog.broker.dataplane.common.CommitCycle;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.common.ReportSender;
@@ -77,7 +77,9 @@ final class DataNode {
     transferClient = new TransferClient(context);
     transferScheduler = new TransferScheduler(context.loop());
     producerStates = new ProducerStates(context, transferClient);
-    replicas = new ReplicaStore(context, delivery, producerStates, transferClient, reportSender, commitCycle);
+    replicas =
+        new ReplicaStore(
+            context, delivery, producerStates, transferClient, reportSender, commitCycle);
     leaderServices =
         new LeaderServices(
             context,

@@ -1,17 +1,17 @@
 package io.rangelog.protocol;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockTest {
   private static final long[] HASHES = {-1, 5, 1L << 62, 4, 5, -1, 0};
@@ -46,7 +46,12 @@ class BlockTest {
       Block sorted = builder.buildRecordBlock(1, List.of());
 
       ByteBuffer bytes = ByteBuffer.wrap(sorted.getArray());
-      assertThat(IntStream.range(0, recordCount).map(sorted::getRecordOffset).map(bytes::getInt).boxed().toList())
+      assertThat(
+              IntStream.range(0, recordCount)
+                  .map(sorted::getRecordOffset)
+                  .map(bytes::getInt)
+                  .boxed()
+                  .toList())
           .isEqualTo(
               IntStream.range(0, recordCount)
                   .boxed()

@@ -1,6 +1,5 @@
 package io.rangelog.client.produce;
 
-import io.rangelog.protocol.Linger;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.client.common.Ticker;
@@ -8,6 +7,7 @@ import io.rangelog.client.forwarding.ClientChannel;
 import io.rangelog.client.forwarding.LeaderPath;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.Linger;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
@@ -74,6 +74,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         ClientProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint);
 
     void onQuotaPause(long pauseNanos);
+
     void onLingerRecommended(long lingerNanos, long nowNanos);
 
     /** Returns the client's current {@link Linger}, or 0. */

@@ -17,7 +17,12 @@ final class LingerPolicy {
   /** How far the application may fall behind that ratio, as in a pause of its threads. */
   private static final long MAX_LAG_NANOS = 10_000_000;
 
-  /** After this, the rate without lingering is measured again. */
+  /**
+   * After a trial, the rate without lingering is measured again. One measurement may be too low, so
+   * only repeated successes lead to long trials.
+   */
+  private static final long MIN_TRIAL_NANOS = 300_000_000;
+
   private static final long MAX_TRIAL_NANOS = 10_000_000_000L;
 
   /** Keeps the time that a closed loop loses in trials near 1%. */
@@ -29,6 +34,7 @@ final class LingerPolicy {
   private long periodStartNanos;
   private long periodRecordCount;
   private long lastDispatchNanos;
+  private long trialNanos = MIN_TRIAL_NANOS;
   private long backoffNanos;
   private long nextTrialNanos;
   private double referenceRecordsPerNano;
@@ -59,12 +65,14 @@ final class LingerPolicy {
     long elapsedNanos = nowNanos - periodStartNanos;
     if (lingering) {
       double minCount = referenceRecordsPerNano * (MIN_RATE_RATIO * elapsedNanos - MAX_LAG_NANOS);
-      if (periodRecordCount < minCount || elapsedNanos > MAX_TRIAL_NANOS || wasIdle) {
-        backoffNanos =
-            elapsedNanos > MAX_BACKOFF_NANOS
-                ? 0
-                : Math.min(2 * backoffNanos + REFERENCE_NANOS, MAX_BACKOFF_NANOS);
+      if (periodRecordCount < minCount || wasIdle) {
+        trialNanos = Math.max(trialNanos / 4, MIN_TRIAL_NANOS);
+        backoffNanos = Math.min(2 * backoffNanos + REFERENCE_NANOS, MAX_BACKOFF_NANOS);
         nextTrialNanos = nowNanos + backoffNanos;
+        startPeriod(/* lingers= */ false, nowNanos);
+      } else if (elapsedNanos > trialNanos) {
+        trialNanos = Math.min(2 * trialNanos, MAX_TRIAL_NANOS);
+        backoffNanos /= 4;
         startPeriod(/* lingers= */ false, nowNanos);
       }
     } else if (elapsedNanos >= REFERENCE_NANOS) {

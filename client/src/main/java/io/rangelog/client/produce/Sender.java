@@ -1,6 +1,5 @@
 package io.rangelog.client.produce;
 
-import io.rangelog.protocol.Linger;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Futures;
 import io.rangelog.client.Producer;
@@ -13,6 +12,7 @@ import io.rangelog.client.common.Ticker;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.Linger;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.proto.BarrierResponse;

@@ -20,7 +20,7 @@ class LingerPolicyTest {
   void openLoopLingersNearlyAlways() {
     sendRecords(60, 100_000, 100_000);
 
-    assertThat(lingeringNanos).isGreaterThan(59 * SECOND);
+    assertThat(lingeringNanos).isGreaterThan(58 * SECOND);
   }
 
   @ParameterizedTest
@@ -29,6 +29,16 @@ class LingerPolicyTest {
     sendRecords(60, 100_000, lingeringRate);
 
     assertThat(recordCount).isGreaterThan(60L * 98_000);
+  }
+
+  @Test
+  void slowStartDoesNotKeepClosedLoopLingering() {
+    sendRecords(1, 20_000, 20_000);
+    lingeringNanos = 0;
+
+    sendRecords(10, 100_000, 20_000);
+
+    assertThat(lingeringNanos).isLessThan(SECOND);
   }
 
   @Test
@@ -48,9 +58,9 @@ class LingerPolicyTest {
     assertThat(policy.getLingerNanos()).isZero();
   }
 
-  /** The rates are in records per second. */
-  private void sendRecords(int seconds, long rate, long lingeringRate) {
-    while (nowNanos < seconds * SECOND) {
+  /** Sends until {@code endSeconds}. The rates are in records per second. */
+  private void sendRecords(int endSeconds, long rate, long lingeringRate) {
+    while (nowNanos < endSeconds * SECOND) {
       long lingerNanos = policy.getLingerNanos();
       long count = (lingerNanos > 0 ? lingeringRate * lingerNanos : rate * FLUSH_NANOS) / SECOND;
       nowNanos += Math.max(lingerNanos, FLUSH_NANOS);

@@ -2,11 +2,11 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerCosts;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.ProtocolStep;
-import io.rangelog.protocol.proto.ForceOperations;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -37,7 +37,8 @@ class CommitCycleTest {
     List<SentRecord> records =
         List.copyOf(producer.getRecords().subList(firstIndex, producer.getRecords().size()));
     run.finish();
-    assertThat(records.stream().map(CommitCycleTest::getDelay).max(Duration::compareTo).orElseThrow())
+    assertThat(
+            records.stream().map(CommitCycleTest::getDelay).max(Duration::compareTo).orElseThrow())
         .isLessThan(Duration.ofMillis(12));
   }
 
@@ -83,7 +84,8 @@ class CommitCycleTest {
     TestProducer producer = run.startProducer("producer");
     List<SentRecord> records =
         KEYS.stream()
-            .map(key -> run.getModel().getHistory().createRecord(run.getTopic(), "producer", key, 8))
+            .map(
+                key -> run.getModel().getHistory().createRecord(run.getTopic(), "producer", key, 8))
             .toList();
     SentRecord stored = records.get(records.size() / 2);
     producer.resendAndWait(stored);
@@ -111,11 +113,11 @@ class CommitCycleTest {
     return IntStream.range(0, BROKER_COUNT).mapToObj(run::getProcess).toList();
   }
 
-  /** Returns once the brokers have adapted to the load. */
+  /** Returns once the brokers have adapted to the load, and the client's trials last seconds. */
   private static TestProducer startLoad(ScriptedRun run) {
     TestProducer producer = run.startProducer("load");
     producer.startTraffic(KEYS, Duration.ofNanos(50_000));
-    run.runFor(Duration.ofMillis(2500));
+    run.runFor(Duration.ofMillis(3500));
     return producer;
   }
 

@@ -287,10 +287,13 @@ public final class WriteAheadLog {
     resumeCommits();
   }
 
-  /** Fsync latency or a long commit cycle makes groups large although the disk has spare bandwidth. */
+  /**
+   * Fsync latency or a long commit cycle makes groups large although the disk has spare bandwidth.
+   */
   private void updateBandwidthEstimate(long writeNanos, long idleNanos) {
     averageWriteNanos += (writeNanos - averageWriteNanos) / AVERAGED_COMMIT_COUNT;
-    averageCommitNanos += (idleNanos + lastCommitNanos - averageCommitNanos) / AVERAGED_COMMIT_COUNT;
+    averageCommitNanos +=
+        (idleNanos + lastCommitNanos - averageCommitNanos) / AVERAGED_COMMIT_COUNT;
     bandwidthLimited = averageWriteNanos * 100 >= averageCommitNanos * config.writeThroughPercent();
   }
 
@@ -324,7 +327,10 @@ public final class WriteAheadLog {
     void start() {
       synced = false;
       startNanos = disk.getMonotonicNanos();
-      idleNanos = busyCommitters.size() > 1 ? 0 : Math.clamp(startNanos - lastSyncEndNanos, 0, Linger.MAX_NANOS);
+      idleNanos =
+          busyCommitters.size() > 1
+              ? 0
+              : Math.clamp(startNanos - lastSyncEndNanos, 0, Linger.MAX_NANOS);
     }
 
     void submitWrite() {

@@ -48,7 +48,9 @@ public final class CommitCycle {
       return;
     }
     sampledUsage = usage;
-    double maxBusyFraction = Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION) / (deliverySaturated ? SATURATION_DIVISOR : 1);
+    double maxBusyFraction =
+        Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION)
+            / (deliverySaturated ? SATURATION_DIVISOR : 1);
     if (recentUsage.getBusyFraction() > maxBusyFraction) {
       lingerNanos = Math.clamp(2 * lingerNanos, Linger.MIN_NANOS, Linger.MAX_NANOS);
     } else if (recentUsage.getBusyFraction() < maxBusyFraction / 2) {

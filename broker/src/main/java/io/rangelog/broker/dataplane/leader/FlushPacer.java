@@ -1,18 +1,19 @@
 package io.rangelog.broker.dataplane.leader;
 
 import io.rangelog.broker.dataplane.common.CommitCycle;
-import org.jspecify.annotations.Nullable;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the leaders of a broker cut their next blocks. An idle broker cuts at once. A busy
  * one cuts once per interval for all streams together, so that the socket writes, wake-ups and
  * fsyncs per second stay bounded however many clients and topics it serves
  * (journal/flush-policy.md). The {@link FlushPolicy} sets the interval, above a minimum that bounds
- * the CPU time per record. The records of lingering clients instead wait for the {@link CommitCycle}.
+ * the CPU time per record. The records of lingering clients instead wait for the {@link
+ * CommitCycle}.
  */
 public final class FlushPacer {
   private static final long MIN_INTERVAL_NANOS = 500_000;

@@ -1,7 +1,7 @@
 package io.rangelog.broker.dataplane.leader;
 
-import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceStatus;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
+import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceStatus;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.RecordView;

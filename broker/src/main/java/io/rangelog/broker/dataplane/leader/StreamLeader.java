@@ -203,7 +203,10 @@ public final class StreamLeader implements ReplicaRole {
    */
   public boolean appendRecord(RecordSender sender, IncomingRecord record) {
     ProducerSummary section = operations.getScopes().getSection(record);
-    SequenceStatus status = operations.getScopes().isEmpty() ? record.getStatus(producerTable) : producerTable.getStatus(section.producerId(), record.sequence);
+    SequenceStatus status =
+        operations.getScopes().isEmpty()
+            ? record.getStatus(producerTable)
+            : producerTable.getStatus(section.producerId(), record.sequence);
     ProduceOutcome refusal = findRefusal(record, section, status);
     if (refusal != null) {
       sender.acknowledge(refusal, record.serial);

@@ -1,7 +1,7 @@
 package io.rangelog.broker.dataplane.replica;
 
-import io.rangelog.broker.dataplane.common.CommitCycle;
 import io.rangelog.broker.cluster.MembershipException;
+import io.rangelog.broker.dataplane.common.CommitCycle;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.common.ReportSender;
@@ -77,7 +77,8 @@ public final class ReplicaStore {
       DeliveryService delivery,
       ProducerStates producerStates,
       TransferClient transferClient,
-      ReportSender reportSender, CommitCycle commitCycle) {
+      ReportSender reportSender,
+      CommitCycle commitCycle) {
     this.context = context;
     this.delivery = delivery;
     this.producerStates = producerStates;

@@ -1,17 +1,18 @@
 package io.rangelog.broker.dataplane.replica;
 
-import io.rangelog.broker.dataplane.common.CommitCycle;
-import org.jspecify.annotations.Nullable;
-import io.rangelog.runtime.EventLoop;
 import io.rangelog.broker.cluster.MachineWatermarks;
+import io.rangelog.broker.dataplane.common.CommitCycle;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.runtime.CoalescedTask;
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the writes of all copies in one loop pass, or one {@link CommitCycle}, durable with one sync, and counts their bytes.
+ * Makes the writes of all copies in one loop pass, or one {@link CommitCycle}, durable with one
+ * sync, and counts their bytes.
  */
 final class SyncBatch {
   private final EventLoop loop;
