@@ -96,7 +96,7 @@ on a correct `DUPLICATE`. The record must still have expired, with no uninformed
 ## Replaced reproduction scripts
 
 Nine scripts of earlier testers restore a cluster and then wait for it to serve. That now needs `cluster restore`, so their set-up times out. Two more wait for
-the health `ok` during a rack outage, which is now `degraded`. A model that wrote none of the product wrote their replacements in `cases/`. They keep the original
+the health `ok` during a rack outage, which is now `degraded`, and two for `/readyz` while a shard is unavailable. A model that wrote none of the product wrote their replacements in `cases/`. They keep the original
 workloads, faults and limits, run on one shared cluster library, and declare each restore. These are the other differences.
 
 | Script | Difference |
@@ -109,6 +109,7 @@ workloads, faults and limits, run on one shared cluster library, and declare eac
 | `restores/resend-beside-idle-producer` | The idle producer is a `produce` command. A refused resend and a duplicate now fail too. |
 | `known/health-ok-with-majority-in-one-rack` | It also fails if the health is `ok` during the outage. |
 | `known/repair-of-small-streams-is-slow` | It expects `degraded` within the same 30 s. Any missing copy gives `under-replicated` instead. |
+| `known/reboot-accepts-metadata-loss`, `two-damaged-logs-drop-topic-silently` | They wait until `/readyz` no longer says `starting`. |
 
 ## Changes after `08c1d7f9`
 

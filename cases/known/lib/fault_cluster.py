@@ -141,6 +141,15 @@ class Broker:
     def is_running(self):
         return self.process is not None and self.process.poll() is None
 
+    def has_started(self):
+        """A broker that has started is not ready while any shard is unavailable."""
+        return self.send_request("GET", "/readyz")[1].get("text", "starting").strip() != "starting"
+
+    def damage_shard_log(self, original_bytes, damaged_bytes):
+        paths = self.data_directory.glob("state-raft-shard-*")
+        (path,) = [path for path in paths if original_bytes in path.read_bytes()]
+        path.write_bytes(path.read_bytes().replace(original_bytes, damaged_bytes, 1))
+
     def reboot_machine(self):
         """Empties /dev/shm of a stopped broker. The state directory persists."""
         run_shell("mount -t tmpfs tmpfs /dev/shm", self.prefix)
@@ -339,11 +348,7 @@ class Cluster:
 
     def is_healthy(self):
         return (
-            all(
-                broker.send_request("GET", "/readyz")[1].get("text", "starting").strip()
-                != "starting"
-                for broker in self.list_running_brokers()
-            )
+            all(broker.has_started() for broker in self.list_running_brokers())
             and self.get_health().get("health") == "ok"
         )
 
