@@ -97,7 +97,9 @@ on a correct `DUPLICATE`. The record must still have expired, with no uninformed
 
 Nine scripts of earlier testers restore a cluster and then wait for it to serve. That now needs `cluster restore`, so their set-up times out. Two more wait for
 the health `ok` during a rack outage, which is now `degraded`, and two for `/readyz` while a shard is unavailable. A model that wrote none of the product wrote their replacements in `cases/`. They keep the original
-workloads, faults and limits, run on one shared cluster library, and declare each restore. These are the other differences.
+workloads, faults and limits, run on one shared cluster library, and declare each restore.
+All thirteen pass, and the nine in `restores/` showed their bugs at `ab1abc30`, with a launcher that ignored `cluster restore`. Nobody else has reviewed them.
+These are the other differences.
 
 | Script | Difference |
 |---|---|
@@ -127,3 +129,7 @@ A second model, which wrote none of the product, read these.
 | 3bd33b51: `GroupRestoreTest#workerOfAnAbandonedHistory...` waits 2 s instead of 5 s. | As strict | The old worker must now end with `CURSOR_DIVERGED`, and the test also runs after the finalization. |
 | 8d672646: thirteen expected failures now assert the limit that they used to expose. | Nothing that passed is weaker. | They fix no bug: each behavior is a limit that the manual states. A regression within a limit now fails. |
 | 842b3600: `ReplicationBacklogTest#burstAbove...` | As strict | It reads the leader's status, instead of inferring a stall from duplicates. |
+| 842b3600: `SaturatedLinkTest#checksThatPassAgain...` | Weaker | It no longer checked that the broker recovers once its link is fast. |
+| `ClusterRestore.wasReadAfterwards`, for the loss of a site | Stricter | A record that was read after a restore can no longer count as dropped by it. Those runs draw no clock steps. |
+| `ArchiveLossTest` waits 50 s instead of 20 s for a deletion. | As strict | Restore points now pin the objects for 30 s in that test. |
+| 12b77224: `GroupChecker` | As strict | It exempts only the records that an operator has skipped. |
