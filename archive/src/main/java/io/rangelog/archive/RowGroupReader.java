@@ -21,6 +21,7 @@ final class RowGroupReader {
   /** Bounds a block that {@link #assembleBlocks} returns, except for its last record. */
   private static final int TARGET_BLOCK_BYTES = 64 << 10;
 
+  private static final int PREFETCHED_ROW_COUNT = 128;
   private static final byte[] EMPTY = {};
 
   private final ObjectReader object;
@@ -163,7 +164,10 @@ final class RowGroupReader {
     long blockStartPosition = entry.getAfterPosition();
     long previousPosition = blockStartPosition;
     for (int rank = 0; rank < order.length; rank++) {
-      long position = rows.getPosition(order[rank]);
+      if (rank % PREFETCHED_ROW_COUNT == 0) {
+ rows.prefetchRecords(order, rank, PREFETCHED_ROW_COUNT);
+}
+long position = rows.getPosition(order[rank]);
       FormatChecks.checkFormat(
           previousPosition < position && position <= entry.getLastPosition(),
           "record position is repeated, or outside of its row group");

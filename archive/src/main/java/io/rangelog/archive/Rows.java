@@ -17,6 +17,9 @@ final class Rows {
   private final int[] lengths;
   private int rowCount;
 
+  @SuppressWarnings("unused") // Keeps the compiler from removing the reads.
+  private int prefetchSum;
+
   Rows(int capacity) {
     hashes = new long[capacity];
     positions = new long[capacity];
@@ -47,6 +50,22 @@ final class Rows {
 
   void addToBlock(int row, BlockBuilder builder) {
     builder.addRecord(hashes[row], arrays[row], offsets[row], lengths[row]);
+  }
+
+  /**
+   * Loads the records of some rows into the processor's cache. These reads overlap their cache misses,
+   * which copying one record after another does not.
+   */
+  void prefetchRecords(int[] rows, int firstIndex, int count) {
+    int sum = 0;
+    for (int index = firstIndex; index < Math.min(rows.length, firstIndex + count); index++) {
+      int row = rows[index];
+      byte[] array = arrays[row];
+      int first = offsets[row];
+      int last = first + lengths[row] - 1;
+      sum += (int) (hashes[row] + positions[row]) + array[first] + array[Math.min(last, first + 64)] + array[Math.min(last, first + 128)] + array[Math.min(last, first + 192)] + array[last];
+    }
+    prefetchSum += sum;
   }
 
   /** Returns the row indexes in hash order. Rows with one hash keep their order. */
