@@ -165,9 +165,9 @@ final class RowGroupReader {
     long previousPosition = blockStartPosition;
     for (int rank = 0; rank < order.length; rank++) {
       if (rank % PREFETCHED_ROW_COUNT == 0) {
- rows.prefetchRecords(order, rank, PREFETCHED_ROW_COUNT);
-}
-long position = rows.getPosition(order[rank]);
+        rows.prefetchRecords(order, rank, PREFETCHED_ROW_COUNT);
+      }
+      long position = rows.getPosition(order[rank]);
       FormatChecks.checkFormat(
           previousPosition < position && position <= entry.getLastPosition(),
           "record position is repeated, or outside of its row group");

@@ -53,8 +53,8 @@ final class Rows {
   }
 
   /**
-   * Loads the records of some rows into the processor's cache. These reads overlap their cache misses,
-   * which copying one record after another does not.
+   * Loads the records of some rows into the processor's cache. These reads overlap their cache
+   * misses, which copying one record after another does not.
    */
   void prefetchRecords(int[] rows, int firstIndex, int count) {
     int sum = 0;
@@ -63,7 +63,13 @@ final class Rows {
       byte[] array = arrays[row];
       int first = offsets[row];
       int last = first + lengths[row] - 1;
-      sum += (int) (hashes[row] + positions[row]) + array[first] + array[Math.min(last, first + 64)] + array[Math.min(last, first + 128)] + array[Math.min(last, first + 192)] + array[last];
+      sum +=
+          (int) (hashes[row] + positions[row])
+              + array[first]
+              + array[Math.min(last, first + 64)]
+              + array[Math.min(last, first + 128)]
+              + array[Math.min(last, first + 192)]
+              + array[last];
     }
     prefetchSum += sum;
   }

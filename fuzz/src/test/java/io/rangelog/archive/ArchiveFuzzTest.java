@@ -88,6 +88,29 @@ class ArchiveFuzzTest {
     }
   }
 
+  /** The bytes are taken both as a stored restore point and as the blocks of a backup. */
+  @MethodSource("createSeeds")
+  @FuzzTest
+  void readBackup(byte[] bytes) {
+    PackedObject object = new PackedObject();
+    RowGroupEntry entry =
+        RowGroupEntry.newBuilder()
+            .setLastPosition(1)
+            .setRawBlocks(object.addExtent(bytes, bytes.length))
+            .build();
+    store.putObject("point", bytes);
+    for (CompletableFuture<?> read :
+        List.of(
+            PackedObject.readSingleFrame(client, "point"),
+            new RawRowGroup(ObjectReader.openInMemory("data", object.toByteArray()), 1, entry)
+                .readRecords())) {
+      if (read.isCompletedExceptionally()
+          && !(read.exceptionNow() instanceof MalformedDataException)) {
+        read.join();
+      }
+    }
+  }
+
   private static void checkBlocks(List<Block> blocks) {
     ParserCheck.checkAccepted(
         () -> blocks.forEach(block -> Block.read(new WireReader(block.getArray()))));

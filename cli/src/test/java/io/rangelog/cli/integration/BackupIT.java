@@ -86,11 +86,45 @@ class BackupIT {
     }
   }
 
-  private void startCluster(String name, int brokerCount, String archiveUri) throws IOException {
+  @Test
+  void restoreWithoutTheProducerNamespacesOfItsSourceIsRefused() throws Exception {
+    String archiveUri = Files.createDirectory(directory.resolve("archive")).toUri().toString();
+    startCluster("source", 1, archiveUri);
+    cluster.runCommand("topic create parcels");
+    waitForRestorePoint();
+    cluster.killBrokers();
+
+    startCluster("target", 1, archiveUri, "--secure");
+    CommandResult.runCommand(
+            "token",
+            "create",
+            "gateway",
+            "--produce=parcels",
+            "--tokens-file=" + directory.resolve("target/security/tokens"))
+        .requireSuccess();
+    // A restart loads the token sooner than the broker's next check of the file.
+    cluster.stopBrokers();
+    cluster.startMissingBrokers(1);
+    List<String> restore =
+        new ArrayList<>(
+            List.of(
+                "cluster",
+                "restore",
+                "--from=" + archiveUri,
+                "--dir=" + directory.resolve("target")));
+
+    assertThat(CommandResult.runCommand("", restore).error()).contains("would be stored twice");
+    restore.add("--ignore-namespaces");
+    assertThat(CommandResult.runCommand("", restore).exitCode()).isZero();
+  }
+
+  private void startCluster(String name, int brokerCount, String archiveUri, String... extraOptions)
+      throws IOException {
     List<String> options =
         new ArrayList<>(
             List.of("--archive=" + archiveUri, "--set=cluster.shardCount=2", "--set=warm-up=0s"));
     SDK_PROPERTIES.forEach((key, value) -> options.add("--jvm-option=-D" + key + "=" + value));
+    options.addAll(List.of(extraOptions));
     cluster.startCluster(directory.resolve(name), brokerCount, options.toArray(String[]::new));
   }
 

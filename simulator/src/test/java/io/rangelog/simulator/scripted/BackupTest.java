@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -16,9 +17,12 @@ import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
+import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Restores from the archive. The random runs from {@code FIRST_SITE_LOSS_SEED} add load and faults.
@@ -42,6 +46,42 @@ class BackupTest {
                 .getSettings()
                 .getRetentionMillis())
         .isEqualTo(4_000);
+  }
+
+  @SeededTest
+  void resendsAreStoredOnceAlthoughALaterCutHasReportsOfThem(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(ArchivePlan.FIRST_SEED + seed, 8);
+    List<Integer> lateIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, lateIds.reversed());
+    cluster.handOff(Keys.UPPER, lateIds);
+    List<BrokerHost> members = cluster.getBrokers(cluster.listShardMemberIds());
+    String lateHost = cluster.getBrokers(lateIds).getFirst().getHost();
+    ClientHost host = cluster.createHost();
+    SequencedProducer producer = cluster.createProducer(host);
+    // One leader gets the backup's commands up to 310 ms after the other.
+    for (int sequence = 0; sequence < 1000; sequence++) {
+      if (sequence % 31 == 0) {
+        cluster.getNetwork().heal();
+      } else if (sequence % 31 == 1) {
+        members.forEach(member -> cluster.getNetwork().blockLink(member.getHost(), lateHost));
+      }
+      var _ = startAlternatingSend(producer, sequence);
+      host.getSession().scheduler().runFor(Duration.ofMillis(10).toNanos());
+    }
+    host.getProcess().crash();
+    cluster.getNetwork().heal();
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+    SequencedProducer restarted = cluster.createProducer(cluster.createHost());
+    IntStream.range(0, 1000)
+        .mapToObj(sequence -> startAlternatingSend(restarted, sequence))
+        .toList()
+        .forEach(cluster::await);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .filteredOn(value -> !value.equals(DATA_LOST))
+        .hasSize(1000)
+        .doesNotHaveDuplicates();
   }
 
   @SeededTest
@@ -228,6 +268,12 @@ class BackupTest {
     cluster.runForSeconds(6);
 
     assertThat(getPointAgeMillis(cluster)).isLessThan(4_000);
+  }
+
+  private static CompletableFuture<SendResult> startAlternatingSend(
+      SequencedProducer producer, int sequence) {
+    return UncheckedCluster.startSend(
+        producer, sequence, sequence % 2 == 0 ? Keys.LOWER : Keys.UPPER);
   }
 
   private static UncheckedCluster startCluster(long seed, TopicSettings.Builder settings) {

@@ -219,7 +219,7 @@ public final class RestoreSteps {
     }
     List<RestorePoint.Namespace> present = backups.listNamespaces();
     return point.getNamespacesList().stream()
-        .filter(expected -> !request.getIgnoreNamespaces() && isMissing(expected, present))
+        .filter(expected -> !request.getIgnoreNamespaces() && isNamespaceMissing(expected, present))
         .findFirst()
         .map(
             expected ->
@@ -233,8 +233,12 @@ public final class RestoreSteps {
                             : "the producer namespace " + expected.getNamespace()));
   }
 
-  private static boolean isMissing(
+  /** A source without tokens has one entry without a name. */
+  static boolean isNamespaceMissing(
       RestorePoint.Namespace expected, List<RestorePoint.Namespace> present) {
+    if (expected.getTokenName().isEmpty()) {
+      return present.stream().anyMatch(each -> !each.getNamespace().isEmpty());
+    }
     List<RestorePoint.Namespace> sameName =
         present.stream()
             .filter(each -> each.getTokenName().equals(expected.getTokenName()))
