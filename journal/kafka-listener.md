@@ -17,6 +17,8 @@ The prototype had one listener, and missed what follows: when the leader changes
 | Ask all leaders for the producer's sequences | It needs a new request, and one unavailable range blocks it. Not built. |
 | Refuse a batch after a gap once | Chosen. A client repeats a batch only when the earlier ones have completed. It costs one retry for each change of connection. |
 
+The first version waited for the repetition of the *first* refused batch. A producer that repeated it elsewhere, and came back later, was then refused until it left again. `KafkaIT` showed that on its second complete run, as a stall of 60 s.
+
 Within a connection, `stopOnFailure` keeps the stored records of each key a prefix. A batch also fails with the error of an earlier one, because a client renumbers the batches behind one that it gives up.
 The same reason makes the refusal at sequence 2^30 wait for the earlier batches. A client that gives a batch up by its own timeout can still renumber a partly stored one. That is from reading librdkafka's design, and was not reproduced. The manual states the limit.
 

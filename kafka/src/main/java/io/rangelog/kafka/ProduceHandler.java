@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,7 +33,8 @@ final class ProduceHandler implements AutoCloseable {
 
   private record CachedProducer(PartitionProducer producer, ProduceBudget.Reservation memory) {}
 
-  private record ReservedBatch(Batch batch, ProduceBudget.Reservation memory) {}
+  private record ReservedBatch(
+      PartitionProducer.Key key, Batch batch, ProduceBudget.Reservation memory) {}
 
   /** {@code decoded} is complete, and has failed if the batch is refused. */
   private record PartitionData(String topic, int index, CompletableFuture<ReservedBatch> decoded) {}
@@ -67,8 +67,10 @@ final class ProduceHandler implements AutoCloseable {
         try {
           Batch batch = BatchDecoder.decodeBatch(partition.records());
           decoded.complete(
-              new ReservedBatch(
-                  batch, budget.reserveBytes(new Owner(client, topic.name()), batch.heapBytes())));
+              reserveBatch(
+                  new PartitionProducer.Key(
+                      topic.name(), partition.index(), batch.producerId(), batch.producerEpoch()),
+                  batch));
         } catch (ApiException | ProduceBudget.ExhaustedException e) {
           decoded.completeExceptionally(e);
         }
@@ -96,7 +98,7 @@ final class ProduceHandler implements AutoCloseable {
       outcomes.add(
           partition
               .decoded()
-              .thenCompose(decoded -> sendBatch(partition, decoded))
+              .thenCompose(this::sendBatch)
               .handle(
                   (_, failure) -> {
                     ApiError error =
@@ -125,14 +127,22 @@ final class ProduceHandler implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<?> sendBatch(PartitionData partition, ReservedBatch decoded) {
-    Batch batch = decoded.batch();
+  private ReservedBatch reserveBatch(PartitionProducer.Key key, Batch batch) {
+    try {
+      return new ReservedBatch(
+          key, batch, budget.reserveBytes(new Owner(client, key.topic()), batch.heapBytes()));
+    } catch (ProduceBudget.ExhaustedException e) {
+      // Its successor refuses the batches that are in flight behind this one.
+      removeProducer(key);
+      throw e;
+    }
+  }
+
+  private CompletableFuture<?> sendBatch(ReservedBatch decoded) {
     ProduceBudget.Reservation memory = decoded.memory();
     try {
-      return getOrCreateProducer(
-              new PartitionProducer.Key(
-                  partition.topic(), partition.index(), batch.producerId(), batch.producerEpoch()))
-          .sendBatch(batch)
+      return getOrCreateProducer(decoded.key())
+          .sendBatch(decoded.batch())
           .whenComplete((_, _) -> memory.close());
     } catch (RuntimeException e) {
       memory.close();
@@ -141,20 +151,24 @@ final class ProduceHandler implements AutoCloseable {
   }
 
   private PartitionProducer getOrCreateProducer(PartitionProducer.Key key) {
-    CachedProducer cached = producers.remove(key);
-    if (cached != null && cached.producer().hasFailed()) {
-      cached.memory().close();
-      cached = null;
-    }
-    if (cached == null) {
+    CachedProducer cached = producers.get(key);
+    if (cached == null || cached.producer().hasFailed()) {
+      removeProducer(key);
       cached =
           new CachedProducer(
               new PartitionProducer(client, key), budget.reserveBytes(client, PRODUCER_HEAP_BYTES));
     }
     producers.putLast(key, cached);
     if (producers.size() > MAX_PRODUCER_COUNT) {
-      Objects.requireNonNull(producers.pollFirstEntry()).getValue().memory().close();
+      removeProducer(producers.sequencedKeySet().getFirst());
     }
     return cached.producer();
+  }
+
+  private void removeProducer(PartitionProducer.Key key) {
+    CachedProducer cached = producers.remove(key);
+    if (cached != null) {
+      cached.memory().close();
+    }
   }
 }

@@ -10,19 +10,14 @@ package io.rangelog.kafka;
  * on this connection is refused once, and its repetition is accepted.
  */
 final class SequenceCheck {
-  private static final long NO_SEQUENCE = -1;
-
   private long nextSequence;
-  private long firstRefusedSequence = NO_SEQUENCE;
+  private long lastRefusedSequence;
 
   boolean acceptBatch(int baseSequence, int recordCount) {
-    if (baseSequence > nextSequence && baseSequence > firstRefusedSequence) {
-      if (firstRefusedSequence == NO_SEQUENCE) {
-        firstRefusedSequence = baseSequence;
-      }
+    if (baseSequence > nextSequence && baseSequence > lastRefusedSequence) {
+      lastRefusedSequence = baseSequence;
       return false;
     }
-    firstRefusedSequence = NO_SEQUENCE;
     nextSequence = (long) baseSequence + recordCount;
     return true;
   }

@@ -19,11 +19,18 @@ class SequenceCheckTest {
   void refusesAllBatchesAfterAGapUntilTheFirstIsRepeated() {
     assertThat(check.acceptBatch(20, 10)).isFalse();
     assertThat(check.acceptBatch(30, 10)).isFalse();
-    assertThat(check.acceptBatch(30, 10)).isFalse();
 
     assertThat(check.acceptBatch(20, 10)).isTrue();
     assertThat(check.acceptBatch(30, 10)).isTrue();
     assertThat(check.acceptBatch(41, 10)).isFalse();
+  }
+
+  @Test
+  void acceptsAProducerThatRepeatedItsRefusedBatchAtAnotherListener() {
+    assertThat(check.acceptBatch(20, 10)).isFalse();
+
+    assertThat(check.acceptBatch(100, 10)).isFalse();
+    assertThat(check.acceptBatch(100, 10)).isTrue();
   }
 
   @Test
