@@ -32,6 +32,10 @@ public final class StreamTable {
 
   // By computeKey of the stream ID.
   private final Map<Long, StoredStream> streams = new ConcurrentHashMap<>();
+
+  /** The same streams without nodes or boxed keys, which cost each append two cache misses. */
+  private final Long2ObjectHashMap<StoredStream> dataLoopStreams = new Long2ObjectHashMap<>();
+
   private final Set<StoredStream> cachedStreams = new LinkedHashSet<>();
   private final Set<StoredStream> releasedStreams = new LinkedHashSet<>();
 
@@ -81,7 +85,7 @@ public final class StreamTable {
 
   /** Returns a stream for writing, after loading it if needed. Called on the data loop. */
   public @Nullable StoredStream getStream(long streamId) {
-    StoredStream stream = streams.get(computeKey(streamId));
+    StoredStream stream = dataLoopStreams.get(streamId);
     return stream != null ? stream : loadStream(streamId);
   }
 
@@ -125,7 +129,7 @@ public final class StreamTable {
   public StoredStream putStream(CatalogEntry entry) {
     removeStream(entry.getStreamId());
     StoredStream stream = new StoredStream(entry);
-    streams.put(computeKey(entry.getStreamId()), stream);
+    addLoadedStream(stream);
     addSizeBytes(stream.appendedBytes);
     return stream;
   }
@@ -133,7 +137,7 @@ public final class StreamTable {
   public @Nullable StoredStream removeStream(long streamId) {
     StoredStream stream = getStream(streamId);
     if (stream != null) {
-      streams.remove(computeKey(streamId));
+      removeLoadedStream(streamId);
       cachedStreams.remove(stream);
       releasedStreams.remove(stream);
       addSizeBytes(-stream.appendedBytes);
@@ -309,7 +313,7 @@ public final class StreamTable {
     StoredStream stream = new StoredStream(unloaded.createCatalogEntry());
     stream.markCheckpointed(unloaded, stream.getDurableMetadataVersion());
     synchronized (unloadedStreams) {
-      streams.put(computeKey(streamId), stream);
+      addLoadedStream(stream);
       unloadedStreams.remove(streamId);
     }
     releasedStreams.add(stream);
@@ -323,10 +327,20 @@ public final class StreamTable {
     }
     synchronized (unloadedStreams) {
       unloadedStreams.put(stream.getStreamId(), checkpointed);
-      streams.remove(computeKey(stream.getStreamId()));
+      removeLoadedStream(stream.getStreamId());
     }
     cachedStreams.remove(stream);
     return true;
+  }
+
+  private void addLoadedStream(StoredStream stream) {
+    streams.put(computeKey(stream.getStreamId()), stream);
+    dataLoopStreams.put(stream.getStreamId(), stream);
+  }
+
+  private void removeLoadedStream(long streamId) {
+    streams.remove(computeKey(streamId));
+    dataLoopStreams.remove(streamId);
   }
 
   private void addSizeBytes(long deltaBytes) {

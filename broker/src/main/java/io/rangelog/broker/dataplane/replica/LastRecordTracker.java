@@ -7,6 +7,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.IntervalPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last record of each interval that a stream has opened. Consumers advance separately in such
@@ -20,8 +21,16 @@ public final class LastRecordTracker {
 
   private final IntervalMap<LastRecord> lastRecords = new IntervalMap<>();
 
+  // The interval of the latest record. Most streams have only one, so a block touches no other
+  // object.
+  private @Nullable LastRecord currentRecord;
+  private long currentFirstHash;
+  private long currentLastHash;
+  private long currentPosition;
+
   /** Keeps the records of any part of {@code interval} that has not ended. */
   public void openInterval(HashInterval interval) {
+    storeCurrentPosition();
     LastRecord opened = new LastRecord();
     for (IntervalMap.Entry<LastRecord> entry : lastRecords.getEntries(interval)) {
       opened.position = Math.max(opened.position, entry.value().position);
@@ -34,12 +43,28 @@ public final class LastRecordTracker {
     int index = 0;
     while (index < block.getRecordCount()) {
       long hash = block.getKeyHash(index);
-      long lastHash = lastRecords.getIntervalAt(hash).last();
+      if (currentRecord == null
+          || Long.compareUnsigned(hash - currentFirstHash, currentLastHash - currentFirstHash)
+              > 0) {
+        storeCurrentPosition();
+        HashInterval interval = lastRecords.getIntervalAt(hash);
+        currentFirstHash = interval.first();
+        currentLastHash = interval.last();
+        currentRecord = requireNonNull(lastRecords.get(hash));
+      }
       index =
-          lastHash == HashInterval.ALL.last()
+          currentLastHash == HashInterval.ALL.last()
               ? block.getRecordCount()
-              : block.countRecordsBelow(lastHash + 1);
-      requireNonNull(lastRecords.get(hash)).position = block.getRecordPosition(index - 1);
+              : block.countRecordsBelow(currentLastHash + 1);
+      currentPosition = block.getRecordPosition(index - 1);
+    }
+  }
+
+  /** Must precede any other use of {@link #lastRecords}. */
+  private void storeCurrentPosition() {
+    if (currentRecord != null) {
+      currentRecord.position = currentPosition;
+      currentRecord = null;
     }
   }
 
@@ -52,6 +77,7 @@ public final class LastRecordTracker {
 
   /** Returns a position at or above each record, or 0, for each part of {@code interval}. */
   List<IntervalPosition> listPositions(HashInterval interval) {
+    storeCurrentPosition();
     return lastRecords.getEntries(interval).stream()
         .map(
             entry ->
