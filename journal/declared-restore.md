@@ -109,6 +109,8 @@ that they lack is new. The leader therefore opens the keys at once, and rejects 
 | Seeds | Cause |
 |---|---|
 | 31000346, 31100110 | The checker. All replicas of a stream were destroyed at 8.8 s, and a later resend of one of its records got `DUPLICATE`. Added logging showed that retention had removed the stream at 24.8 s, before the acceptance was complete at 25.3 s, so the record had simply expired. The checker compared the expiry with the destruction. `ExpiredLossTest` has both orders. |
+| 31300027 | [An accepted loss reused stream IDs.](bugs/accepted-loss-reuses-stream-ids.md) |
+| 31200768, 31300027, 38100035 | The checker, on later commits. It did not wait for a paused reader's `CURSOR_EXPIRED`. It also counted two kinds of surviving blocks as destroyed: those that a partition had delayed, and those that were archived but not released. |
 | 31100712 | [A returned tail that a handoff had sealed](bugs/loss-starts-above-lost-record.md) lay below the reported span. |
 | 31100837, 31101989 | [The reported span started at the consumer's cursor](bugs/loss-starts-above-lost-record.md). I first blamed that seed's wrong clocks, until a run with real processes showed it with right ones. |
 

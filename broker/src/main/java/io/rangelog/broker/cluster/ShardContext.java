@@ -15,6 +15,13 @@ public interface ShardContext<R> {
   EventLoop getLoop();
 
   /**
+   * Returns a number that is higher in each later term of the shard, or 0 if terms are not counted.
+   */
+  default long getElectionCount() {
+    return 0;
+  }
+
+  /**
    * Returns the version whose changes may be proposed. It never falls within a term, and is at
    * least that of the shard's state.
    */

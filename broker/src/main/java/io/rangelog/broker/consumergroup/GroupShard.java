@@ -205,6 +205,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     }
 
     @Override
+    public long getElectionCount() {
+      return shard.getElectionCount();
+    }
+
+    @Override
     public EventLoop getLoop() {
       return shard.getLoop();
     }

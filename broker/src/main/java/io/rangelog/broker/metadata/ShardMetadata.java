@@ -31,6 +31,9 @@ public final class ShardMetadata {
 
   private static final int MAX_SKIPPED_RANGE_COUNT = 1024;
 
+  /** Exceeds the streams that the uncommitted commands of one coordinator create. */
+  private static final long SKIPPED_STREAM_COUNT_PER_ELECTION = 1 << 14;
+
   private final int shard;
 
   final TreeMap<String, Topic> topicsByName = new TreeMap<>();
@@ -49,6 +52,7 @@ public final class ShardMetadata {
   long clockOffsetNanos;
 
   long lastStreamNumber;
+  long electionCount;
   long lastOperationId;
 
   /** The stream number that the latest loss of log entries skipped to, or 0. */
@@ -88,6 +92,7 @@ public final class ShardMetadata {
   public Effects apply(Command command) {
     acceptFormatVersion("command", command.getFormatVersion());
     elapsedNanos = Math.max(elapsedNanos, command.getElapsedNanos());
+    observeElectionCount(command.getElectionCount());
     StreamEditor editor = new StreamEditor(this, command.getWallClockNanos());
     TopicChanges topics = new TopicChanges(this, editor);
     SealChanges seals = new SealChanges(this, editor, command.getFormatVersion());
@@ -339,6 +344,17 @@ public final class ShardMetadata {
       skippedStreamNumbers.pollFirstEntry();
     }
     lastStreamNumber = lastSkippedNumber;
+  }
+
+  /**
+   * Gives each term stream IDs of its own. An accepted loss may commit the last commands of a
+   * deposed coordinator, while disks hold the streams that its successor created instead.
+   */
+  private void observeElectionCount(long count) {
+    if (electionCount != 0 && count > electionCount) {
+      lastStreamNumber += (count - electionCount) * SKIPPED_STREAM_COUNT_PER_ELECTION;
+    }
+    electionCount = count;
   }
 
   void addTopic(Topic topic) {

@@ -54,6 +54,7 @@ public final class SnapshotDecoder {
                     diskGeneration.getDiskId(), diskGeneration));
     metadata.elapsedNanos = snapshot.getElapsedNanos();
     metadata.lastStreamNumber = snapshot.getLastStreamNumber();
+    metadata.electionCount = snapshot.getElectionCount();
     metadata.lastOperationId = snapshot.getLastOperationId();
     metadata.appliedCallKeys.addAll(snapshot.getAppliedCallKeysList());
     metadata.deletedTopics.addAll(snapshot.getDeletedTopicsList());

@@ -52,6 +52,7 @@ public final class SnapshotEncoder {
             .setRestoreStreamNumber(metadata.restoreStreamNumber)
             .setRestorePosition(metadata.restorePosition)
             .setClockOffsetNanos(metadata.clockOffsetNanos)
+            .setElectionCount(metadata.electionCount)
             .setTimeline(metadata.timeline.toBytes())
             .addAllSkippedStreamNumbers(
                 metadata.skippedStreamNumbers.entrySet().stream()

@@ -133,6 +133,16 @@ final class DiskLedger implements StorageObserver {
     return stored.position() <= deletedEndsByStreamId.getOrDefault(stored.streamId(), 0L);
   }
 
+  /** Counts the archived ones of these closed streams as released, since they need no disk. */
+  void recordArchivedStreams(Map<Long, Long> closedEnds) {
+    closedEnds.forEach(
+        (streamId, endPosition) -> {
+          if (isArchived.test(streamId)) {
+            deletedEndsByStreamId.merge(streamId, endPosition, Math::max);
+          }
+        });
+  }
+
   private Map<Long, StoredStream> getMetadata(int brokerId) {
     return metadataByBrokerId.computeIfAbsent(brokerId, _ -> new HashMap<>());
   }

@@ -112,6 +112,7 @@ record IncidentInjector(
     pauseClients();
 
     Incident.DiskLoss loss = new Incident.DiskLoss(scheduler.getNowNanos(), getClosedEnds(brokers));
+    ledger.recordArchivedStreams(getClosedEnds(brokers));
     brokers.stream()
         .filter(broker -> !targets.contains(broker) && broker.getProcess() != null)
         .forEach(broker -> addSurvivingCopies(loss, broker));

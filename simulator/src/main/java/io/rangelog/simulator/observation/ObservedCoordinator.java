@@ -58,6 +58,11 @@ record ObservedCoordinator(ClusterModel model, int brokerId, ShardCoordinator de
     }
 
     @Override
+    public long getElectionCount() {
+      return delegate.getElectionCount();
+    }
+
+    @Override
     public EventLoop getLoop() {
       return delegate.getLoop();
     }

@@ -88,10 +88,17 @@ final class ShardService<R> implements GroupService<R> {
   /** Does nothing once its term has ended, even if the same member leads again. */
   private final class TermContext implements ShardContext<R> {
     private final RaftNode<R> node;
+    private final long electionCount;
     private boolean ended;
 
     TermContext(RaftNode<R> node) {
       this.node = node;
+      this.electionCount = RaftNode.countElections(node.getStatus().term());
+    }
+
+    @Override
+    public long getElectionCount() {
+      return electionCount;
     }
 
     @Override
