@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import static io.rangelog.protocol.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.Change;
@@ -77,6 +78,19 @@ final class HistoryChanges {
     }
     editor.deleteStream(topic, stream.streamId(), stream.replicas());
     topic.removeClosedStream(stream);
+    stream.runs().forEach(run -> checkExpired(topic, run));
+  }
+
+  private static void checkExpired(Topic topic, Run run) {
+    long position = Math.min(run.endPosition(), run.lastRecordPosition()) - 1;
+    checkInvariant(
+        position < run.startPosition()
+            || topic.locate(run.interval(), position).stream()
+                .allMatch(entry -> entry.value().expired()),
+        "I2",
+        () ->
+            "position %d is served, although the last record of %s is deleted"
+                .formatted(position, run));
   }
 
   void setStreamSize(Change.SetStreamSize change) {

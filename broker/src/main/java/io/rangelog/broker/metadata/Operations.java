@@ -8,14 +8,15 @@ public final class Operations {
 
   /** Returns whether this is an End whose segments are sealed, while its marker is unconfirmed. */
   public static boolean isSealedEnd(PendingOperation operation) {
-    return operation.getEnd().getSealedPosition() != 0;
+    return HandoffStep.findStep(operation) instanceof HandoffStep.End;
   }
 
   /**
-   * Returns whether the operation keeps other plans off its interval. An ending Prepare has passed
-   * that role to its End, and a sealed End to its Open.
+   * Returns whether the operation keeps other plans off its interval. The step Seal has passed that
+   * role to Promise, and End to Open.
    */
   static boolean blocksPlans(PendingOperation operation) {
-    return !operation.getPrepare().getEnding() && !isSealedEnd(operation);
+    return !(HandoffStep.findStep(operation) instanceof HandoffStep.Seal)
+        && !isSealedEnd(operation);
   }
 }

@@ -90,8 +90,7 @@ final class SealChanges {
         target == null ? null : target.findOperation(change.getOperationId());
     if (target != null
         && prepare != null
-        && prepare.hasPrepare()
-        && !prepare.getPrepare().getEnding()) {
+        && HandoffStep.findStep(prepare) instanceof HandoffStep.Prepare) {
       editor.removeOperation(target, prepare);
       editor.closeIfUnused(target);
     }
@@ -116,12 +115,19 @@ final class SealChanges {
     if (!operation.hasPrepare() && !change.getMarkerPending()) {
       stream.clockLeadNanos = Math.max(0, change.getPosition() - editor.getWallClockNanos());
     }
-    switch (operation.getKindCase()) {
-      case PREPARE -> assignEnd(stream, operation);
-      case END -> completeEnd(stream, operation, change);
-      case OPEN -> completeOpen(stream, operation);
-      case SPLIT_OR_MERGE -> sealSplitOrMerge(stream, operation, change.getPosition());
-      case KIND_NOT_SET -> throw new IllegalStateException("operation without kind: " + operation);
+    switch (HandoffStep.findStep(operation)) {
+      case HandoffStep.Prepare _ -> assignEnd(stream, operation);
+      case HandoffStep.Promise _ -> sealHandoff(stream, operation, change);
+      // The target has repeated its report.
+      case HandoffStep.Seal _ -> {}
+      case HandoffStep.End(long sealedPosition) -> {
+        if (!change.getMarkerPending() && change.getPosition() == sealedPosition) {
+          editor.finishEnd(stream, operation, readLastRecords(change));
+          editor.closeIfUnused(stream);
+        }
+      }
+      case HandoffStep.Open _ -> completeOpen(stream, operation);
+      case null -> sealSplitOrMerge(stream, operation, change.getPosition());
     }
   }
 
@@ -201,9 +207,6 @@ final class SealChanges {
   }
 
   private void assignEnd(OpenStream target, PendingOperation prepare) {
-    if (prepare.getPrepare().getEnding()) {
-      return;
-    }
     target.operations.put(
         prepare.getOperationId(),
         prepare.toBuilder().setPrepare(prepare.getPrepare().toBuilder().setEnding(true)).build());
@@ -225,17 +228,6 @@ final class SealChanges {
       scopes.finishRebuilds(interval);
     } else if (scopes.isRebuilding(interval)) {
       editor.addReplay(stream, interval, open.getOpen().getStartPosition());
-    }
-  }
-
-  private void completeEnd(
-      OpenStream source, PendingOperation end, Change.CompleteOperation change) {
-    if (!Operations.isSealedEnd(end)) {
-      sealHandoff(source, end, change);
-    } else if (!change.getMarkerPending()
-        && change.getPosition() == end.getEnd().getSealedPosition()) {
-      editor.finishEnd(source, end, readLastRecords(change));
-      editor.closeIfUnused(source);
     }
   }
 

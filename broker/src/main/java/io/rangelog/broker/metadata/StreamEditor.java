@@ -190,6 +190,12 @@ final class StreamEditor {
   }
 
   void closeStream(OpenStream stream, long endPosition) {
+    checkInvariant(
+        stream.ownershipStarts.isEmpty(),
+        "I1",
+        () ->
+            "stream %x closes while it owns %s"
+                .formatted(stream.getStreamId(), stream.getOwnedIntervals()));
     Topic topic = stream.getTopic();
     topic.openStreams.remove(stream.getStreamId());
     topic.putClosedStream(

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.protocol.proto.Health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.proto.Health.Finding;
@@ -99,6 +100,19 @@ class SaturatedLinkTest {
     run.runFor(Duration.ofSeconds(15));
 
     assertThat(getLeaderWeightPercent(run, followerId)).isZero();
+
+run.getNetwork().setIncomingBandwidth(host, 50 * LINK_BYTES_PER_SECOND);
+run.getNetwork().applyBandwidthsToOpenConnections();
+run.runFor(Duration.ofSeconds(10));
+
+Health health = run.await(run.getAdmin().getHealthWithoutAsync(List.of()));
+assertThat(health.getFindingsList()).isEmpty();
+assertThat(health.getAdvisoriesList()).isEmpty();
+
+producer.stopTraffic();
+run.runFor(Duration.ofSeconds(140));
+
+assertThat(getLeaderWeightPercent(run, followerId)).isEqualTo(100);
   }
 
   @Test

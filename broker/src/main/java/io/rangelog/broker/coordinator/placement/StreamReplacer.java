@@ -7,6 +7,7 @@ import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.ChangeFactory;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
+import io.rangelog.broker.metadata.HandoffStep;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
@@ -112,9 +113,8 @@ public final class StreamReplacer {
   private void dropPreparingHandoffs(OpenStream stream) {
     for (OpenStream target : stream.getTopic().getOpenStreams()) {
       for (PendingOperation operation : target.getOperations()) {
-        if (operation.hasPrepare()
-            && (target.equals(stream)
-                || operation.getPrepare().getSourceStreamId() == stream.getStreamId())) {
+        if (HandoffStep.findStep(operation) instanceof HandoffStep.Prepare(long sourceStreamId)
+            && (target.equals(stream) || sourceStreamId == stream.getStreamId())) {
           services.proposer().propose(ChangeFactory.createDropHandoff(target, operation));
         }
       }

@@ -4,6 +4,7 @@ import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.SealConfig;
+import io.rangelog.broker.metadata.HandoffStep;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Operations;
 import io.rangelog.broker.metadata.proto.Change;
@@ -155,7 +156,7 @@ public final class AssignmentDriver {
   }
 
   private static boolean isIncomplete(PendingOperation operation) {
-    return !operation.getPrepare().getEnding();
+    return !(HandoffStep.findStep(operation) instanceof HandoffStep.Seal);
   }
 
   private void proposeCompletion(
@@ -222,8 +223,7 @@ public final class AssignmentDriver {
   private void dropStalledHandoffs(OpenStream stream) {
     long minStartNanos = services.getElapsedNanos() - config.prepareTimeoutNanos();
     for (PendingOperation operation : stream.getOperations()) {
-      if (operation.hasPrepare()
-          && isIncomplete(operation)
+      if (HandoffStep.findStep(operation) instanceof HandoffStep.Prepare
           && operation.getStartElapsedNanos() < minStartNanos) {
         proposeOnce(ChangeFactory.createDropHandoff(stream, operation));
       }

@@ -1,5 +1,7 @@
 package io.rangelog.broker.coordinator.sealing;
 
+import static io.rangelog.protocol.Invariants.checkInvariant;
+
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.PollTimer;
@@ -7,6 +9,7 @@ import io.rangelog.broker.coordinator.SealConfig;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.End;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Undecided;
+import io.rangelog.broker.metadata.HandoffStep;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
@@ -118,7 +121,7 @@ public final class RecoveryDriver {
     pollTimer.ensureScheduled();
     // Their ranges are healthy, and must not wait for a recovery that may lack a majority.
     for (PendingOperation operation : stream.getOperations()) {
-      if (operation.hasPrepare()) {
+      if (HandoffStep.findStep(operation) instanceof HandoffStep.Prepare) {
         services.proposer().propose(ChangeFactory.createDropHandoff(stream, operation));
       }
     }
@@ -236,6 +239,14 @@ public final class RecoveryDriver {
       if (change.isEmpty()) {
         return;
       }
+      long commitPosition =
+          commitPositionsByStreamId.getOrDefault(recovery.stream.getStreamId(), 0L);
+      checkInvariant(
+          possibleLoss || endPosition >= commitPosition,
+          "I4",
+          () ->
+              "stream %x is recovered at %d, below its committed record at %d"
+                  .formatted(recovery.stream.getStreamId(), endPosition, commitPosition));
       recovery.proposed = true;
       long suffixEnd =
           possibleLoss && mayLackAcknowledgedBlocks(recovery)

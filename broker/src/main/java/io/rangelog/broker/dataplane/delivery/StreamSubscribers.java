@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.delivery;
 
+import static io.rangelog.protocol.Invariants.checkInvariant;
+
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
@@ -303,6 +305,12 @@ final class StreamSubscribers {
   }
 
   private void advanceSubscription(Subscription subscription, long position) {
+    checkInvariant(
+        position <= Math.min(view.readablePosition(), subscription.ownedThroughPosition),
+        "I7",
+        () ->
+            "a subscriber advances to %d, but readablePosition is %d and ownedThroughPosition %d"
+                .formatted(position, view.readablePosition(), subscription.ownedThroughPosition));
     subscription.position = position;
     if (!subscription.isOwned()) {
       checkOwnership(subscription, /* hasTurn= */ false);

@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.produce;
 
+import static io.rangelog.protocol.Invariants.checkInvariant;
+
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.leader.IncomingRecord;
 import io.rangelog.broker.dataplane.leader.LeaderListener;
@@ -214,6 +216,10 @@ final class TopicRouter implements LeaderListener {
       rejectRoute(connection, keyHash, "");
       return;
     }
+    checkInvariant(
+        !connection.isRejected(topicId, keyHash),
+        "I6",
+        () -> "a record is appended after the rejection that ended its attempt");
     connection.markAppended(record);
     if (!leader.appendRecord(connection, record)
         && !connection.addRefusal(topicId, record, routes.getIntervalAt(keyHash))) {

@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.replica;
 
+import static io.rangelog.protocol.Invariants.checkInvariant;
+
 import io.rangelog.broker.dataplane.delivery.Ownership;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
 import io.rangelog.protocol.Block;
@@ -64,6 +66,12 @@ final class CommittedPrefix {
     while (!uncommittedBlocks.isEmpty()
         && uncommittedBlocks.element().getLastPosition() <= committedPosition) {
       Block block = uncommittedBlocks.remove();
+      checkInvariant(
+          block.getPreviousPosition() == position,
+          "I3",
+          () ->
+              "a block after %d is committed, but the committed prefix ends at %d"
+                  .formatted(block.getPreviousPosition(), position));
       blocks.add(block);
       position = block.getLastPosition();
       if (block.getRecordCount() > 0) {
