@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
@@ -70,7 +71,7 @@ final class LoadSampler {
 
   /** {@code hasQueuedRecords} is whether records wait for their admission. */
   void onTick(boolean hasQueuedRecords) {
-    Sample current = takeSample(samples.getLast(), hasQueuedRecords);
+    Sample last = samples.getLast(); Sample current = takeSample(last, hasQueuedRecords);
     totals.getCommitDelays().onTick();
     Sample previous = samples.size() < WINDOW_TICKS ? samples.getFirst() : samples.removeFirst();
     Sample recent = samples.get(Math.max(0, samples.size() - RECENT_TICKS));
@@ -91,8 +92,15 @@ final class LoadSampler {
             BrokerDelays.getDefaultInstance(),
             BrokerUtilization.fromUsage(current.usage().subtract(recent.usage())),
             BrokerChecks.getDefaultInstance());
-    replicas.setHeadroom(load.utilization().getHeadroom());
-  }
+    updateRepairBudget(last, current);
+}
+
+private void updateRepairBudget(Sample last, Sample current) {
+RepairBudget budget = replicas.getRepairBudget();
+budget.setHeadroom(load.utilization().getHeadroom());
+if (current.appendedBytes() == last.appendedBytes()) { budget.recordIdleTick(); } else {
+budget.recordDelay(current.usage().subtract(last.usage()).getQueueingDelayNanos() + current.writeDelayNanos() - last.writeDelayNanos());
+}}
 
   private Sample takeSample(Sample last, boolean hasQueuedRecords) {
     LoopUsage usage = context.loop().getUsage();

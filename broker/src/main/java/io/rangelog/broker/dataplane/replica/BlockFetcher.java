@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.replica;
 
+import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.common.TransferWindow;
 import io.rangelog.broker.dataplane.replica.repair.ReplicaSources;
@@ -32,22 +34,27 @@ final class BlockFetcher {
   private boolean awaitingProgress;
   private final TickDeadline progressDeadline =
       new TickDeadline(DataPlaneConfig.TICK_NANOS, MIN_RETRY_DELAY_NANOS);
-  private int emptyResponseCount;
+  private int emptyResponseCount; private long sourceDueNanos; private EventLoop.Timer pauseTimer = () -> {};
+
+private boolean isRepair;
 
   BlockFetcher(StreamReplica replica, ReplicaServices services) {
     this.replica = replica;
-    this.services = services;
+    this.services = services; this.sourceDueNanos = services.context().loop().getMonotonicNanos();
     this.backoff =
         new Backoff(services.context().loop(), 2 * MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
   }
 
   /** Sets the target. A closed end replaces the target of a recovery that lost. */
-  void fetchThrough(long position) {
+  void fetchThrough(long position) { isRepair |= replica.isClosed() && replica.getLastPosition() == 0;
     targetPosition = replica.isClosed() ? position : Math.max(targetPosition, position);
     sendRequest();
   }
 
-  void onDurable() {
+  /** Returns whether the copy was empty at its closure, so that no leader relies on it. */
+boolean isRepair() { return isRepair; }
+
+void onDurable() {
     sendRequest();
   }
 
@@ -84,14 +91,22 @@ final class BlockFetcher {
         : storage.hasRecoverySpace();
   }
 
-  private void sendRequest() {
+  /** Returns whether a repair must wait for this broker or its source, and schedules its end. */
+private boolean startPause() {
+EventLoop loop = services.context().loop();
+long pauseNanos = Math.max(services.repairBudget().getPauseNanos(RepairBudget.Work.COPY), sourceDueNanos - loop.getMonotonicNanos());
+pauseTimer.cancel();
+if (pauseNanos > 0) { pauseTimer = loop.schedule(pauseNanos, sendTask); }
+return pauseNanos > 0;
+}
+
+private void sendRequest() {
     long afterPosition = replica.getLastPosition();
     if (awaitingProgress
         || replica.isDeleted()
         || afterPosition >= targetPosition
         || (replica.isClosed() && replica.getDurablePosition() < afterPosition)
-        || (replica.isClosed() && !services.repairBudget().hasBytes())
-        || !hasDiskSpace()) {
+        || !hasDiskSpace() || (replica.isClosed() && startPause())) {
       return;
     }
     List<BrokerEndpoint> sources =
@@ -135,7 +150,8 @@ final class BlockFetcher {
       sendRequest();
     }
     long previousPosition = replica.getLastPosition();
-    services.repairBudget().spendBytes(response.getBlocks().size());
+    services.repairBudget().spendBytes(RepairBudget.Work.COPY, response.getBlocks().size());
+sourceDueNanos = services.context().loop().getMonotonicNanos() + Math.clamp(response.getRepairPauseNanos(), 0, MAX_RETRY_DELAY_NANOS);
     WireReader reader = new WireReader(response.getBlocks().toByteArray());
     while (reader.hasRemaining() && hasDiskSpace()) {
       Block block = Block.read(reader);

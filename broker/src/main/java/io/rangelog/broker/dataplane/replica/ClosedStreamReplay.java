@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.replica;
 
+import org.jspecify.annotations.Nullable;
+import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
 import io.rangelog.broker.proto.SealedRun;
@@ -28,24 +30,10 @@ public final class ClosedStreamReplay {
   private final Runnable onFinished;
   private long startPosition = Long.MAX_VALUE;
 
-  ClosedStreamReplay(
-      StreamReplica replica, StreamClosure closure, DataContext context, Runnable onFinished) {
-    this(
-        replica.getProducerState(),
-        replica.getProducerState()::addBlock,
-        closure,
-        (position, callback) ->
-            context
-                .storage()
-                .read(
-                    replica.getStreamId(),
-                    position,
-                    closure.getEndPosition(),
-                    context.config().maxReadBytes(),
-                    context.loop(),
-                    blocks -> callback.accept(replica.isDeleted() ? List.of() : blocks)),
-        onFinished);
-  }
+/** With a {@code budget}, it runs at the pace of repair. */
+ClosedStreamReplay(StreamReplica replica, StreamClosure closure, DataContext context, @Nullable RepairBudget budget, Runnable onFinished) {
+this(replica.getProducerState(), replica.getProducerState()::addBlock, closure, createReader(replica, closure, context, budget), onFinished);
+}
 
   public ClosedStreamReplay(
       ProducerState producerState,
@@ -60,7 +48,17 @@ public final class ClosedStreamReplay {
     this.onFinished = onFinished;
   }
 
-  /** The reader must have all blocks through the closed end. */
+  private static Reader createReader(StreamReplica replica, StreamClosure closure, DataContext context, @Nullable RepairBudget budget) {
+Reader reader = (position, callback) -> context.storage().read(replica.getStreamId(), position, closure.getEndPosition(), context.config().maxReadBytes(), context.loop(),
+blocks -> callback.accept(replica.isDeleted() ? List.of() : blocks));
+if (budget == null) { return reader; }
+return (position, callback) -> {
+Consumer<List<Block>> charge = blocks -> budget.spendBytes(RepairBudget.Work.REPLAY, blocks.stream().mapToLong(Block::getSizeBytes).sum());
+context.loop().schedule(budget.getPauseNanos(RepairBudget.Work.REPLAY), () -> reader.readBlocks(position, charge.andThen(callback)));
+};
+}
+
+/** The reader must have all blocks through the closed end. */
   public void start() {
     for (SealedRun run : listCoveredRuns()) {
       long coveredPosition =

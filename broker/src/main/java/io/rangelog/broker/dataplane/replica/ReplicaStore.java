@@ -95,7 +95,7 @@ public final class ReplicaStore {
             transferClient,
             reportSender,
             new SyncBatch(context, commitCycle),
-            new RepairBudget(context.config().repairBytesPerSecond()),
+            new RepairBudget(context.loop(), context.config().repairBytesPerSecond()),
             new CatchUpMonitor(context));
   }
 
@@ -336,13 +336,11 @@ public final class ReplicaStore {
     return services.syncBatch().getAppendedBytes();
   }
 
-  /** Scales the rate of repair by the fraction of this broker that is free. */
-  public void setHeadroom(double headroom) {
-    services.repairBudget().setHeadroom(headroom);
-  }
+  
+  public RepairBudget getRepairBudget() { return services.repairBudget(); }
 
   public void onTick() {
-    services.repairBudget().onTick();
+    
     services.catchUpMonitor().onTick();
     for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {
       if (replica.isUnloadable()) {

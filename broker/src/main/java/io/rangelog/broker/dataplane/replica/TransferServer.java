@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.replica;
 
+import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.dataplane.common.DataContext;
@@ -97,8 +98,10 @@ public final class TransferServer implements ConnectionHandler {
                   && context.storage().findStream(request.getStreamId()) != null) {
                 sendUnverifiedBlock(request, response, onSent);
               } else {
-                sendResponse(response.setBlocks(concatenate(blocks)));
-                onSent.run();
+                RepairBudget budget = store.getRepairBudget();
+response.setBlocks(concatenate(blocks));
+budget.spendBytes(RepairBudget.Work.SERVE, response.getBlocks().size());
+sendResponse(response.setRepairPauseNanos(budget.getPauseNanos(RepairBudget.Work.SERVE))); onSent.run();
               }
             });
   }

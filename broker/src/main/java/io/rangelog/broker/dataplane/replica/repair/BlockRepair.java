@@ -111,7 +111,7 @@ public final class BlockRepair {
     if (stepRunning || !retryDeadline.hasExpired() || replica.isDeleted()) {
       return;
     }
-    if (replica.isClosed() && !repairBudget.hasBytes()) {
+    if (replica.isClosed() && repairBudget.getPauseNanos(RepairBudget.Work.COPY) > DataPlaneConfig.TICK_NANOS) {
       return;
     }
     if (reportedBoundary != null && reportedBoundary.offsetBytes() < boundary.offsetBytes()) {
@@ -134,7 +134,7 @@ public final class BlockRepair {
     }
     long verifiedBytes = verification.end().offsetBytes() - boundary.offsetBytes();
     if (verifiedBytes > 0 && replica.isClosed()) {
-      repairBudget.spendBytes(Math.toIntExact(verifiedBytes));
+      repairBudget.spendBytes(RepairBudget.Work.COPY, verifiedBytes);
     }
     boundary = verification.end();
     // Blocks above a closed end are never read, and no other replica need have them.
@@ -227,7 +227,7 @@ public final class BlockRepair {
     if (replica.isDeleted()) {
       return;
     }
-    repairBudget.spendBytes(response.getBlocks().size() + response.getUnverifiedBlock().size());
+    repairBudget.spendBytes(RepairBudget.Work.COPY, response.getBlocks().size() + response.getUnverifiedBlock().size());
     List<Block> blocks = readReplacements(response.getBlocks().toByteArray());
     if (blocks.isEmpty()) {
       damagedCopies.add(response.getUnverifiedBlock().toByteArray());
