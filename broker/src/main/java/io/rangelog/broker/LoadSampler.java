@@ -1,6 +1,5 @@
 package io.rangelog.broker;
 
-import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
@@ -9,6 +8,7 @@ import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerBudget;
 import io.rangelog.broker.dataplane.replica.ReplicaStore;
+import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.runtime.LoopUsage;
 import java.util.ArrayList;
@@ -71,7 +71,8 @@ final class LoadSampler {
 
   /** {@code hasQueuedRecords} is whether records wait for their admission. */
   void onTick(boolean hasQueuedRecords) {
-    Sample last = samples.getLast(); Sample current = takeSample(last, hasQueuedRecords);
+    Sample last = samples.getLast();
+    Sample current = takeSample(last, hasQueuedRecords);
     totals.getCommitDelays().onTick();
     Sample previous = samples.size() < WINDOW_TICKS ? samples.getFirst() : samples.removeFirst();
     Sample recent = samples.get(Math.max(0, samples.size() - RECENT_TICKS));
@@ -93,14 +94,20 @@ final class LoadSampler {
             BrokerUtilization.fromUsage(current.usage().subtract(recent.usage())),
             BrokerChecks.getDefaultInstance());
     updateRepairBudget(last, current);
-}
+  }
 
-private void updateRepairBudget(Sample last, Sample current) {
-RepairBudget budget = replicas.getRepairBudget();
-budget.setHeadroom(load.utilization().getHeadroom());
-if (current.appendedBytes() == last.appendedBytes()) { budget.recordIdleTick(); } else {
-budget.recordDelay(current.usage().subtract(last.usage()).getQueueingDelayNanos() + current.writeDelayNanos() - last.writeDelayNanos());
-}}
+  private void updateRepairBudget(Sample last, Sample current) {
+    RepairBudget budget = replicas.getRepairBudget();
+    budget.setHeadroom(load.utilization().getHeadroom());
+    if (current.appendedBytes() == last.appendedBytes()) {
+      budget.recordIdleTick();
+    } else {
+      budget.recordDelay(
+          current.usage().subtract(last.usage()).getQueueingDelayNanos()
+              + current.writeDelayNanos()
+              - last.writeDelayNanos());
+    }
+  }
 
   private Sample takeSample(Sample last, boolean hasQueuedRecords) {
     LoopUsage usage = context.loop().getUsage();

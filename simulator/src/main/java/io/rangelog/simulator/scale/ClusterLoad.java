@@ -1,12 +1,14 @@
 package io.rangelog.simulator.scale;
 
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.Network;
 import io.rangelog.simulated.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,9 +16,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** One client that creates the topics, sends an open-loop load to them and consumes all of it. */
+/** The clients that create the topics, send an open-loop load to them and consume it in slices. */
 final class ClusterLoad {
   static final String CLIENT_HOST = "client";
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
@@ -24,7 +29,7 @@ final class ClusterLoad {
   private final ClusterShape shape;
   private final ScaleCluster cluster;
   private final EventLoop loop;
-  private final RangelogClient client;
+  private final List<RangelogClient> clients;
   private final List<TopicLoad> topics = new ArrayList<>();
   private final long sendIntervalNanos;
   private double peakFraction;
@@ -38,13 +43,18 @@ final class ClusterLoad {
         shape.hardware().equals(SimulatedHardware.UNLIMITED) ? 100_000_000 : 10_000_000;
     SimulatedProcess process = cluster.getScheduler().createProcess(CLIENT_HOST);
     loop = process.createLoop("io");
-    client =
-        RangelogClient.create(
-            ClientConfig.createBuilder(cluster.getSeedAddresses())
-                .setSendBufferBytes(1L << 30)
-                .build(),
-            loop,
-            cluster.getNetwork().attach(process));
+    Network network = cluster.getNetwork().attach(process);
+    clients =
+        Stream.generate(
+                () ->
+                    RangelogClient.create(
+                        ClientConfig.createBuilder(cluster.getSeedAddresses())
+                            .setSendBufferBytes(1L << 30)
+                            .build(),
+                        loop,
+                        network))
+            .limit(shape.clientCount())
+            .toList();
   }
 
   /** Creates all topics at once, and returns when none has a pending operation. */
@@ -55,25 +65,20 @@ final class ClusterLoad {
             .setSplitRecordsPerSecond(shape.splitRecordsPerSecond() / shape.rateDivisor())
             .build();
     callForTopics(
-        topic -> client.getAdmin().createTopicAsync(topic.name(), topic.rangeCount(), settings));
+        topic ->
+            clients
+                .getFirst()
+                .getAdmin()
+                .createTopicAsync(topic.name(), topic.rangeCount(), settings));
     cluster.waitUntil(
         "all streams are open",
         () -> cluster.getTopics().stream().allMatch(t -> t.getPendingOperations().isEmpty()),
         CALL_TIMEOUT_NANOS);
   }
 
-  /** Connects a producer and a consumer to each topic. The rate is 0 until it is set. */
+  /** Connects each client to each topic. The rate is 0 until it is set. */
   void startLoad() {
-    topics.addAll(
-        callForTopics(
-            topic ->
-                client
-                    .createProducerAsync(topic.name())
-                    .thenCombine(
-                        client.createConsumerAsync(
-                            topic.name(), StartPosition.latest(), ConsumerOptions.createDefault()),
-                        (producer, consumer) ->
-                            new TopicLoad(topic, loop, producer, consumer, this::recordDelivery))));
+    topics.addAll(callForTopics(this::connectClients));
     loop.scheduleRepeating(sendIntervalNanos, this::sendRecords);
   }
 
@@ -85,7 +90,10 @@ final class ClusterLoad {
   void forceSplits(int splitCount) {
     String topic = shape.getTopics().getFirst().name();
     awaitResult(
-        client.getAdmin().forceOperationsAsync(topic, ForceOperations.Kind.SPLIT, splitCount));
+        clients
+            .getFirst()
+            .getAdmin()
+            .forceOperationsAsync(topic, ForceOperations.Kind.SPLIT, splitCount));
   }
 
   /** Stops sending, waits for the delivery of all records, and returns their count. */
@@ -107,6 +115,35 @@ final class ClusterLoad {
 
   int getMaxCursorBytes() {
     return topics.stream().mapToInt(TopicLoad::getCursorBytes).max().orElse(0);
+  }
+
+  private CompletableFuture<TopicLoad> connectClients(ClusterShape.TopicShape topic) {
+    CompletableFuture<List<Consumer>> openedConsumers =
+        clients
+            .getFirst()
+            .resolveCursorAsync(topic.name(), StartPosition.latest())
+            .thenApply(cursor -> cursor.split(clients.size()))
+            .thenCompose(
+                slices ->
+                    callClients(
+                        index ->
+                            clients
+                                .get(index)
+                                .createConsumerAsync(
+                                    topic.name(),
+                                    StartPosition.after(slices.get(index)),
+                                    ConsumerOptions.createDefault())));
+    return callClients(index -> clients.get(index).createProducerAsync(topic.name()))
+        .thenCombine(
+            openedConsumers,
+            (producers, consumers) ->
+                new TopicLoad(topic, loop, producers, consumers, this::recordDelivery));
+  }
+
+  private <T> CompletableFuture<List<T>> callClients(IntFunction<CompletableFuture<T>> call) {
+    List<CompletableFuture<T>> futures = IntStream.range(0, clients.size()).mapToObj(call).toList();
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
   }
 
   private void sendRecords() {

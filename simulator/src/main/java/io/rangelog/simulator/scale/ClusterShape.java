@@ -14,6 +14,7 @@ import java.util.List;
 record ClusterShape(
     long seed,
     int brokerCount,
+    int clientCount,
     int rangeCount,
     int busyTopicCount,
     int quietTopicCount,
@@ -30,6 +31,7 @@ record ClusterShape(
 
   ClusterShape {
     requireAtLeast("brokerCount", brokerCount, 2 * RACK_COUNT);
+    requireAtLeast("clientCount", clientCount, 1);
     requireAtLeast("busyTopicCount", busyTopicCount, 1);
     requireAtLeast("quietTopicCount", quietTopicCount, 0);
     requireAtLeast(

@@ -12,6 +12,7 @@ import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.consensus.raft.MemberId;
+import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.runtime.Disk;
 import io.rangelog.simulated.NetworkConfig;
 import io.rangelog.simulated.Scheduler;
@@ -167,6 +168,11 @@ final class ScaleCluster {
     disks.get(brokerId).crashProcess();
   }
 
+  void losePower(int brokerId) {
+    Objects.requireNonNull(processesById.remove(brokerId)).process().losePower();
+    disks.get(brokerId).losePower();
+  }
+
   /** Drains a broker as SIGTERM does, and returns when its process has ended. */
   void stopBroker(int brokerId) {
     Objects.requireNonNull(processesById.get(brokerId)).broker().drain(() -> killBroker(brokerId));
@@ -200,7 +206,7 @@ final class ScaleCluster {
                     .raftStatusesByGroup()
                     .forEach(
                         (group, status) -> termsByGroup.merge(group, status.term(), Math::max)));
-    return termsByGroup.values().stream().mapToLong(Long::longValue).sum();
+    return termsByGroup.values().stream().mapToLong(RaftNode::countElections).sum();
   }
 
   /** Returns, for each Raft group, the broker that leads its highest term with a leader. */

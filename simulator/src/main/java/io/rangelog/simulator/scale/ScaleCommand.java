@@ -30,6 +30,9 @@ public final class ScaleCommand {
   @Option(names = "--brokers", scope = ScopeType.INHERIT, description = "Brokers, in 3 racks.")
   private int brokerCount = 90;
 
+  @Option(names = "--clients", scope = ScopeType.INHERIT, description = "Each reads one slice.")
+  private int clientCount = 1;
+
   @Option(names = "--ranges", scope = ScopeType.INHERIT, description = "Ranges at creation.")
   private int rangeCount = 30_000;
 
@@ -130,6 +133,13 @@ public final class ScaleCommand {
     printLine("Records verified: " + createRun().runRollingRestart(restartCount));
   }
 
+  @Command(name = "power-loss", description = "Cuts the power of all brokers at the peak.")
+  void measurePowerLoss(
+      @Option(names = "--outage-seconds", defaultValue = "15", description = "Without power.")
+          int outageSeconds) {
+    printLine("Records verified: " + createRun().runPowerLoss(outageSeconds));
+  }
+
   @Command(name = "churn", description = "Runs compressed days of swings, restarts and outages.")
   void measureChurn(
       @Option(names = "--days", defaultValue = "30", description = "Days to run.") int dayCount) {
@@ -170,6 +180,7 @@ public final class ScaleCommand {
           new ClusterShape(
               seed,
               brokerCount,
+              clientCount,
               rangeCount,
               busyTopicCount,
               quietTopicCount,

@@ -129,6 +129,18 @@ final class ScaleRun {
     return load.finishLoad();
   }
 
+  /** Cuts the power of all brokers at the peak. Returns the count of verified records. */
+  long runPowerLoss(int outageSeconds) {
+    runSurge();
+    IntStream.range(0, shape.brokerCount()).forEach(cluster::losePower);
+    runSeconds(outageSeconds);
+    IntStream.range(0, shape.brokerCount()).forEach(cluster::startBroker);
+    runPeriod("power-loss", 5);
+    runPeriod("catch-up", 15);
+    runPeriod("restarted", 10);
+    return load.finishLoad();
+  }
+
   private void runSurge() {
     startCluster(DEFAULT_RETENTION);
     load.startLoad();

@@ -9,13 +9,14 @@ import io.rangelog.simulator.history.Violation;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /**
- * The producer and the consumer of one topic. The consumer must receive each record once, and the
- * records of each hot key in order.
+ * The producers and the consumers of one topic. The consumers must together receive each record
+ * once, and the records of each hot key in order.
  */
 final class TopicLoad {
   private static final double HOT_RECORD_FRACTION = 0.1;
@@ -23,8 +24,8 @@ final class TopicLoad {
 
   private final ClusterShape.TopicShape topic;
   private final EventLoop loop;
-  private final Producer producer;
-  private final Consumer consumer;
+  private final List<Producer> producers;
+  private final List<Consumer> consumers;
   private final LongConsumer deliveryListener;
   private final BitSet deliveredNumbers = new BitSet();
   private final Map<Long, Integer> lastNumbersByHotKey = new HashMap<>();
@@ -36,15 +37,15 @@ final class TopicLoad {
   TopicLoad(
       ClusterShape.TopicShape topic,
       EventLoop loop,
-      Producer producer,
-      Consumer consumer,
+      List<Producer> producers,
+      List<Consumer> consumers,
       LongConsumer deliveryListener) {
     this.topic = topic;
     this.loop = loop;
-    this.producer = producer;
-    this.consumer = consumer;
+    this.producers = producers;
+    this.consumers = consumers;
     this.deliveryListener = deliveryListener;
-    consumer.notifyWhenReady(this::pollRecords);
+    consumers.forEach(this::awaitRecords);
   }
 
   int getSentCount() {
@@ -56,7 +57,7 @@ final class TopicLoad {
   }
 
   int getCursorBytes() {
-    return consumer.getCursor().toBytes().length;
+    return consumers.getFirst().getCursor().toBytes().length;
   }
 
   /** Sends this topic's fraction of {@code clusterRecordCount} records. */
@@ -73,7 +74,8 @@ final class TopicLoad {
       ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
       value.putInt(sentCount++).putLong(loop.getMonotonicNanos());
       var _ =
-          producer
+          producers
+              .get(Math.floorMod(key, producers.size()))
               .trySend(ByteBuffer.allocate(Long.BYTES).putLong(key).array(), value.array())
               .whenComplete(
                   (_, failure) -> {
@@ -88,7 +90,11 @@ final class TopicLoad {
     throw new Violation(Property.P5, "a send to topic %s failed: %s", topic.name(), failure);
   }
 
-  private void pollRecords() {
+  private void awaitRecords(Consumer consumer) {
+    consumer.notifyWhenReady(() -> pollRecords(consumer));
+  }
+
+  private void pollRecords(Consumer consumer) {
     for (ConsumerRecord record : consumer.pollNow()) {
       long key = record.getKeyBuffer().getLong();
       ByteBuffer value = record.getValueBuffer();
@@ -103,6 +109,6 @@ final class TopicLoad {
       deliveredCount++;
       deliveryListener.accept(value.getLong());
     }
-    consumer.notifyWhenReady(this::pollRecords);
+    awaitRecords(consumer);
   }
 }

@@ -1,6 +1,5 @@
 package io.rangelog.simulator.upgrade;
 
-import io.rangelog.broker.proto.TransferResponse;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.proto.ClusterState;
@@ -11,6 +10,7 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
@@ -54,7 +54,7 @@ final class FormatChecker implements FrameObserver {
           "rangelog.cluster.DiscoveryResponse.Founder."
               + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
           "rangelog.cluster.BrokerChecks." + BrokerChecks.DELIVERY_SATURATED_FIELD_NUMBER,
-"rangelog.TransferResponse." + TransferResponse.REPAIR_PAUSE_NANOS_FIELD_NUMBER,
+          "rangelog.TransferResponse." + TransferResponse.REPAIR_PAUSE_NANOS_FIELD_NUMBER,
           "rangelog.cluster.BrokerChecks." + BrokerChecks.FAILED_BANDWIDTH_CHECK_COUNT_FIELD_NUMBER,
           "rangelog.cluster.PeerFrame." + PeerFrame.REQUESTED_PADDING_BYTES_FIELD_NUMBER,
           "rangelog.Redirect." + Redirect.SATURATED_FIELD_NUMBER,

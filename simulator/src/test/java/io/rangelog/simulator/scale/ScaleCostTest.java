@@ -72,6 +72,7 @@ class ScaleCostTest {
         new ClusterShape(
             /* seed= */ 1,
             brokerCount,
+            /* clientCount= */ 1,
             rangeCount,
             /* busyTopicCount= */ 1,
             /* quietTopicCount= */ 0,

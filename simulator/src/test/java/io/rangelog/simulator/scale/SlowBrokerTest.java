@@ -18,6 +18,7 @@ class SlowBrokerTest {
         new ClusterShape(
             /* seed= */ 1,
             /* brokerCount= */ 6,
+            /* clientCount= */ 1,
             /* rangeCount= */ 384,
             /* busyTopicCount= */ 1,
             /* quietTopicCount= */ 0,

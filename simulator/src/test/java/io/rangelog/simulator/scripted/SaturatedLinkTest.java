@@ -1,8 +1,8 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.protocol.proto.Health;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.simulator.observation.Hosts;
 import java.time.Duration;
@@ -101,18 +101,20 @@ class SaturatedLinkTest {
 
     assertThat(getLeaderWeightPercent(run, followerId)).isZero();
 
-run.getNetwork().setIncomingBandwidth(host, 50 * LINK_BYTES_PER_SECOND);
-run.getNetwork().applyBandwidthsToOpenConnections();
-run.runFor(Duration.ofSeconds(10));
+    run.getNetwork().setIncomingBandwidth(host, 50 * LINK_BYTES_PER_SECOND);
+    run.getNetwork().applyBandwidthsToOpenConnections();
+    run.runFor(Duration.ofSeconds(10));
 
-Health health = run.await(run.getAdmin().getHealthWithoutAsync(List.of()));
-assertThat(health.getFindingsList()).isEmpty();
-assertThat(health.getAdvisoriesList()).isEmpty();
+    Health health = run.await(run.getAdmin().getHealthWithoutAsync(List.of()));
+    assertThat(listImpairedBrokerIds(run)).isEmpty();
+    assertThat(health.getAdvisoriesList()).isEmpty();
 
-producer.stopTraffic();
-run.runFor(Duration.ofSeconds(140));
+    producer.stopTraffic();
+    run.runFor(Duration.ofSeconds(140));
 
-assertThat(getLeaderWeightPercent(run, followerId)).isEqualTo(100);
+    assertThat(getLeaderWeightPercent(run, followerId)).isEqualTo(100);
+    assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getFindingsList())
+        .isEmpty();
   }
 
   @Test

@@ -70,7 +70,7 @@ public final class Autoscaler {
     statesByTopicId.remove(topicId);
   }
 
-  public void evaluateTopic(Topic topic) {
+  public void evaluateTopic(Topic topic, boolean mayRatesIncludeBacklog) {
     if (!topic.getSettings().getAutoscale()) {
       return;
     }
@@ -109,7 +109,12 @@ public final class Autoscaler {
         !isForcing
             && mayShrink
             && !ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.SPLIT);
-    Plan scalingPlan = planScaling(topic, ranges, mayMerge);
+    // Splits add no capacity to a topic that has enough ranges for all leaders.
+    boolean maySplit =
+        !mayRatesIncludeBacklog
+            || topic.getRangeCount()
+                < placement.createdRangesPerLeader() * input.leaderCandidateIds().size();
+    Plan scalingPlan = planScaling(topic, ranges, maySplit, mayMerge);
     // Moves come first and win any overlap: only they add capacity.
     if (mayMove) {
       submitMoves(topic, state, ranges, mayShrink, scalingPlan);
@@ -185,7 +190,8 @@ public final class Autoscaler {
   }
 
   /** Returns the splits and merges, and the moves that later merges need. */
-  private Plan planScaling(Topic topic, List<RangeLoad> ranges, boolean mayMerge) {
+  private Plan planScaling(
+      Topic topic, List<RangeLoad> ranges, boolean maySplit, boolean mayMerge) {
     int maxRangeCount = topic.getRangeCount();
     int minRangeCount = topic.getRangeCount();
     for (PendingOperation operation : topic.getPendingOperations()) {
@@ -200,7 +206,8 @@ public final class Autoscaler {
         Math.min(
             scaling.maxRangeCount() - maxRangeCount,
             services.rangeBudget().getPlannableRangeCount(/* isForced= */ false));
-    Plan splits = ScalingPolicy.planSplits(ranges, splitRate, maxAddedRangeCount);
+    Plan splits =
+        maySplit ? ScalingPolicy.planSplits(ranges, splitRate, maxAddedRangeCount) : Plan.EMPTY;
     Plan merges =
         mayMerge
             ? ScalingPolicy.planMerges(

@@ -44,6 +44,18 @@ public final class RecoveryDriver {
   /** Other work yields to recoveries for this long, and then runs for at least as long. */
   private static final long MAX_FAILOVER_NANOS = 3_000_000_000L;
 
+  /** The records that waited for a recovery inflate the measured rates for about this long. */
+  private static final long BACKLOG_NANOS = 15_000_000_000L;
+
+  /**
+   * A failover includes the reports that a new coordinator awaits, and the Opens and lookups after
+   * the last recovery.
+   */
+  private static final long FAILOVER_MARGIN_NANOS = 750_000_000;
+
+  /** Walking this many ranges takes a cold JVM tens of milliseconds. */
+  private static final int LARGE_RANGE_COUNT = 4096;
+
   /** Why a recovery started. */
   public enum Cause {
     REPLICA_STOPPED,
@@ -74,12 +86,15 @@ public final class RecoveryDriver {
   private final CoordinatorContext services;
   private final SealConfig config;
   private final PollTimer pollTimer;
+  private final long termStartNanos;
   private final Map<Long, Recovery> recoveries = new LinkedHashMap<>();
   private final Map<Long, Long> commitPositionsByStreamId = new HashMap<>();
+  private long lastEndNanos = -BACKLOG_NANOS;
   private long failoverStartNanos = -2 * MAX_FAILOVER_NANOS;
 
   public RecoveryDriver(CoordinatorContext services) {
     this.services = services;
+    this.termStartNanos = services.getElapsedNanos();
     this.config = services.config().seal();
     this.pollTimer = new PollTimer(services.loop(), config.resendIntervalNanos() / 2, this::poll);
   }
@@ -92,8 +107,23 @@ public final class RecoveryDriver {
    * Returns whether keys wait for recoveries that only the coordinator's speed is likely to delay.
    */
   public boolean isFailoverRunning() {
-    return !recoveries.isEmpty()
-        && services.getElapsedNanos() - failoverStartNanos < MAX_FAILOVER_NANOS;
+    long nowNanos = services.getElapsedNanos();
+    return (!recoveries.isEmpty() && nowNanos - failoverStartNanos < MAX_FAILOVER_NANOS)
+        || (nowNanos - Math.max(termStartNanos, lastEndNanos) < FAILOVER_MARGIN_NANOS
+            && services.metadata().getTopics().stream().anyMatch(RecoveryDriver::isLarge));
+  }
+
+  /** Returns whether a walk of the topic's ranges would now delay a failover. */
+  public boolean mustDeferPlanning(Topic topic) {
+    return isLarge(topic) && isFailoverRunning();
+  }
+
+  private static boolean isLarge(Topic topic) {
+    return topic.getRangeCount() >= LARGE_RANGE_COUNT;
+  }
+
+  public boolean mayRatesIncludeBacklog() {
+    return services.getElapsedNanos() - lastEndNanos < BACKLOG_NANOS;
   }
 
   public void startRecovery(OpenStream stream, Cause cause) {
@@ -194,6 +224,7 @@ public final class RecoveryDriver {
     commitPositionsByStreamId.remove(streamId);
     Recovery recovery = recoveries.remove(streamId);
     if (recovery != null) {
+      lastEndNanos = services.getElapsedNanos();
       long durationMillis = (services.getElapsedNanos() - recovery.startNanos) / 1_000_000;
       LOG.info(
           "Recovery of stream {} ended after {} ms", Long.toHexString(streamId), durationMillis);

@@ -288,7 +288,9 @@ final class TopicCoordinator implements ShardCoordinator {
     recoveries.startScopeChanges(topic);
     if (!planner.hasUnappliedPlan(topic)) {
       replacer.drainStreams(topic);
-      forcedRequests.advanceRequests(topic);
+      if (!recoveries.mustDeferPlanning(topic)) {
+        forcedRequests.advanceRequests(topic);
+      }
     }
   }
 
@@ -304,7 +306,8 @@ final class TopicCoordinator implements ShardCoordinator {
     plannableTopics.forEach(replacer::proposeReplacements);
     scheduler.admitUrgentHandoffs();
     if (!loadReports.isDeferring()) {
-      plannableTopics.forEach(autoscaler::evaluateTopic);
+      plannableTopics.forEach(
+          topic -> autoscaler.evaluateTopic(topic, recoveries.mayRatesIncludeBacklog()));
     }
     closures.onInterval();
     diskGenerationChecks.onInterval();

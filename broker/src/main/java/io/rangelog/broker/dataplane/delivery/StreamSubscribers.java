@@ -306,7 +306,8 @@ final class StreamSubscribers {
 
   private void advanceSubscription(Subscription subscription, long position) {
     checkInvariant(
-        position <= Math.min(view.readablePosition(), subscription.ownedThroughPosition),
+        position <= subscription.ownedThroughPosition
+            && (view.complete() || position <= view.readablePosition()),
         "I7",
         () ->
             "a subscriber advances to %d, but readablePosition is %d and ownedThroughPosition %d"

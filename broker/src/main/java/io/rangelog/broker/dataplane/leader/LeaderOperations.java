@@ -364,7 +364,8 @@ final class LeaderOperations {
     Marker.Builder marker = Marker.newBuilder().setInterval(operation.getInterval());
     switch (operation.getKindCase()) {
       case OPEN -> {
-        checkCoverage(progress.interval, operation.getOpen()); openIntervals = openIntervals.union(intervals);
+        checkCoverage(progress.interval, operation.getOpen());
+        openIntervals = openIntervals.union(intervals);
         scopes.addScopes(operation.getOpen().getScopesList());
         loadMeter.setRanges(progress.interval, operation.getOpen().getRangeFirstsList());
         lastRecords.openInterval(progress.interval);
@@ -389,12 +390,17 @@ final class LeaderOperations {
   }
 
   /** After a loss, each record waits for the rows of its scope instead. */
-private void checkCoverage(HashInterval interval, Operation.Open open) {
-long coveredPosition = leader.getProducerState().getCoveredThrough(interval, 0);
-checkInvariant(open.getScopesCount() > 0 || coveredPosition >= open.getStartPosition(), "I5", () -> "%s opens after %d, but its producer state ends at %d".formatted(interval, open.getStartPosition(), coveredPosition));
-}
+  private void checkCoverage(HashInterval interval, Operation.Open open) {
+    long coveredPosition = leader.getProducerState().getCoveredThrough(interval, 0);
+    checkInvariant(
+        open.getScopesCount() > 0 || coveredPosition >= open.getStartPosition(),
+        "I5",
+        () ->
+            "%s opens after %d, but its producer state ends at %d"
+                .formatted(interval, open.getStartPosition(), coveredPosition));
+  }
 
-private void onMarkersCommitted(List<Progress> marked, Block block) {
+  private void onMarkersCommitted(List<Progress> marked, Block block) {
     boolean anyEnded = false;
     for (Progress progress : marked) {
       long promisedPosition = progress.completion.getPosition();

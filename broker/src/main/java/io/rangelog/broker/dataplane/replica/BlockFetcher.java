@@ -1,9 +1,8 @@
 package io.rangelog.broker.dataplane.replica;
 
-import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
-import io.rangelog.runtime.EventLoop;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.common.TransferWindow;
+import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import io.rangelog.broker.dataplane.replica.repair.ReplicaSources;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
@@ -12,6 +11,7 @@ import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.Backoff;
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.TickDeadline;
 import io.rangelog.storage.Storage;
 import java.util.List;
@@ -34,27 +34,33 @@ final class BlockFetcher {
   private boolean awaitingProgress;
   private final TickDeadline progressDeadline =
       new TickDeadline(DataPlaneConfig.TICK_NANOS, MIN_RETRY_DELAY_NANOS);
-  private int emptyResponseCount; private long sourceDueNanos; private EventLoop.Timer pauseTimer = () -> {};
+  private int emptyResponseCount;
+  private long sourceDueNanos;
+  private EventLoop.Timer pauseTimer = () -> {};
 
-private boolean isRepair;
+  private boolean isRepair;
 
   BlockFetcher(StreamReplica replica, ReplicaServices services) {
     this.replica = replica;
-    this.services = services; this.sourceDueNanos = services.context().loop().getMonotonicNanos();
+    this.services = services;
+    this.sourceDueNanos = services.context().loop().getMonotonicNanos();
     this.backoff =
         new Backoff(services.context().loop(), 2 * MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
   }
 
   /** Sets the target. A closed end replaces the target of a recovery that lost. */
-  void fetchThrough(long position) { isRepair |= replica.isClosed() && replica.getLastPosition() == 0;
+  void fetchThrough(long position) {
+    isRepair |= replica.isClosed() && replica.getLastPosition() == 0;
     targetPosition = replica.isClosed() ? position : Math.max(targetPosition, position);
     sendRequest();
   }
 
   /** Returns whether the copy was empty at its closure, so that no leader relies on it. */
-boolean isRepair() { return isRepair; }
+  boolean isRepair() {
+    return isRepair;
+  }
 
-void onDurable() {
+  void onDurable() {
     sendRequest();
   }
 
@@ -92,21 +98,27 @@ void onDurable() {
   }
 
   /** Returns whether a repair must wait for this broker or its source, and schedules its end. */
-private boolean startPause() {
-EventLoop loop = services.context().loop();
-long pauseNanos = Math.max(services.repairBudget().getPauseNanos(RepairBudget.Work.COPY), sourceDueNanos - loop.getMonotonicNanos());
-pauseTimer.cancel();
-if (pauseNanos > 0) { pauseTimer = loop.schedule(pauseNanos, sendTask); }
-return pauseNanos > 0;
-}
+  private boolean startPause() {
+    EventLoop loop = services.context().loop();
+    long pauseNanos =
+        Math.max(
+            services.repairBudget().getPauseNanos(RepairBudget.Work.COPY),
+            sourceDueNanos - loop.getMonotonicNanos());
+    pauseTimer.cancel();
+    if (pauseNanos > 0) {
+      pauseTimer = loop.schedule(pauseNanos, sendTask);
+    }
+    return pauseNanos > 0;
+  }
 
-private void sendRequest() {
+  private void sendRequest() {
     long afterPosition = replica.getLastPosition();
     if (awaitingProgress
         || replica.isDeleted()
         || afterPosition >= targetPosition
         || (replica.isClosed() && replica.getDurablePosition() < afterPosition)
-        || !hasDiskSpace() || (replica.isClosed() && startPause())) {
+        || !hasDiskSpace()
+        || (replica.isClosed() && startPause())) {
       return;
     }
     List<BrokerEndpoint> sources =
@@ -151,7 +163,9 @@ private void sendRequest() {
     }
     long previousPosition = replica.getLastPosition();
     services.repairBudget().spendBytes(RepairBudget.Work.COPY, response.getBlocks().size());
-sourceDueNanos = services.context().loop().getMonotonicNanos() + Math.clamp(response.getRepairPauseNanos(), 0, MAX_RETRY_DELAY_NANOS);
+    sourceDueNanos =
+        services.context().loop().getMonotonicNanos()
+            + Math.clamp(response.getRepairPauseNanos(), 0, MAX_RETRY_DELAY_NANOS);
     WireReader reader = new WireReader(response.getBlocks().toByteArray());
     while (reader.hasRemaining() && hasDiskSpace()) {
       Block block = Block.read(reader);

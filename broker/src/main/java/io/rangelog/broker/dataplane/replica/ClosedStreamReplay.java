@@ -1,15 +1,15 @@
 package io.rangelog.broker.dataplane.replica;
 
-import org.jspecify.annotations.Nullable;
-import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
+import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds to the producer table the blocks of a closed stream that it does not cover: the suffix that
@@ -30,10 +30,20 @@ public final class ClosedStreamReplay {
   private final Runnable onFinished;
   private long startPosition = Long.MAX_VALUE;
 
-/** With a {@code budget}, it runs at the pace of repair. */
-ClosedStreamReplay(StreamReplica replica, StreamClosure closure, DataContext context, @Nullable RepairBudget budget, Runnable onFinished) {
-this(replica.getProducerState(), replica.getProducerState()::addBlock, closure, createReader(replica, closure, context, budget), onFinished);
-}
+  /** With a {@code budget}, it runs at the pace of repair. */
+  ClosedStreamReplay(
+      StreamReplica replica,
+      StreamClosure closure,
+      DataContext context,
+      @Nullable RepairBudget budget,
+      Runnable onFinished) {
+    this(
+        replica.getProducerState(),
+        replica.getProducerState()::addBlock,
+        closure,
+        createReader(replica, closure, context, budget),
+        onFinished);
+  }
 
   public ClosedStreamReplay(
       ProducerState producerState,
@@ -48,17 +58,39 @@ this(replica.getProducerState(), replica.getProducerState()::addBlock, closure, 
     this.onFinished = onFinished;
   }
 
-  private static Reader createReader(StreamReplica replica, StreamClosure closure, DataContext context, @Nullable RepairBudget budget) {
-Reader reader = (position, callback) -> context.storage().read(replica.getStreamId(), position, closure.getEndPosition(), context.config().maxReadBytes(), context.loop(),
-blocks -> callback.accept(replica.isDeleted() ? List.of() : blocks));
-if (budget == null) { return reader; }
-return (position, callback) -> {
-Consumer<List<Block>> charge = blocks -> budget.spendBytes(RepairBudget.Work.REPLAY, blocks.stream().mapToLong(Block::getSizeBytes).sum());
-context.loop().schedule(budget.getPauseNanos(RepairBudget.Work.REPLAY), () -> reader.readBlocks(position, charge.andThen(callback)));
-};
-}
+  private static Reader createReader(
+      StreamReplica replica,
+      StreamClosure closure,
+      DataContext context,
+      @Nullable RepairBudget budget) {
+    Reader reader =
+        (position, callback) ->
+            context
+                .storage()
+                .read(
+                    replica.getStreamId(),
+                    position,
+                    closure.getEndPosition(),
+                    context.config().maxReadBytes(),
+                    context.loop(),
+                    blocks -> callback.accept(replica.isDeleted() ? List.of() : blocks));
+    if (budget == null) {
+      return reader;
+    }
+    return (position, callback) -> {
+      Consumer<List<Block>> charge =
+          blocks ->
+              budget.spendBytes(
+                  RepairBudget.Work.REPLAY, blocks.stream().mapToLong(Block::getSizeBytes).sum());
+      context
+          .loop()
+          .schedule(
+              budget.getPauseNanos(RepairBudget.Work.REPLAY),
+              () -> reader.readBlocks(position, charge.andThen(callback)));
+    };
+  }
 
-/** The reader must have all blocks through the closed end. */
+  /** The reader must have all blocks through the closed end. */
   public void start() {
     for (SealedRun run : listCoveredRuns()) {
       long coveredPosition =

@@ -336,11 +336,12 @@ public final class ReplicaStore {
     return services.syncBatch().getAppendedBytes();
   }
 
-  
-  public RepairBudget getRepairBudget() { return services.repairBudget(); }
+  public RepairBudget getRepairBudget() {
+    return services.repairBudget();
+  }
 
   public void onTick() {
-    
+
     services.catchUpMonitor().onTick();
     for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {
       if (replica.isUnloadable()) {

@@ -236,7 +236,9 @@ public final class StreamReplica implements RepairTarget {
       lastRecordNanos = context.loop().getMonotonicNanos();
     }
     if (state instanceof Active active) {
-      active.committed().addUncommitted(block); services.syncBatch().addAppendedBytes(block.getSizeBytes()); }
+      active.committed().addUncommitted(block);
+      services.syncBatch().addAppendedBytes(block.getSizeBytes());
+    }
     requestSync();
   }
 
@@ -604,7 +606,12 @@ public final class StreamReplica implements RepairTarget {
     fetcher.fetchThrough(getEndPosition());
     if (lastPosition >= getEndPosition()) {
       runningReplayCount++;
-      new ClosedStreamReplay(this, metadata.getClosure(), context, fetcher.isRepair() ? services.repairBudget() : null, () -> runningReplayCount--)
+      new ClosedStreamReplay(
+              this,
+              metadata.getClosure(),
+              context,
+              fetcher.isRepair() ? services.repairBudget() : null,
+              () -> runningReplayCount--)
           .start();
       context.storage().releaseStream(streamId);
     }

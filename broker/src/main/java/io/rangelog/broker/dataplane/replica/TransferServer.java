@@ -1,10 +1,10 @@
 package io.rangelog.broker.dataplane.replica;
 
-import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
+import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.Block;
@@ -99,9 +99,11 @@ public final class TransferServer implements ConnectionHandler {
                 sendUnverifiedBlock(request, response, onSent);
               } else {
                 RepairBudget budget = store.getRepairBudget();
-response.setBlocks(concatenate(blocks));
-budget.spendBytes(RepairBudget.Work.SERVE, response.getBlocks().size());
-sendResponse(response.setRepairPauseNanos(budget.getPauseNanos(RepairBudget.Work.SERVE))); onSent.run();
+                response.setBlocks(concatenate(blocks));
+                budget.spendBytes(RepairBudget.Work.SERVE, response.getBlocks().size());
+                sendResponse(
+                    response.setRepairPauseNanos(budget.getPauseNanos(RepairBudget.Work.SERVE)));
+                onSent.run();
               }
             });
   }

@@ -48,6 +48,30 @@ class AutoscalingTest {
   }
 
   @Test
+  void backlogAfterARecoverySplitsNothingButLastingLoadDoes() {
+    FakeCluster cluster = new FakeCluster(6);
+    cluster.createTopic(
+        FakeCluster.TOPIC_NAME, 1024, TopicSettings.newBuilder().setSplitRecordsPerSecond(50));
+    cluster.setUniformTraffic(20_000);
+    cluster.runForSeconds(10);
+    OpenStream stream = cluster.getTopic().getOwner(0);
+
+    cluster.brokers.get(stream.getLeaderId()).setAlive(false);
+    cluster.waitUntilReplaced(stream, 2);
+    cluster.setUniformTraffic(150_000);
+    cluster.runForSeconds(3);
+    cluster.setUniformTraffic(20_000);
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.getTopic().getSealLog().getSplitCount()).isZero();
+
+    cluster.setUniformTraffic(150_000);
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.getTopic().getSealLog().getSplitCount()).isPositive();
+  }
+
+  @Test
   void joiningBrokerTakesItsShareInSteps() {
     FakeCluster cluster = startLoadedCluster();
     cluster.addBroker();

@@ -3,7 +3,9 @@ package io.rangelog.broker.coordinator.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.protocol.proto.DescribeTopic;
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,27 @@ class DeferredLoadReportsTest {
     cluster.runForSeconds(3.5);
 
     assertThat(getRecordsPerSecond()).isPositive();
+  }
+
+  @Test
+  void forcedSplitOfALargeTopicWaitsUntilAfterTheFailover() {
+    cluster.createTopic("large", 4096, TopicSettings.newBuilder().setAutoscale(false));
+    SealLog seals = cluster.getMetadata().findTopic("large").getSealLog();
+    cluster.executeRequest(
+        cluster
+            .createRequest()
+            .setTopicName("large")
+            .setForceOperations(
+                ForceOperations.newBuilder().setKind(ForceOperations.Kind.SPLIT).setCount(1)));
+    cluster.runForSeconds(1);
+    cluster.dropsCommand = (_, _) -> false;
+    cluster.runForSeconds(0.5);
+
+    assertThat(seals.getSplitCount()).isZero();
+
+    cluster.runForSeconds(2);
+
+    assertThat(seals.getSplitCount()).isEqualTo(1);
   }
 
   private double getRecordsPerSecond() {

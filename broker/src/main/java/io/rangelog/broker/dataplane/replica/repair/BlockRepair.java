@@ -111,7 +111,8 @@ public final class BlockRepair {
     if (stepRunning || !retryDeadline.hasExpired() || replica.isDeleted()) {
       return;
     }
-    if (replica.isClosed() && repairBudget.getPauseNanos(RepairBudget.Work.COPY) > DataPlaneConfig.TICK_NANOS) {
+    if (replica.isClosed()
+        && repairBudget.getPauseNanos(RepairBudget.Work.COPY) > DataPlaneConfig.TICK_NANOS) {
       return;
     }
     if (reportedBoundary != null && reportedBoundary.offsetBytes() < boundary.offsetBytes()) {
@@ -227,7 +228,8 @@ public final class BlockRepair {
     if (replica.isDeleted()) {
       return;
     }
-    repairBudget.spendBytes(RepairBudget.Work.COPY, response.getBlocks().size() + response.getUnverifiedBlock().size());
+    repairBudget.spendBytes(
+        RepairBudget.Work.COPY, response.getBlocks().size() + response.getUnverifiedBlock().size());
     List<Block> blocks = readReplacements(response.getBlocks().toByteArray());
     if (blocks.isEmpty()) {
       damagedCopies.add(response.getUnverifiedBlock().toByteArray());

@@ -1,8 +1,9 @@
 package io.rangelog.broker.dataplane.replica.repair;
 
-import java.util.Map;
 import io.rangelog.runtime.EventLoop;
 import java.util.EnumMap;
+import java.util.Map;
+
 /**
  * Paces all repair work of one broker, and slows it while it delays the broker's records
  * (journal/repair-pacing.md).
@@ -55,15 +56,23 @@ public final class RepairBudget {
   /** Takes the time for which this tick's records have waited for the data loop and the disk. */
   public void recordDelay(long delayNanos) {
     recentDelayNanos += (delayNanos - recentDelayNanos) / RECENT_TICKS;
-    boolean isRepairing = dueNanosByWork.values().stream().anyMatch(dueNanos -> loop.getMonotonicNanos() - dueNanos < MAX_PAUSE_NANOS);
+    boolean isRepairing =
+        dueNanosByWork.values().stream()
+            .anyMatch(dueNanos -> loop.getMonotonicNanos() - dueNanos < MAX_PAUSE_NANOS);
     // A delay that remains at the lowest rate has another cause.
     if (!isRepairing || fraction == MIN_FRACTION || baselineSampleCount == 0) {
       baselineSampleCount = Math.min(BASELINE_TICKS, baselineSampleCount + 1);
       baselineDelayNanos += (delayNanos - baselineDelayNanos) / baselineSampleCount;
     }
     // The rate also falls between repairs, so that the next one starts slowly.
-    boolean mayIncrease = isRepairing && recentDelayNanos <= MAX_DELAY_RATIO * baselineDelayNanos + DELAY_TOLERANCE_NANOS;
-    fraction = Math.clamp(mayIncrease ? fraction + INCREASE_PER_TICK : fraction * DECREASE_FACTOR, MIN_FRACTION, 1);
+    boolean mayIncrease =
+        isRepairing
+            && recentDelayNanos <= MAX_DELAY_RATIO * baselineDelayNanos + DELAY_TOLERANCE_NANOS;
+    fraction =
+        Math.clamp(
+            mayIncrease ? fraction + INCREASE_PER_TICK : fraction * DECREASE_FACTOR,
+            MIN_FRACTION,
+            1);
   }
 
   /** Takes a tick without records, which repair cannot delay. */
