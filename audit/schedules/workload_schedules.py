@@ -111,11 +111,16 @@ def run_workload_on_full_disks(cluster, records_per_second="1000", duration_seco
         end_phase(cluster, 0)
 
 
-def run_workload_in_rack_cuts(cluster, records_per_second="1000", duration_seconds="200"):
-    """RECORDS_PER_SECOND SECONDS `audit record` while each rack in turn is cut for 20 s."""
+def run_workload_in_rack_cuts(
+    cluster, records_per_second="1000", duration_seconds="200", health_timeout_seconds="150"
+):
+    """RECORDS_PER_SECOND SECONDS HEALTH_SECONDS `audit record` while each rack is cut for 20 s."""
     brokers = cluster.add_brokers(9)
     with record_history(cluster, records_per_second, duration_seconds) as start_phase:
         for rack_index in range(3):
             start_phase(f"rack-{rack_index}-partition")
             cluster.partition_network(*brokers[rack_index::3])
-            end_phase(cluster, 20)
+            time.sleep(20)
+            cluster.heal_network()
+            cluster.wait_until_healthy(int(health_timeout_seconds))
+            time.sleep(5)
