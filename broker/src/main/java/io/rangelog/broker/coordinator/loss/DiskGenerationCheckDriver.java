@@ -23,6 +23,9 @@ import java.util.SequencedSet;
 public final class DiskGenerationCheckDriver {
   private static final int MAX_REQUESTS_PER_BROKER = 256;
 
+  /** Bounds one task of the control loop when many brokers have rebooted. */
+  private static final int MAX_REQUESTS_PER_INTERVAL = 4096;
+
   private record Check(long incarnation, SequencedSet<Long> unansweredStreamIds) {}
 
   private final CoordinatorContext services;
@@ -126,7 +129,8 @@ public final class DiskGenerationCheckDriver {
               .setIncarnation(check.incarnation());
       services.proposer().propose(Change.newBuilder().setCheckedDiskGeneration(diskGeneration));
     } else if (services.brokers().getView().isAlive(replica.brokerId())) {
-      for (int i = Math.min(streamIds.size(), MAX_REQUESTS_PER_BROKER); i > 0; i--) {
+      int maxCount = Math.min(MAX_REQUESTS_PER_BROKER, Math.ceilDiv(MAX_REQUESTS_PER_INTERVAL, checksByReplica.size()));
+ for (int i = Math.min(streamIds.size(), maxCount); i > 0; i--) {
         ClosedStream stream = services.metadata().findClosedStream(streamIds.removeFirst());
         if (stream != null && stream.completeReplicas().contains(replica)) {
           services.sender().sendClose(replica.brokerId(), stream);
