@@ -47,13 +47,8 @@ The last two miss the target of 200 ms. The snapshot should be encoded in steps,
 
 The live p99 during uploads and replays, the scaling of a replay with workers, and Amazon S3 itself. Loss runs have no store faults.
 
-## Remaining: continuous backup
+## What remains
 
-1. Each broker writes one object every few seconds, with the committed tails of all streams that it leads, as blocks.
-2. A restore point captures group cursors and producer tables first, and then cuts every stream above what was committed when the last capture ended. It names its
-   tails and archives, and the fingerprints of the tokens' namespaces.
-3. A restore point pins objects for a day. `ObjectDeleter` already waits after a deletion's commit, so that delay is the pin.
-4. `cluster restore --from` passes manifests and tails to `RebuildPlanner`, as `ArchiveInventory` does. A generation then needs a source URI and cluster ID, and `--take-ownership` makes
-   it deletable. That also ends the leak of earlier generations after `cluster restore`.
+The backup has [its own entry](continuous-backup.md). A restore from data directories still never deletes the objects of earlier generations.
 
 Replays of producer state decode whole row groups, although the block tables would mostly do. A damaged object could cost only its own positions, and not its stream.

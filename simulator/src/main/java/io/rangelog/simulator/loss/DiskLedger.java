@@ -128,6 +128,11 @@ final class DiskLedger implements StorageObserver {
     }
   }
 
+  /** A restore from the archive has kept {@code stored}, of which no broker has a copy. */
+  void recordRestore(StoredRecord stored) {
+    deletedEndsByStreamId.merge(stored.streamId(), stored.position(), Math::max);
+  }
+
   /** Returns whether a broker has deleted a copy of {@code stored} while the archive had one. */
   boolean wasReleased(StoredRecord stored) {
     return stored.position() <= deletedEndsByStreamId.getOrDefault(stored.streamId(), 0L);

@@ -115,7 +115,14 @@ public final class LossSimulation {
               this::handleFault);
       if (options.losesSites() && random.nextInt(3) > 0) {
         incidents.add(
-            new SiteLoss(scheduler, cluster, workload, history, random.split(), this::handleFault)
+            new SiteLoss(
+                    scheduler,
+                    cluster,
+                    workload,
+                    history,
+                    ledger,
+                    random.split(),
+                    this::handleFault)
                 .loseAndRestoreSite());
         operator =
             new RecoveryOperator(workload.getAdminSession(), cluster, history, random.split());

@@ -17,13 +17,15 @@ import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.workload.ClientSession;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Destroys a cluster with all its disks, and restores it from the archive into one of another size.
@@ -35,6 +37,7 @@ record SiteLoss(
     SimulatedCluster cluster,
     LossWorkload workload,
     History history,
+    DiskLedger ledger,
     RandomGenerator random,
     Consumer<String> listener) {
   private static final long MAX_POINT_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -74,7 +77,8 @@ record SiteLoss(
     long restoreNanos = scheduler.getNowNanos();
     workload.restartApplications();
     scheduler.runFor(faultNanos);
-    Map<HistoryTopic, ReadLog> readsByTopic = readTopics();
+    Set<StoredRecord> restored = readRecords(restoreNanos);
+    restored.forEach(ledger::recordRestore);
     long pointNanos =
         result.getPointTimeNanos()
             - SimulatedProcess.EPOCH_NANOS
@@ -84,22 +88,24 @@ record SiteLoss(
         restoreNanos,
         /* graceful= */ true,
         Map.of(),
-        stored ->
-            Optional.ofNullable(readsByTopic.get(stored.record().getTopic()))
-                .filter(read -> read.hasReceived(stored))
-                .isPresent());
+        restored::contains);
   }
 
-  private Map<HistoryTopic, ReadLog> readTopics() {
-    Map<HistoryTopic, ReadLog> readsByTopic = new HashMap<>();
+  /** Returns the readable records that were appended before {@code maxAppendNanos}. */
+  private Set<StoredRecord> readRecords(long maxAppendNanos) {
+    Set<StoredRecord> records = new HashSet<>();
     for (HistoryTopic topic : workload.getReadsByTopic().keySet()) {
       ReadLog read = new ReadLog(topic, "the read after a restore", /* atLeastOnce= */ false);
-      readsByTopic.put(topic, read);
+
       if (!scheduler.runUntil(workload.startFinalRead(read)::isFinished, RESTORE_TIMEOUT_NANOS)) {
         throw new Violation(Property.CONVERGENCE, "%s did not finish", read);
       }
+      read.getDeliveries().stream()
+          .flatMap(delivery -> ledger.getAppearances(delivery.record()).stream())
+          .filter(stored -> stored.appendNanos() < maxAppendNanos && read.hasReceived(stored))
+          .forEach(records::add);
     }
-    return readsByTopic;
+    return records;
   }
 
   /** Repeats the command after a timeout, or a failure of the store. */
@@ -115,6 +121,13 @@ record SiteLoss(
         return call.join();
       }
       lastFailure = call.exceptionNow();
+      Matcher lastBranch = Pattern.compile(".*--branch (\\d+)").matcher(lastFailure.toString());
+      if (lastBranch.find()) {
+        // An earlier incident was a restore from data directories, and no drill.
+        return restoreCluster(
+            request.toBuilder().setBranch(Long.parseLong(lastBranch.group(1))).build(),
+            deadlineNanos);
+      }
       if (!lastFailure.toString().contains("injected timeout")) {
         ClientSession.requireCode(call.exceptionNow(), ErrorCode.TIMEOUT);
       }

@@ -129,8 +129,11 @@ public final class DiskGenerationCheckDriver {
               .setIncarnation(check.incarnation());
       services.proposer().propose(Change.newBuilder().setCheckedDiskGeneration(diskGeneration));
     } else if (services.brokers().getView().isAlive(replica.brokerId())) {
-      int maxCount = Math.min(MAX_REQUESTS_PER_BROKER, Math.ceilDiv(MAX_REQUESTS_PER_INTERVAL, checksByReplica.size()));
- for (int i = Math.min(streamIds.size(), maxCount); i > 0; i--) {
+      int maxCount =
+          Math.min(
+              MAX_REQUESTS_PER_BROKER,
+              Math.ceilDiv(MAX_REQUESTS_PER_INTERVAL, checksByReplica.size()));
+      for (int i = Math.min(streamIds.size(), maxCount); i > 0; i--) {
         ClosedStream stream = services.metadata().findClosedStream(streamIds.removeFirst());
         if (stream != null && stream.completeReplicas().contains(replica)) {
           services.sender().sendClose(replica.brokerId(), stream);
