@@ -16,11 +16,15 @@ import java.util.Map;
  * @param maxLeaderCount the most open streams that one broker leads
  * @param maxReplicaCount the most open streams that one broker replicates
  * @param loadImbalance the records led by the busiest broker, over the mean of those that led any
+ * @param resentPercent the transmissions of records beyond those that were acknowledged
+ * @param routeLookupCount of all clients, per second
+ * @param linkBatchCount the batches on forwarding links, in both directions
  * @param taskCount scheduler events, the deterministic measure of CPU
  */
 record PeriodReport(
     String name,
     double seconds,
+    long p50DelayMillis,
     long p99DelayMillis,
     long maxDelayMillis,
     long controlBytes,
@@ -40,22 +44,26 @@ record PeriodReport(
     int maxReplicaCount,
     double loadImbalance,
     int cursorBytes,
+    double resentPercent,
+    long routeLookupCount,
+    long linkBatchCount,
     long taskCount,
     long cpuMicros,
     Map<PeerFrame.BodyCase, Long> controlBytesByBody) {
   private static final String ROW_FORMAT =
-      "%-12s %6s %6s %7s %8s %8s %8s %5s %5s %6s %6s %7s %7s %6s %5s %7s %7s %6s %6s %5s %6s %5s %6s";
+      "%-12s %6s %6s %6s %7s %8s %8s %8s %5s %5s %6s %6s %7s %7s %6s %5s %7s %7s %6s %6s %5s %6s %7s %7s %7s %5s %6s";
 
   static final String HEADER =
       ROW_FORMAT.formatted(
-          "period", "s", "p99Ms", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "links", "elect",
+          "period", "s", "p50Ms", "p99Ms", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "links", "elect",
           "split", "merge", "handoff", "recover", "ranges", "runs", "streams", "leaders", "maxLed",
-          "maxRep", "load", "cursor", "tasks", "cpuUs");
+          "maxRep", "load", "cursor", "resent%", "lookups", "batches", "tasks", "cpuUs");
 
   String formatRow() {
     return ROW_FORMAT.formatted(
         name,
         String.format(Locale.ROOT, "%.1f", seconds),
+        p50DelayMillis,
         p99DelayMillis,
         maxDelayMillis,
         controlBytes,
@@ -75,6 +83,9 @@ record PeriodReport(
         maxReplicaCount,
         String.format(Locale.ROOT, "%.2f", loadImbalance),
         cursorBytes,
+        String.format(Locale.ROOT, "%.2f", resentPercent),
+        routeLookupCount,
+        linkBatchCount,
         taskCount,
         cpuMicros);
   }

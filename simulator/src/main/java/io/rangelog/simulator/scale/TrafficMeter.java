@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scale;
 
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.protocol.FrameType;
@@ -23,6 +25,9 @@ final class TrafficMeter implements FrameObserver {
     final Map<PeerFrame.BodyCase, Long> controlBytesByBody =
         new EnumMap<>(PeerFrame.BodyCase.class);
     long dataBytes;
+    long transmittedRecordCount;
+    long routeLookupCount;
+    long linkBatchCount;
 
     private Counts(int brokerCount) {
       controlBytesByBroker = new long[brokerCount];
@@ -47,7 +52,13 @@ final class TrafficMeter implements FrameObserver {
   @Override
   public void onDeliver(Frame frame) {
     if (frame.type() == FrameType.CHANNEL_BATCH) {
-      channels.unpackRequests(frame);
+      counts.linkBatchCount++;
+      channels.unpackRequests(frame).forEach(this::onDeliver);
+    } else if (frame.type() == FrameType.PRODUCE) {
+      counts.transmittedRecordCount += ProduceRequest.countRecords(frame.payload());
+    } else if (frame.type() == FrameType.CONTROL_REQUEST
+        && Messages.parse(ControlRequest.parser(), frame.payload()).hasGetRoutes()) {
+      counts.routeLookupCount++;
     }
   }
 
