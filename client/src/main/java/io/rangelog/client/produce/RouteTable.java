@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
  * READY     -- connection is open -------------------> BOUND, or PROBING after repeated failures
  * PROBING   -- the probe is resolved or taken back --> BOUND
  * BOUND, PROBING -- first rejection, with a hint ----> READY
+ * BOUND, PROBING -- a hint that returns no record ---> BOUND if its connection is open, or READY
  * BOUND, PROBING -- the connection changes its path -> READY
  * any       -- other rejection, connection closed ---> SUSPENDED
  * </pre>
@@ -152,6 +153,21 @@ final class RouteTable {
               route.failures().count() == 0 && !leaderHint.isEmpty()
                   ? new Route(leaderHint, Phase.READY, route.failures().addFailure(nowNanos))
                   : suspendRoute(route, nowNanos));
+    }
+  }
+
+  /** Follows a hint for {@code intervals} that have no record on a connection. It is no failure. */
+  void applyHandoff(String address, IntervalSet intervals, String newAddress, boolean isOpen) {
+    for (HashInterval interval : intervals) {
+      updateRoutes(
+          interval,
+          route -> route.phase() != Phase.SUSPENDED && route.address().equals(address),
+          // Only a bound route is certain to have no waiting records.
+          route ->
+              new Route(
+                  newAddress,
+                  isOpen && route.phase() == Phase.BOUND ? Phase.BOUND : Phase.READY,
+                  route.failures()));
     }
   }
 

@@ -159,10 +159,18 @@ final class TopicSender {
   }
 
   void onRejection(ClientProduceConnection connection, IntervalSet intervals, String leaderHint) {
-    routes.applyRejection(connection.getAddress(), intervals, leaderHint, loop.getMonotonicNanos());
+    List<PendingRecord> records = new ArrayList<>();
     connection.removeRecords(
         record -> record.producer.topic == this && intervals.contains(record.keyHash),
-        this::takeBackRecord);
+        records::add);
+    String address = connection.getAddress();
+    if (records.isEmpty() && !leaderHint.isEmpty()) {
+      routes.applyHandoff(address, intervals, leaderHint, connections.isOpen(leaderHint));
+      requestResume();
+    } else {
+      routes.applyRejection(address, intervals, leaderHint, loop.getMonotonicNanos());
+      records.forEach(this::takeBackRecord);
+    }
   }
 
   /**

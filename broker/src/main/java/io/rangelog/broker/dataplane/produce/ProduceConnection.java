@@ -44,6 +44,12 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   /** Covers the intervals of one rejected topic or refused producer, and their map entry. */
   private static final int HEAP_BYTES_PER_REJECTION = 256;
 
+  /** Bounds the topics of one connection whose handoffs are announced. */
+  private static final int MAX_ANNOUNCED_TOPIC_COUNT = 16;
+
+  /** An idle client gets no announcement once it has left this many rejections unconfirmed. */
+  private static final int MAX_UNCONFIRMED_ANNOUNCEMENT_COUNT = 32;
+
   private final ProduceService service;
   private final Hello hello;
   private final Connection connection;
@@ -59,6 +65,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   // The requests that wait for admission, in arrival order.
   private final SequencedSet<PendingRequest> queuedRequests = new LinkedHashSet<>();
+  // The permitted topics of the latest requests, the newest last.
+  private final SequencedSet<Long> recentTopicIds = new LinkedHashSet<>(2);
+  private long lastTopicId;
   private boolean hasUnsentRefusal;
   private long rejectionCount;
   private long lastAttempt;
@@ -177,6 +186,14 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     connection.send(FrameType.PRODUCE_REJECTION, rejection.build());
   }
 
+  /** Returns whether the client is told of the topic's handoffs before it sends to their keys. */
+  boolean expectsAnnouncements(long topicId) {
+    // Release 0.2 would count each announcement as a failure of the route.
+    return rejectionCount - lastAttempt < MAX_UNCONFIRMED_ANNOUNCEMENT_COUNT
+        && recentTopicIds.contains(topicId)
+        && connection.getWireVersion() >= WireVersion.V0_3;
+  }
+
   void onTick() {
     if (closed) {
       return;
@@ -205,6 +222,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     if (pauseNanos > 0) {
       startQuotaPause(pauseNanos);
     }
+    addRecentTopic(request.getTopicId());
     service.getAdmissionQueue().admitRecords(request);
     nextSerial = request.computeEndSerial();
     if (!request.isFinished() && service.canQueueRequest(request.getTopicId())) {
@@ -214,6 +232,16 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       dropRequest(request);
     }
     service.applyBackpressure(this, request.getTopicId());
+  }
+
+  private void addRecentTopic(long topicId) {
+    if (topicId != lastTopicId && findRouter(FrameType.PRODUCE, topicId) != null) {
+      lastTopicId = topicId;
+      recentTopicIds.addLast(topicId);
+      if (recentTopicIds.size() > MAX_ANNOUNCED_TOPIC_COUNT) {
+        recentTopicIds.removeFirst();
+      }
+    }
   }
 
   /** The client resends the remaining records, so the backlog stays in its memory. */

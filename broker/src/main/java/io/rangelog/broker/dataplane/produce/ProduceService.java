@@ -1,6 +1,8 @@
 package io.rangelog.broker.dataplane.produce;
 
 import io.rangelog.broker.dataplane.common.CommitCycle;
+import java.util.function.Supplier;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.TickSpreader;
 import io.rangelog.broker.dataplane.leader.LeaderListener;
@@ -108,6 +110,15 @@ public final class ProduceService {
 
   AdmissionQueue getAdmissionQueue() {
     return admissionQueue;
+  }
+
+  HandoffAnnouncer createAnnouncer(long topicId, Supplier<IntervalMap<String>> successorAddresses) {
+    return new HandoffAnnouncer(
+        context.loop(), topicId, connectionsByClientId.values(), successorAddresses);
+  }
+
+  int getBrokerId() {
+    return context.getBrokerId();
   }
 
   @Nullable TopicRouter findRouter(long topicId) {

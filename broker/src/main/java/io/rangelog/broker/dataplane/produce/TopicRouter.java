@@ -44,6 +44,7 @@ final class TopicRouter implements LeaderListener {
   private final Set<StreamLeader> leaders = new LinkedHashSet<>();
   private final IntervalMap<Route> successors = new IntervalMap<>();
   private final UnknownProducers unknownProducers = new UnknownProducers();
+  private final HandoffAnnouncer announcer;
   private IntervalMap<Route> routes = new IntervalMap<>();
 
   // In arrival order. A key has held records only while its route is Held, or their producer is
@@ -58,6 +59,7 @@ final class TopicRouter implements LeaderListener {
   TopicRouter(long topicId, ProduceService service) {
     this.topicId = topicId;
     this.service = service;
+    this.announcer = service.createAnnouncer(topicId, this::findSuccessors);
   }
 
   void routeRecord(ProduceConnection connection, IncomingRecord record) {
@@ -144,6 +146,9 @@ final class TopicRouter implements LeaderListener {
     if (successor.getReplicasCount() > 0) {
       successors.put(interval, new Moved(successor.getReplicas(0).getAddress()));
       lastEndNanos = tickedNanos;
+      if (successor.getReplicas(0).getBrokerId() != service.getBrokerId()) {
+        announcer.addEndedInterval(interval);
+      }
     }
   }
 
@@ -226,6 +231,16 @@ final class TopicRouter implements LeaderListener {
       // The end of the attempt keeps later records behind a refusal that cannot be tracked.
       rejectRoute(connection, keyHash, "");
     }
+  }
+
+  private IntervalMap<String> findSuccessors() {
+    IntervalMap<String> addresses = new IntervalMap<>();
+    for (IntervalMap.Entry<Route> entry : routes.getEntries()) {
+      if (entry.value() instanceof Moved(String leaderAddress)) {
+        addresses.put(entry.interval(), leaderAddress);
+      }
+    }
+    return addresses;
   }
 
   private void rebuildRoutes() {
