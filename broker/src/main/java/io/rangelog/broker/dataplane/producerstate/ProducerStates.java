@@ -126,8 +126,7 @@ public final class ProducerStates {
       fetcher.getState().removeIdleProducers();
       fetcher.getState().getTable().publishAdmission();
       // Topics take turns, so that hundreds of them do not share one loop pass.
-      boolean checkpointDue = phase++ % CHECKPOINT_TICK_COUNT == 0;
-      if (checkpointDue || fetcher.getWriter().isCheckpointDue()) {
+      if (phase++ % CHECKPOINT_TICK_COUNT == 0) {
         fetcher.getWriter().checkpoint(/* mayCompact= */ hasDiskSpace);
       }
     }

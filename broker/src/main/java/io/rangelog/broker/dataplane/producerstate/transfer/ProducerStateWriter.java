@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * one page per loop pass, so a large table never stalls the data loop.
  *
  * <p>Imported changes are appended at once, and a checkpoint appends the rows that blocks touched.
- * A seal therefore waits for a bounded number of rows, however much was imported before it.
+ * A seal therefore waits only for the rows since the last checkpoint, however much was imported before it.
  */
 public final class ProducerStateWriter {
   private static final long MIN_COMPACTION_BYTES = 8 << 10;
@@ -29,9 +29,6 @@ public final class ProducerStateWriter {
   /** Leaves most of the loop to records, while no seal waits for the pages. */
   private static final long BACKGROUND_PAGE_DELAY_NANOS = 4_000_000;
 
-  /** Bounds the changed producers that a seal has to wait for, to a few pages. */
-  private static final int MAX_UNAPPENDED_CHANGE_COUNT = 16_384;
-
   private final ProducerState state;
   private final StateLog log;
   private final EventLoop loop;
@@ -41,7 +38,6 @@ public final class ProducerStateWriter {
   private long durableChangeCount;
   private long compactionLimitBytes = MIN_COMPACTION_BYTES;
   private long compactedRemovedRowCount;
-  private long appendedVersion;
   private boolean sealWaiting;
   private boolean appending;
 
@@ -61,8 +57,7 @@ public final class ProducerStateWriter {
     entries.readEntries(
         entry -> state.getTable().raiseSendTimeFloor(parsePage(entry).getSendTimeFloorSeconds()));
     entries.readEntries(entry -> state.importPage(parsePage(entry), null));
-    appendedVersion = state.getTable().getVersion();
-    appendCursor = new PageCursor(state.getTableId(), appendedVersion, /* blocksOnly= */ true);
+    appendCursor = new PageCursor(state.getTableId(), state.getTable().getVersion(), /* blocksOnly= */ true);
     appendedChangeCount = state.getChangeCount();
     durableChangeCount = appendedChangeCount;
   }
@@ -91,14 +86,6 @@ public final class ProducerStateWriter {
   public void persist(Runnable onDurable) {
     appendChanges(onDurable);
     sealWaiting = appending;
-  }
-
-  /** Returns whether a large table has changed too much to wait for the periodic checkpoint. */
-  public boolean isCheckpointDue() {
-    ProducerTable table = state.getTable();
-    return !appending
-        && Math.min(table.getVersion() - appendedVersion, table.getProducerCount())
-            > MAX_UNAPPENDED_CHANGE_COUNT;
   }
 
   private void appendChanges(Runnable onDurable) {
@@ -132,7 +119,6 @@ public final class ProducerStateWriter {
     List<Runnable> completedCallbacks = callbacks;
     callbacks = new ArrayList<>();
     appendedChangeCount = changeCount;
-    appendedVersion = state.getTable().getVersion();
     appendPage(
         () -> {
           durableChangeCount = changeCount;

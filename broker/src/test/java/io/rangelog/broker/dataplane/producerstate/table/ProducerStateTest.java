@@ -306,7 +306,6 @@ class ProducerStateTest {
     for (int i = 0; i < producerCount; i++) {
       addSequence(source, i, 1);
     }
-    assertThat(writer.isCheckpointDue()).isTrue();
 
     writer.checkpoint(/* mayCompact= */ true);
     scheduler.runFor(TimeUnit.MILLISECONDS.toNanos(10));
@@ -317,7 +316,6 @@ class ProducerStateTest {
     assertThat(durable).isTrue();
 
     scheduler.runFor(TimeUnit.SECONDS.toNanos(1));
-    assertThat(writer.isCheckpointDue()).isFalse();
     var _ = new ProducerStateWriter(target, log, loop);
     assertThat(target.getTable().getProducerCount()).isEqualTo(producerCount);
   }
