@@ -42,7 +42,6 @@ final class ProducerRows {
     NEXT_IN_BUCKET
   }
 
-  private static final int PREFETCHED_CHAIN_LENGTH = 3;
   private static final int CHUNK_SHIFT = 10;
   private static final int CHUNK_ROW_COUNT = 1 << CHUNK_SHIFT;
   private static final int CHUNK_MASK = CHUNK_ROW_COUNT - 1;
@@ -93,25 +92,37 @@ final class ProducerRows {
   }
 
   /**
-   * Loads the rows of these producers into the CPU cache. A lookup is a chain of dependent cache
-   * misses, whereas the loads of each loop here are independent and overlap.
+   * Returns the row of each summary's producer, or {@link #NO_ROW}. One lookup is a chain of
+   * dependent cache misses, whereas the loads of each loop here are independent and overlap.
    */
-  void prefetchProducers(List<ProducerSummary> summaries) {
-    if (producerCount < CHUNK_ROW_COUNT) {
-      return;
-    }
-    int[] rows = new int[summaries.size()];
+  int[] findRows(List<ProducerSummary> summaries) {
+    int[] foundRows = new int[summaries.size()];
+    // The unfinished lookups: the index of each one's summary, and its bucket or last row.
+    int[] indexes = new int[foundRows.length];
+    int[] rows = new int[foundRows.length];
     for (int i = 0; i < rows.length; i++) {
       ProducerId id = summaries.get(i).producerId();
+      indexes[i] = i;
       rows[i] = computeBucket(id.high(), id.low());
     }
-    for (int depth = 0; depth < PREFETCHED_CHAIN_LENGTH; depth++) {
-      LinkColumn column = depth == 0 ? LinkColumn.BUCKET_HEAD : LinkColumn.NEXT_IN_BUCKET;
-      for (int i = 0; i < rows.length; i++) {
+    LinkColumn column = LinkColumn.BUCKET_HEAD;
+    for (int lookupCount = rows.length; lookupCount > 0; column = LinkColumn.NEXT_IN_BUCKET) {
+      for (int i = 0; i < lookupCount; i++) {
         rows[i] = getLink(rows[i], column);
       }
-      prefetchRows(rows, rows.length);
+      prefetchRows(rows, lookupCount);
+      int unfinishedCount = 0;
+      for (int i = 0; i < lookupCount; i++) {
+        if (rows[i] == NO_ROW || hasId(rows[i], summaries.get(indexes[i]).producerId())) {
+          foundRows[indexes[i]] = rows[i];
+        } else {
+          indexes[unfinishedCount] = indexes[i];
+          rows[unfinishedCount++] = rows[i];
+        }
+      }
+      lookupCount = unfinishedCount;
     }
+    return foundRows;
   }
 
   /** Loads the first {@code rowCount} of {@code rows} into the CPU cache. */

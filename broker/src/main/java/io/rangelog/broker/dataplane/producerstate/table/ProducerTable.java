@@ -230,9 +230,13 @@ public final class ProducerTable {
   }
 
   void addSummaries(List<ProducerSummary> summaries, long position, long nowNanos) {
-    rows.prefetchProducers(summaries);
-    for (ProducerSummary summary : summaries) {
-      addSummary(summary, position, nowNanos);
+    int[] foundRows = rows.findRows(summaries);
+    for (int i = 0; i < foundRows.length; i++) {
+      if (foundRows[i] == NO_ROW) {
+        addSummary(summaries.get(i), position, nowNanos);
+      } else {
+        addToRow(foundRows[i], summaries.get(i), /* staleFloor= */ 0, position, nowNanos);
+      }
     }
   }
 
@@ -250,11 +254,15 @@ public final class ProducerTable {
       raiseSendTimeFloor(sendSeconds + 1);
       return;
     }
-    int row = findOrAddRow(summary.producerId(), nowNanos);
+    addToRow(findOrAddRow(summary.producerId(), nowNanos), summary, staleFloor, position, nowNanos);
+  }
+
+  private void addToRow(
+      int row, ProducerSummary summary, long staleFloor, long position, long nowNanos) {
     SpanSet spans = summary.sequences();
     boolean changed =
         summary.producerId().isAutomatic()
-            ? raiseSendTime(row, sendSeconds)
+            ? raiseSendTime(row, summary.sendTimes().maxSeconds())
             : addToWatermarks(row, Math.max(staleFloor, spans.getEnd()), position);
     changed |=
         sequenceSets.mergeSequences(row, spans, staleFloor, summary.lowestUnresolvedSequence());
