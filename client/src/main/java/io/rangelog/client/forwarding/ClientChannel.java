@@ -15,6 +15,7 @@ public final class ClientChannel extends ChannelEndpoint {
   private final ForwarderLink link;
   private final ConnectionHandler handler;
   private final ChannelCredit credit = new ChannelCredit();
+  private long leaderProcessId;
 
   /** {@code handler} also receives the later CREDIT frames, after they have taken effect. */
   ClientChannel(ForwarderLink link, ConnectionHandler handler) {
@@ -26,6 +27,11 @@ public final class ClientChannel extends ChannelEndpoint {
   /** A request may start only while this is positive, and no frame before the channel is open. */
   public long getCreditBytes() {
     return credit.getRemainingBytes();
+  }
+
+  /** Returns 0 until the channel is open, and if a broker of release 0.2 is on its path. */
+  public long getLeaderProcessId() {
+    return leaderProcessId;
   }
 
   /** Returns the usual delay of the hop to the forwarder. */
@@ -65,7 +71,9 @@ public final class ClientChannel extends ChannelEndpoint {
   protected void handleFrame(ChannelBatch batch) {
     boolean wasOpen = credit.isGranted();
     if (batch.getType() == FrameType.CREDIT) {
-      credit.addBytes(batch.parsePayload(Credit.parser()).getSizeBytes());
+      Credit grant = batch.parsePayload(Credit.parser());
+      credit.addBytes(grant.getSizeBytes());
+      leaderProcessId = wasOpen ? leaderProcessId : grant.getProcessId();
     }
     if (wasOpen) {
       handler.onFrame(batch.getType(), batch.copyPayload());

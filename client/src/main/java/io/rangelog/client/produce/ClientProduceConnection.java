@@ -174,6 +174,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     congestionWindow.restart();
   }
 
+  /** Returns 0 if the leader has not named its process, as on any direct connection. */
+  long getLeaderProcessId() {
+    return channel == null ? 0 : channel.getLeaderProcessId();
+  }
+
   String getAddress() {
     return address;
   }

@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import java.util.HashMap;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.forwarding.LeaderPaths;
@@ -18,6 +19,7 @@ final class ConnectionPool {
   private final LeaderPaths paths;
   private final ClientProduceConnection.Listener listener;
   private final Map<String, ClientProduceConnection> connections = new LinkedHashMap<>();
+  private final Map<String, Long> processIdsByAddress = new HashMap<>();
   private final WireWriter requestWriter = new WireWriter();
 
   /** The brokers whose last connection closed, perhaps because they were overloaded. */
@@ -64,6 +66,13 @@ final class ConnectionPool {
   boolean isOpen(String address) {
     ClientProduceConnection connection = connections.get(address);
     return connection != null && connection.isOpen();
+  }
+
+  /** Returns whether the previous connection to the address had the same leader process. */
+  boolean updateProcessId(ClientProduceConnection opened) {
+    long processId = opened.getLeaderProcessId();
+    Long previousId = processIdsByAddress.put(opened.getAddress(), processId);
+    return processId != 0 && previousId != null && previousId == processId;
   }
 
   void removeConnection(ClientProduceConnection connection) {

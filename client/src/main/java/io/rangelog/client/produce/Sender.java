@@ -284,7 +284,10 @@ public final class Sender implements Ticker.Listener {
     @Override
     public void onOpen(ClientProduceConnection connection) {
       context.brokers().markReachable(connection.getAddress());
-      topics.getTopics().forEach(TopicSender::onConnectionOpen);
+      boolean isSameProcess = connections.updateProcessId(connection);
+      topics
+          .getTopics()
+          .forEach(isSameProcess ? TopicSender::requestResume : TopicSender::onNewLeaderProcess);
     }
 
     @Override

@@ -174,10 +174,10 @@ final class TopicSender {
   }
 
   /**
-   * A restore from a backup restarts every broker, so it shows as a new connection. It drops
+   * A restore from a backup restarts every broker, so it shows as a connection to a new process. It drops
    * acknowledged records, and may lower the loss epoch.
    */
-  void onConnectionOpen() {
+  void onNewLeaderProcess() {
     reportEpoch++;
     if (lossEpoch > 0 && terminalFailure == null) {
       lossEpoch = 0;

@@ -42,6 +42,7 @@ public final class ForwardingService {
   private final Map<Integer, ForwardingPeerLink> peerLinksByBrokerId = new HashMap<>();
 
   private Map<String, Integer> brokerIdsByAddress = Map.of();
+  private long processId;
   private boolean tickScheduled;
   private double clientCount;
   private long forwardedFrameCount;
@@ -147,7 +148,7 @@ public final class ForwardingService {
   void admitChannel(Link link, long channelId, Hello hello) {
     switch (acceptor.apply(hello.toBuilder().setKind(ConnectionKind.CLIENT_PRODUCE).build())) {
       case Network.Accept accept ->
-          new LeaderChannel(link, channelId, hello.getMaxVersion()).start(accept);
+          new LeaderChannel(link, channelId, hello.getMaxVersion(), getProcessId()).start(accept);
       case Network.Refuse refuse -> link.refuseChannel(channelId, refuse.failure());
     }
   }
@@ -172,6 +173,14 @@ public final class ForwardingService {
     peerLinksByBrokerId.put(brokerId, link);
     scheduleTick();
     return link;
+  }
+
+  /** The ID is random and not stored, so that no restored disk can repeat it. */
+  private long getProcessId() {
+    if (processId == 0) {
+      processId = loop.getRandom().nextLong();
+    }
+    return processId;
   }
 
   private void scheduleTick() {

@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.forwarding;
 
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.Credit;
@@ -23,12 +24,14 @@ final class LeaderChannel extends ChannelEndpoint {
 
   private final ChannelCredit credit = new ChannelCredit();
   private final int clientWireVersion;
+  private final long processId;
   private @Nullable ConnectionHandler handler;
   private boolean readEnabled = true;
 
-  LeaderChannel(Link link, long channelId, int clientWireVersion) {
+  LeaderChannel(Link link, long channelId, int clientWireVersion, long processId) {
     super(link, channelId);
     this.clientWireVersion = clientWireVersion;
+    this.processId = processId;
   }
 
   /** Returns the highest version of the client, the forwarder and this broker together. */
@@ -80,8 +83,12 @@ final class LeaderChannel extends ChannelEndpoint {
   private void grantCredit() {
     long usedBytes = WINDOW_BYTES - credit.getRemainingBytes();
     if (readEnabled && usedBytes >= MIN_GRANT_BYTES) {
+      Credit.Builder grant = Credit.newBuilder().setSizeBytes(usedBytes);
+      if (!credit.isGranted() && getWireVersion() >= WireVersion.V0_3) {
+        grant.setProcessId(processId);
+      }
       credit.addBytes(usedBytes);
-      send(FrameType.CREDIT, Credit.newBuilder().setSizeBytes(usedBytes).build());
+      send(FrameType.CREDIT, grant.build());
     }
   }
 }
