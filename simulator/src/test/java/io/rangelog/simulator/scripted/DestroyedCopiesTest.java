@@ -517,6 +517,10 @@ class DestroyedCopiesTest {
             awaitResult(client.getAdmin().getClusterStatusAsync())
                 .getShards(0)
                 .getCoordinatorBrokerId());
+    // Another broker must receive the call, which does not outlast the crash of its receiver.
+    network.blockLink("client", coordinator.getHost());
+    awaitResult(client.getAdmin().getClusterStatusAsync());
+    network.unblockLink("client", coordinator.getHost());
     CompletableFuture<BrokerLost> acceptance =
         client.getAdmin().declareBrokerLostAsync(replicaIds.getLast(), /* acceptDataLoss= */ true);
 
