@@ -1,5 +1,6 @@
 package io.rangelog.fuzz;
 
+import io.rangelog.protocol.HeaderSignatures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,6 +63,8 @@ class HeaderFilterFuzzTest {
     assertThat(HeaderFilter.parseConditions(filter.formatConditions())).isEqualTo(filter);
     int headersLength = input.length - headersOffset;
     boolean matches = filter.matchesHeaders(input, headersOffset, headersLength);
+    long signature = HeaderSignatures.computeSignature(input, headersOffset, headersLength);
+    assertThat(matches && !filter.mayMatchSignature(signature)).as("skipped match").isFalse();
     List<Header> headers;
     try {
       headers = HeaderCodec.decode(input, headersOffset, headersLength, Header::new);

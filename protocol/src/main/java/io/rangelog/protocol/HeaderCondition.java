@@ -8,6 +8,9 @@ import java.util.TreeMap;
 
 /** One condition of a {@link HeaderFilter}, in canonical form. Immutable. */
 final class HeaderCondition {
+  /** Testing more signatures would cost about as much as parsing the record. */
+  private static final int MAX_SIGNATURE_COUNT = 16;
+
   private final Filter.Condition proto;
   private final byte[] name;
 
@@ -15,6 +18,9 @@ final class HeaderCondition {
   private final byte[][] patterns;
 
   private final boolean[] isPrefix;
+
+  /** A matching record has all bits of one of these. */
+  private final long[] signatures;
 
   HeaderCondition(Filter.Condition condition) {
     name = Utf8Names.encodeName("filter header name", condition.getName());
@@ -50,10 +56,25 @@ final class HeaderCondition {
     }
     patterns = Arrays.copyOf(keptPatterns, patternCount);
     proto = canonical.build();
+    signatures =
+        lastPrefix != null || patternCount > MAX_SIGNATURE_COUNT
+            ? new long[] {0}
+            : Arrays.stream(patterns)
+                .mapToLong(value -> HeaderSignatures.computeSignature(name, value))
+                .toArray();
   }
 
   Filter.Condition toProto() {
     return proto;
+  }
+
+  boolean mayMatchSignature(long recordSignature) {
+    for (long signature : signatures) {
+      if ((recordSignature & signature) == signature) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean matchesName(byte[] array, int start, int end) {

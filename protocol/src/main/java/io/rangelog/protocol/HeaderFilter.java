@@ -106,6 +106,16 @@ public final class HeaderFilter {
     return conditions.length == 0;
   }
 
+  /** Returns false only if no record with this one of the {@link HeaderSignatures} matches. */
+  public boolean mayMatchSignature(long signature) {
+    for (HeaderCondition condition : conditions) {
+      if (!condition.mayMatchSignature(signature)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public boolean matchesRecord(RecordView record) {
     return matchesHeaders(record.getArray(), record.getHeadersOffset(), record.getHeadersLength());
   }

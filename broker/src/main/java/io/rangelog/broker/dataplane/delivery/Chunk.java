@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.delivery;
 
+import io.rangelog.protocol.HeaderSignatures;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
@@ -46,6 +47,10 @@ final class Chunk extends ReferenceCounted {
 
   private final Map<FrameKey, DeliveryFrame> frames = new HashMap<>();
   private final AtomicBoolean isReadAheadClaimed = new AtomicBoolean();
+
+  /** Those of all records, computed for the second filter. */
+  private long @Nullable [] headerSignatures;
+
   private long directBytes;
   private long heapBytes;
   private volatile long weightBytes;
@@ -170,18 +175,35 @@ final class Chunk extends ReferenceCounted {
   }
 
   private BitSet evaluateFilter(HeaderFilter filter, byte[] array) {
-    slices.createView().get(array, 0, slices.getSizeBytes());
-    BitSet matches = new BitSet(index.getRecordCount());
-    WireReader reader = new WireReader(array, 0, slices.getSizeBytes());
+    ByteBuffer source = slices.createView();
     RecordView record = new RecordView();
+    if (matchesByFilter.size() == 1) {
+      headerSignatures = new long[index.getRecordCount()];
+      for (int i = 0; i < headerSignatures.length; i++) {
+        readRecord(source, i, array, record);
+        headerSignatures[i] =
+            HeaderSignatures.computeSignature(
+                array, record.getHeadersOffset(), record.getHeadersLength());
+      }
+      addWeight(0, (long) Long.BYTES * headerSignatures.length);
+    }
+    BitSet matches = new BitSet(index.getRecordCount());
     for (int i = 0; i < index.getRecordCount(); i++) {
-      reader.skip(index.getStartOffset(i) - reader.getOffset());
-      record.read(reader);
-      if (filter.matchesRecord(record)) {
-        matches.set(i);
+      if (headerSignatures == null || filter.mayMatchSignature(headerSignatures[i])) {
+        readRecord(source, i, array, record);
+        if (filter.matchesRecord(record)) {
+          matches.set(i);
+        }
       }
     }
     return matches;
+  }
+
+  private void readRecord(ByteBuffer source, int recordIndex, byte[] array, RecordView record) {
+    int offset = index.getStartOffset(recordIndex);
+    int length = index.getEndOffset(recordIndex) - offset;
+    source.get(offset, array, 0, length);
+    record.read(new WireReader(array, 0, length));
   }
 
   private void addWeight(SharedBuffer buffer) {
