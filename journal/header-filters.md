@@ -17,3 +17,8 @@ A condition's values are sorted, and those that a prefix covers are removed. One
 The simulator derives each record's headers from its ID, and computes the expected result from that ID, without `HeaderFilter`.
 
 No command changes a group's filter. A new group can start after the old one's cursor.
+
+## Sixty distinct filters
+
+Each distinct filter parsed every record of a chunk. With 200 groups of 60 filters at 30,000 records/s, that was 35% of a broker's delivery threads. From a chunk's second filter on, each record now has a Bloom filter of
+64 bits over its headers, and a filter parses only the records that pass it. The share fell to 8%, or from 191 to 49 samples, in one profile each on a busy machine. Prefixes, and conditions with over 16 values, still parse every record.

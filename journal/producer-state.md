@@ -203,3 +203,14 @@ expired record is stored again, since nothing is left to recognize it by.
 
 The first version stored records twice in 8 of 31,948 simulated runs: it sorted runs by their end only, and took a retained run for deleted.
 A review (model-reviewed) also found that it searched while only followers lacked the state, and took a new disk's reply for the old one's.
+
+## The cost of 100,000 named IDs
+
+At 150,000 records/s of 216 B, three one-core brokers took 15,800 ns per record, and the aim was 0.3 times that. In a profile, the data loop was 55% of a broker. Applying blocks to the table was 15% of that loop,
+the leader's lookup 9%, checkpoints 7% and pending sequences 5%. All producer state is thus a fifth of the broker, and cannot reach that aim; the rest is [per commit cycle](commit-cycle.md).
+
+- **Checkpoints** started after every 16,384 changes, so each replica encoded a row for most records. They now run every 5 s and at seals. The limit had bounded a seal's wait for its rows, but no record waits for that.
+- **A block's rows are looked up once,** in passes whose cache misses overlap. They were prefetched to a fixed depth, and then looked up again.
+
+Both together lowered the p99 from 47, 57 and 81 ms to 21 and 23 ms. The brokers' CPU time stayed within the noise, at 2.42 to 2.54 cores before and 2.44 and 2.49 after, probably because freed time became more cycles.
+The two were not measured apart, nor with the timed commit cycle. Applying summaries without objects was not built: parsing them is 2.3% of the loop. The leader still looks a row up at admission and again at the commit.

@@ -1,0 +1,79 @@
+# Two thousand clients
+
+**The problem.** On 90 brokers, `fast-surge.json` had a p99 of 112 ms with 300 clients, and of 889 ms with 2,000 clients, 500,000 producer IDs and 600 consumer clients (`d3357f26`, one run each).
+The generators' own scheduling delay had a p99 of 362 ms. The work below ran on one machine and in the simulator. **Neither reproduced the 889 ms,** so its cause is not established.
+
+## Where the cost is
+
+`scenarios/many-clients.json` is a tenth of that load, with the same rate per client, and the same rate and count of client links per broker. Nine brokers and the generator shared 24 cores of an
+AMD EPYC virtual machine. In three runs before any change, the p99 was 41 to 49 ms, and that of the scheduling delay 8 to 11 ms.
+
+| Part | Cores at 150,000 records/s |
+|---|---|
+| The I/O threads of 200 producer and 60 consumer clients | 8.0 to 8.3 |
+| The generator's sending and checking threads | 1.4 |
+| Nine brokers, of which the data loops | 9.2 to 9.5; 5.2 |
+
+The client library thus costs six times as much as the generator's own code. A generator of the large run had 43 clients, which is 1.4 of its 4 cores before the network tunnel's 100 µs per packet.
+A slow generator can therefore saturate, and one of 60 decides a p99. That is a guess, which `generators` in the next report can confirm.
+
+An idle client takes one thread, 11 descriptors, 217 KiB of heap and 0.18% of a core (100 clients of nine brokers for 30 s, on a busy machine). Its timers and probes were left alone.
+
+## What each change gained
+
+| Change | Measurement | Before | After |
+|---|---|---|---|
+| Leaders announce handoffs | Simulated, 400 clients and two restarts: records that were sent twice | 1.23% | 0.03% |
+| | Route lookups per second there | 60 | 2 |
+| | `many-clients.json`, together with the next two changes: boundary p99, ms | 307, 518, 506 | 68, 56 |
+| | Its longest delay, ms | 352, 594, 582 | 155, 97 |
+| | Its p99, ms | 49, 42, 41 | 62, 44 |
+| A channel names its leader's process | Named producers that forget their spans when a client changes its forwarder | All of that client | None |
+| [Rarer checkpoints](producer-state.md#the-cost-of-100000-named-ids) | p99 with 100,000 named IDs on three brokers, ms | 47, 57, 81 | 21, 23 |
+| [Header signatures](header-filters.md#sixty-distinct-filters) | Filters' share of the delivery threads | 35% | 8% |
+
+**Handoffs.** A client learned of a handoff only when one of its records was rejected. Each handoff thus delayed a record of every client by a round trip through the forwarder, and a second
+rejection within 2 s also cost a route lookup. That grows with the clients, and above 1% it decides the p99. The leader now sends the same rejection to all of the topic's clients when the end marker
+commits. A client follows a hint that returns no record without counting a failure. The run with a p99 of 62 ms had a scheduling delay of 29 ms; the scenario has too few handoffs for its p99 to gain.
+
+```sh
+bin/simulate-scale rolling-restart --count 2 --brokers 18 --peak 300000 --clients 400 --cores 2 --ranges 1228 --split-rate 65 --rate-divisor 20
+```
+
+**Spans.** Any new connection made a client's named producers [forget their spans](bugs/restore-reports-dropped-records.md), which leaves a gap in each of their rows on every broker. Clients change forwarders
+all the time. The rule only needs the receiving process to be older than the reported records, so a channel to the same process now keeps them (`ForwardedReportTest`). The saved CPU time and heap were not measured.
+
+## What gained nothing
+
+Neither was kept.
+
+- **Aligning the queues.** A client flushed when its forwarder's batch arrived, and the forwarder flushed its links to the leaders a third of an interval later. In the simulator, p50 / p99 at the peak rose from 29 / 49 ms to 31 / 54 ms,
+  with 2% more batches (`surge --brokers 36 --peak 600000 --clients 360 --cores 2 --write-nanos 400000 --ranges 1638 --split-rate 650 --rate-divisor 20`). The margin that the clients' answers need is about the
+  mean wait that it replaces. Flushing once all clients have answered was not tried, nor was aligning the leader's queue, which is the shortest.
+- **One wake-up for all links of a client.** The guess was that timers and polls cost most. Two generators of 20 clients ran side by side, three times. The old one took 0.95, 1.08 and 1.31 cores for 0.40, 0.46 and 0.64
+  writes per record, and the new one 0.75, 0.94 and 1.31 for 0.31, 0.40 and 0.65. Both lie on one curve, so a client pays per packet.
+
+## A tenth of the target
+
+`scenarios/production/target.json` at a tenth keeps all 600 groups, so each of nine brokers has the load of one of the 90. They would have 36 cores, and here shared 32 with 820 clients. One run, before the
+header signatures, saturated the machine and was stopped without a report. The delivery threads took 14.4 cores, the clients 7.7, the data loops 1.9 and the control loops 1.6. In a smaller copy, socket
+writes with TLS are now 57% of the delivery threads: each filtered worker gets a few records per write from every broker.
+
+## The runs on 90 brokers
+
+Start each command on 60 generators, as in [Several machines](../docs/testing/benchmarking.md#several-machines). The last two need brokers of 4 cores, `--tls-ca` and `--token-file`.
+All workers of a group share one generator, which cannot check 3 M records/s, so those commands turn the ten full readers into plain consumers of key slices.
+
+```sh
+bin/rangelog bench run scenarios/production/fast-surge.json
+bin/rangelog bench run scenarios/production/fast-surge.json --set load.clients=2000 --set load.producerIds=500000 --set consumers.clients=600
+bin/rangelog bench run scenarios/production/target.json --set 'consumers.classes[0].group=null'
+bin/rangelog bench run scenarios/production/target-faults.json --set 'consumers.classes[0].group=null' --set events=null
+```
+
+Small copies of `target-faults.json` passed on a local cluster with its faults, and from three generator processes with TLS.
+
+1. Is the scheduling delay high on all generators, or on a few? If a few, repeat with twice the generators.
+2. Do the clients stay on their forwarders? `socketWritesPerRecord` near 1 means that they have gone direct, which multiplies the packets.
+3. Can tunnelled machines reach 100 ms at all? The client interval alone was [55 ms](forwarding.md#the-grid) there. Run the packet model with 2,000 clients.
+4. What does a rolling restart do to 500,000 named IDs? Each restarted leader still makes all of them forget their spans, so 90 restarts can leave 45 M gaps per broker for lookups to fill.
