@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.loss;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.routing.Failures;
@@ -38,6 +40,9 @@ final class AcceptanceWait {
   private final Consumer<ControlResponse> responder;
   private final long deadlineNanos;
 
+  /** The awaited brokers that were down at any poll. */
+  private final Set<Integer> absentBrokerIds = new HashSet<>();
+
   AcceptanceWait(
       GroupEnvironment environment,
       LeaderTable leaders,
@@ -67,7 +72,8 @@ final class AcceptanceWait {
 
   private void onHealth(Health health) {
     List<Integer> pendingShards = listPendingShards(health);
-    if (pendingShards.isEmpty()) {
+    boolean isWaitEnding = awaitsReturnedBroker(health) && local.getUptimeNanos() < deadlineNanos;
+    if (pendingShards.isEmpty() && !isWaitEnding) {
       responder.accept(
           ControlResponse.newBuilder()
               .setBrokerLost(
@@ -87,6 +93,19 @@ final class AcceptanceWait {
                       TIMEOUT_SECONDS,
                       describeAwaitedBrokers(health))));
     }
+  }
+
+  /** The registry names a broker that has just returned until its next election. */
+  private boolean awaitsReturnedBroker(Health health) {
+    boolean hasReturned = false;
+    for (int brokerId : listAwaitedBrokerIds(health)) {
+      if (environment.directory().isAlive(brokerId)) {
+        hasReturned |= absentBrokerIds.contains(brokerId);
+      } else {
+        absentBrokerIds.add(brokerId);
+      }
+    }
+    return hasReturned;
   }
 
   private static String describeAwaitedBrokers(Health health) {
