@@ -40,6 +40,8 @@ commits. A client follows a hint that returns no record without counting a failu
 bin/simulate-scale rolling-restart --count 2 --brokers 18 --peak 300000 --clients 400 --cores 2 --ranges 1228 --split-rate 65 --rate-divisor 20
 ```
 
+The simulated runs of this entry had a host per client and one consumer. Today, each client of that command also consumes.
+
 **Spans.** Any new connection made a client's named producers [forget their spans](bugs/restore-reports-dropped-records.md), which leaves a gap in each of their rows on every broker. Clients change forwarders
 all the time. The rule only needs the receiving process to be older than the reported records, so a channel to the same process now keeps them (`ForwardedReportTest`). The saved CPU time and heap were not measured.
 

@@ -1,6 +1,5 @@
 package io.rangelog.fuzz;
 
-import io.rangelog.protocol.HeaderSignatures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.rangelog.client.Header;
 import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.protocol.HeaderSignatures;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.Filter;

@@ -1,7 +1,8 @@
 package io.rangelog.protocol;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
 /**
  * A signature is a Bloom filter of 64 bits over a record's headers. One pass computes it, and any
  * number of filters can then skip most records without parsing them.
@@ -23,7 +24,8 @@ public final class HeaderSignatures {
       if (valueEnd < 0) {
         break;
       }
-      signature |= selectBits(hashField(array, index, nameEnd), hashField(array, nameEnd, valueEnd));
+      signature |=
+          selectBits(hashField(array, index, nameEnd), hashField(array, nameEnd, valueEnd));
       index = valueEnd;
     }
     return signature;

@@ -1,12 +1,12 @@
 package io.rangelog.client.produce;
 
-import java.util.HashMap;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.forwarding.LeaderPaths;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -174,8 +174,8 @@ final class TopicSender {
   }
 
   /**
-   * A restore from a backup restarts every broker, so it shows as a connection to a new process. It drops
-   * acknowledged records, and may lower the loss epoch.
+   * A restore from a backup restarts every broker, so it shows as a connection to a new process. It
+   * drops acknowledged records, and may lower the loss epoch.
    */
   void onNewLeaderProcess() {
     reportEpoch++;

@@ -90,7 +90,9 @@ final class PeriodMeter {
             Arrays.stream(replicaCounts).max().orElse(0),
             led.getCount() == 0 ? 0 : led.getMax() / led.getAverage(),
             load.getMaxCursorBytes(),
-            100.0 * Math.max(0, counts.transmittedRecordCount - led.getSum()) / Math.max(1, led.getSum()),
+            100.0
+                * Math.max(0, counts.transmittedRecordCount - led.getSum())
+                / Math.max(1, led.getSum()),
             Math.round(counts.routeLookupCount / seconds),
             Math.round(counts.linkBatchCount / brokerSeconds),
             Math.round((current.taskCount - previous.taskCount) / brokerSeconds),

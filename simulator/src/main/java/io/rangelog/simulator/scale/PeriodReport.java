@@ -55,9 +55,9 @@ record PeriodReport(
 
   static final String HEADER =
       ROW_FORMAT.formatted(
-          "period", "s", "p50Ms", "p99Ms", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "links", "elect",
-          "split", "merge", "handoff", "recover", "ranges", "runs", "streams", "leaders", "maxLed",
-          "maxRep", "load", "cursor", "resent%", "lookups", "batches", "tasks", "cpuUs");
+          "period", "s", "p50Ms", "p99Ms", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "links",
+          "elect", "split", "merge", "handoff", "recover", "ranges", "runs", "streams", "leaders",
+          "maxLed", "maxRep", "load", "cursor", "resent%", "lookups", "batches", "tasks", "cpuUs");
 
   String formatRow() {
     return ROW_FORMAT.formatted(

@@ -1,14 +1,14 @@
 package io.rangelog.simulator.scale;
 
-import io.rangelog.protocol.proto.ControlRequest;
-import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.observation.ChannelUnpacker;

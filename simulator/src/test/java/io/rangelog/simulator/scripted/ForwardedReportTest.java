@@ -1,14 +1,16 @@
 package io.rangelog.simulator.scripted;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import io.rangelog.protocol.ProduceRequest;
-import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.ChannelBatch;
-import io.rangelog.simulator.history.SentRecord;
-import java.util.stream.IntStream;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.ChannelBatch;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.ProduceRequest;
+import io.rangelog.simulator.history.SentRecord;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
 /** A producer that forgets its acknowledged spans leaves a gap in its row on every broker. */
 @Execution(ExecutionMode.CONCURRENT)
 class ForwardedReportTest {
@@ -30,7 +32,10 @@ class ForwardedReportTest {
     run.runFor(Duration.ofSeconds(12));
     run.handOff(
         forwarded.keys.get(brokerId),
-        IntStream.range(brokerId, brokerId + 3).map(id -> id % ForwardedRun.BROKER_COUNT).boxed().toList());
+        IntStream.range(brokerId, brokerId + 3)
+            .map(id -> id % ForwardedRun.BROKER_COUNT)
+            .boxed()
+            .toList());
     forwarded.producer.startTraffic(forwarded.keys, ForwardedRun.SEND_INTERVAL);
     run.runFor(Duration.ofMillis(200));
     assertThat(forwarded.isDirect(brokerId)).isFalse();

@@ -1,17 +1,19 @@
 package io.rangelog.simulator.scripted;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import io.rangelog.protocol.proto.TopicSettings;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.Producer;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.client.Producer;
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.simulator.workload.ClientHost;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
 @Execution(ExecutionMode.CONCURRENT)
 class HandoffAnnouncementTest {
   @SeededTest
@@ -43,9 +45,17 @@ class HandoffAnnouncementTest {
     run.startProducer(oldHost, "old").sendAndWait(Keys.LOWER);
     run.await(run.getAdmin().createTopicAsync("other", 48, TopicSettings.getDefaultInstance()));
     Producer other =
-        run.await(run.createClient(config -> config).getSession().client().createProducerAsync("other"));
+        run.await(
+            run.createClient(config -> config).getSession().client().createProducerAsync("other"));
     for (int index = 0; index < 20; index++) {
-      SentRecord record = run.getModel().getHistory().createRecord(new HistoryTopic("other", run.getTopic().retentionNanos()), "other", "key-" + index, 10);
+      SentRecord record =
+          run.getModel()
+              .getHistory()
+              .createRecord(
+                  new HistoryTopic("other", run.getTopic().retentionNanos()),
+                  "other",
+                  "key-" + index,
+                  10);
       record.startSend(run.getNowNanos());
       run.await(other.trySend(record.encodeKey(), record.encodeValue()));
     }

@@ -1,7 +1,5 @@
 package io.rangelog.broker.cluster.loss;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.routing.Failures;
@@ -14,7 +12,9 @@ import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

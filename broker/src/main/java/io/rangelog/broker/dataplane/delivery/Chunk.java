@@ -1,10 +1,10 @@
 package io.rangelog.broker.dataplane.delivery;
 
-import io.rangelog.protocol.HeaderSignatures;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.protocol.HeaderSignatures;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.EventLoop;

@@ -1,8 +1,8 @@
 package io.rangelog.broker.dataplane.forwarding;
 
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.ConnectionHandler;

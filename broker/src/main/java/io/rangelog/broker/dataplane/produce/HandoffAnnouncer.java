@@ -1,13 +1,14 @@
 package io.rangelog.broker.dataplane.produce;
 
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.rangelog.protocol.HashInterval;
-import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
 /**
  * Tells the clients of one topic which intervals have gone to other leaders, with the rejection
  * that their next records would get. Each handoff would otherwise delay one record of every client
@@ -21,7 +22,11 @@ final class HandoffAnnouncer {
   private IntervalSet endedIntervals = IntervalSet.EMPTY;
 
   /** {@code successorAddresses} covers only intervals that this broker neither leads nor holds. */
-  HandoffAnnouncer(EventLoop loop, long topicId, Iterable<ProduceConnection> connections, Supplier<IntervalMap<String>> successorAddresses) {
+  HandoffAnnouncer(
+      EventLoop loop,
+      long topicId,
+      Iterable<ProduceConnection> connections,
+      Supplier<IntervalMap<String>> successorAddresses) {
     this.connections = connections;
     this.topicId = topicId;
     this.successorAddresses = successorAddresses;
@@ -45,8 +50,8 @@ final class HandoffAnnouncer {
     endedIntervals = IntervalSet.EMPTY;
     for (ProduceConnection connection : connections) {
       if (connection.expectsAnnouncements(topicId)) {
-      intervalsByAddress.forEach(
-          (address, intervals) -> connection.reject(topicId, intervals, address));
+        intervalsByAddress.forEach(
+            (address, intervals) -> connection.reject(topicId, intervals, address));
       }
     }
   }

@@ -1,13 +1,12 @@
 package io.rangelog.broker.dataplane.produce;
 
 import io.rangelog.broker.dataplane.common.CommitCycle;
-import java.util.function.Supplier;
-import io.rangelog.protocol.IntervalMap;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.TickSpreader;
 import io.rangelog.broker.dataplane.leader.LeaderListener;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
 import io.rangelog.broker.security.TopicAccess;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * one page per loop pass, so a large table never stalls the data loop.
  *
  * <p>Imported changes are appended at once, and a checkpoint appends the rows that blocks touched.
- * A seal therefore waits only for the rows since the last checkpoint, however much was imported before it.
+ * A seal therefore waits only for the rows since the last checkpoint, however much was imported
+ * before it.
  */
 public final class ProducerStateWriter {
   private static final long MIN_COMPACTION_BYTES = 8 << 10;
@@ -57,7 +58,8 @@ public final class ProducerStateWriter {
     entries.readEntries(
         entry -> state.getTable().raiseSendTimeFloor(parsePage(entry).getSendTimeFloorSeconds()));
     entries.readEntries(entry -> state.importPage(parsePage(entry), null));
-    appendCursor = new PageCursor(state.getTableId(), state.getTable().getVersion(), /* blocksOnly= */ true);
+    appendCursor =
+        new PageCursor(state.getTableId(), state.getTable().getVersion(), /* blocksOnly= */ true);
     appendedChangeCount = state.getChangeCount();
     durableChangeCount = appendedChangeCount;
   }
