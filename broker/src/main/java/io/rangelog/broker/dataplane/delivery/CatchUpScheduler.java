@@ -13,14 +13,14 @@ final class CatchUpScheduler {
   private final EventLoop loop;
   private final TaskMeter meter;
   private final TwoLevelQueue<ConsumeSocket> sockets = new TwoLevelQueue<>();
-  private final Runnable onIdle;
+  private final Runnable onTaskEnd;
   private boolean isScheduled;
 
   /** The tasks that have ended with a backlog since the last one that did not. */
   private long busyTaskCount;
 
-  CatchUpScheduler(EventLoop loop, TaskMeter meter, Runnable onIdle) {
-    this.onIdle = onIdle;
+  CatchUpScheduler(EventLoop loop, TaskMeter meter, Runnable onTaskEnd) {
+    this.onTaskEnd = onTaskEnd;
     this.loop = loop;
     this.meter = meter;
   }
@@ -58,12 +58,8 @@ final class CatchUpScheduler {
       sockets.removeNext().serveSubscriptions();
     }
     isScheduled = false;
-    if (hasBacklog()) {
-      busyTaskCount++;
-      scheduleTask();
-    } else {
-      busyTaskCount = 0;
-      onIdle.run();
-    }
+    busyTaskCount = hasBacklog() ? busyTaskCount + 1 : 0;
+    scheduleTask();
+    onTaskEnd.run();
   }
 }

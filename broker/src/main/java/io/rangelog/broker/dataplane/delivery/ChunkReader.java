@@ -100,7 +100,12 @@ final class ChunkReader {
     return diskReads.getReadDelayNanos();
   }
 
-  /** Starts the reads that have waited for the loop's cached work to end. */
+  /** Tells that a subscription at {@code position} has had a turn without a read. */
+  void addHit(long position) {
+    diskReads.addHit(position);
+  }
+
+  /** Starts the reads that no longer wait for the loop's cached work. */
   void startReads() {
     diskReads.startReads();
   }

@@ -26,6 +26,9 @@ final class DeliveryWorker {
   /** About three times the cost of one socket write, which caps their share of the loop. */
   private static final long FLUSH_DELAY_NANOS_PER_CONNECTION = 50_000;
 
+  /** The same for each further session of a socket. */
+  private static final long FLUSH_DELAY_NANOS_PER_SESSION = 10_000;
+
   /** About four times the cost of delivering one byte (journal/fan-out.md). */
   private static final long FLUSH_DELAY_NANOS_PER_BYTE = 2;
 
@@ -219,7 +222,9 @@ final class DeliveryWorker {
             config.maxFlushDelayNanos());
     long largeFlushDelayNanos =
         Math.max(
-            meter.getSocketCount() * FLUSH_DELAY_NANOS_PER_CONNECTION,
+            meter.getSocketCount() * FLUSH_DELAY_NANOS_PER_CONNECTION
+                + (meter.getSessionCount() - meter.getSocketCount())
+                    * FLUSH_DELAY_NANOS_PER_SESSION,
             Math.min(writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE, 2 * config.maxFlushDelayNanos()));
     long extendedDelayNanos =
         Math.max(minDelayNanos, largeFlushDelayNanos)

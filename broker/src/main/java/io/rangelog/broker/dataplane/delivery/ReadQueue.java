@@ -1,4 +1,5 @@
 package io.rangelog.broker.dataplane.delivery;
+import java.util.Arrays;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import java.util.ArrayDeque;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * either its callback or its timeout handler.
  *
  * <p>A cache miss more than triples the cost of a delivery, so readers that are too far apart for
- * the cache might never catch up. A read therefore waits until the loop has nothing cached to send,
+ * the cache might never catch up. A read therefore waits while the loop has older records to send,
  * and the reads of a stream start by ascending position. The reader furthest behind thus reaches
  * the next one, and they continue together (journal/chunk-cache.md).
  */
@@ -100,6 +101,10 @@ final class ReadQueue {
 
   private volatile long readDelayNanos;
 
+  /** The positions of the latest cache hits, which are comparable across streams. */
+  private final long[] hitPositions = new long[16];
+
+  private int nextHitIndex;
   private long submittedCount;
   private int missCountSinceOldest;
 
@@ -119,6 +124,12 @@ final class ReadQueue {
     }
     NavigableMap<Order, PendingRead> reads = getWaitingReads(streamId);
     return reads.isEmpty() || reads.firstKey().position() >= position;
+  }
+
+  /** Tells that a reader at {@code position} was served from the cache. */
+  void addHit(long position) {
+    hitPositions[nextHitIndex] = position;
+    nextHitIndex = (nextHitIndex + 1) % hitPositions.length;
   }
 
   /** Tells that a started read has to go to the source. */
@@ -231,12 +242,14 @@ final class ReadQueue {
       missCountSinceOldest = 0;
       return removeWaitingRead(waitingReads.getFirst());
     }
-    if (!hasCachedWork.getAsBoolean()) {
-      for (NavigableMap<Order, PendingRead> reads : waitingReadsByStreamId.values()) {
-        PendingRead read = reads.firstEntry().getValue();
-        if (hasFreeSlot(read.streamId)) {
-          return removeWaitingRead(read);
-        }
+    long maxPosition =
+        hasCachedWork.getAsBoolean()
+            ? Arrays.stream(hitPositions).min().orElseThrow()
+            : Long.MAX_VALUE;
+    for (NavigableMap<Order, PendingRead> reads : waitingReadsByStreamId.values()) {
+      PendingRead read = reads.firstEntry().getValue();
+      if (read.order.position() < maxPosition && hasFreeSlot(read.streamId)) {
+        return removeWaitingRead(read);
       }
     }
     return null;

@@ -173,6 +173,7 @@ final class StreamSubscribers {
     if (chunk == null) {
       readChunk(subscription);
     } else {
+      reader.addHit(subscription.position);
       sendChunk(subscription, chunk, /* isTail= */ false);
       reader.releaseChunk(chunk);
     }
@@ -296,12 +297,15 @@ final class StreamSubscribers {
     } else {
       frame.release();
     }
-    advanceSubscription(subscription, throughPosition);
     if (subscription.isLagging
         && !selection.positionsOnly()
         && subscription.consumer.getCreditBytes() > 0) {
-      reader.readAhead(chunk, createRequest(subscription), maxPosition);
+      reader.readAhead(
+          chunk,
+          new ChunkReader.Request(streamId, view, subscription.intervals, throughPosition),
+          maxPosition);
     }
+    advanceSubscription(subscription, throughPosition);
   }
 
   private void advanceSubscription(Subscription subscription, long position) {
