@@ -19,32 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
  * flushes at once, and a flush that wrote to many connections is followed by a pause in which
- * commits accumulate. The {@link FlushPolicy} sets the pause, above a minimum that bounds the CPU
- * time of the writes.
+ * commits accumulate ({@link FlushDelay}).
  */
 final class DeliveryWorker {
-  /** About three times the cost of one socket write, which caps their share of the loop. */
-  private static final long FLUSH_DELAY_NANOS_PER_CONNECTION = 50_000;
-
-  /** The same for each further session of a socket. */
-  private static final long FLUSH_DELAY_NANOS_PER_SESSION = 10_000;
-
-  /** About four times the cost of delivering one byte (journal/fan-out.md). */
-  private static final long FLUSH_DELAY_NANOS_PER_BYTE = 2;
-
-  /** Blocks pace this many writes well enough, and a second pause would only add latency. */
-  private static final int UNPACED_WRITE_COUNT = 8;
-
   private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
 
-  /** Fewer, larger frames for tailing subscribers leave more of the loop to lagging ones. */
-  private static final int BACKLOG_FLUSH_DELAY_FACTOR = 8;
-
-  /** Bounds the pause of a loop with a backlog or with very many sockets. */
-  private static final long MAX_EXTENDED_FLUSH_DELAY_NANOS = 40_000_000;
-
   private final DataPlaneConfig config;
-  private final FlushPolicy flushPolicy;
+  private final FlushDelay flushDelay;
   private final EventLoop loop;
   private final ViewFeed viewFeed;
   private final ChunkReader reader;
@@ -76,7 +57,7 @@ final class DeliveryWorker {
       EventLoop dataLoop,
       PublishedViews views) {
     this.config = config;
-    this.flushPolicy = flushPolicy;
+    this.flushDelay = new FlushDelay(flushPolicy, config.maxFlushDelayNanos(), loop.getUsage());
     this.loop = loop;
     this.viewFeed = new ViewFeed(dataLoop, views, this::requestFlush);
     this.counters = counters;
@@ -189,8 +170,7 @@ final class DeliveryWorker {
     }
     long delayNanos =
         isContinued && catchUpScheduler.hasBacklog()
-            ? MAX_EXTENDED_FLUSH_DELAY_NANOS
-            : computeFlushDelayNanos(streamCount);
+            ? FlushDelay.MAX_EXTENDED_NANOS : flushDelay.computeNanos(meter, streamCount, catchUpScheduler.hasSustainedBacklog());
     if (delayNanos >= MIN_FLUSH_DELAY_NANOS || !waitingStreams.isEmpty()) {
       scheduleFlush(delayNanos);
     }
@@ -210,31 +190,6 @@ final class DeliveryWorker {
     return false;
   }
 
-  private long computeFlushDelayNanos(int streamCount) {
-    // Blocks pace one frame per stream. Each further one costs its client as much as a write.
-    int writeCount = Math.max(meter.getSocketCount(), meter.getSessionCount() - streamCount);
-    // A pause for its bytes would only slow a lone consumer.
-    long writtenBytes = meter.getSocketCount() > 1 ? meter.getSentBytes() : 0;
-    long minDelayNanos =
-        Math.min(
-            writeCount * FLUSH_DELAY_NANOS_PER_CONNECTION
-                + writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE,
-            config.maxFlushDelayNanos());
-    long largeFlushDelayNanos =
-        Math.max(
-            meter.getSocketCount() * FLUSH_DELAY_NANOS_PER_CONNECTION
-                + (meter.getSessionCount() - meter.getSocketCount())
-                    * FLUSH_DELAY_NANOS_PER_SESSION,
-            Math.min(writtenBytes * FLUSH_DELAY_NANOS_PER_BYTE, 2 * config.maxFlushDelayNanos()));
-    long extendedDelayNanos =
-        Math.max(minDelayNanos, largeFlushDelayNanos)
-            * (catchUpScheduler.hasSustainedBacklog() ? BACKLOG_FLUSH_DELAY_FACTOR : 1);
-    int pacedWriteCount = Math.max(0, meter.getSocketCount() - UNPACED_WRITE_COUNT);
-    return Math.max(
-        Math.min(extendedDelayNanos, MAX_EXTENDED_FLUSH_DELAY_NANOS),
-        flushPolicy.getIntervalNanos(pacedWriteCount));
-  }
-
   private void scheduleFlush(long delayNanos) {
     if (flushScheduled.compareAndSet(false, true)) {
       loop.schedule(delayNanos, this::flush);
@@ -242,6 +197,7 @@ final class DeliveryWorker {
   }
 
   private void sampleLoad() {
+ flushDelay.addSample(loop.getUsage());
     subscribedIntervalCount = connections.stream().mapToLong(ConsumeConnection::getStepCount).sum();
     saturation.addSample(
         loop.getUsage(),
