@@ -6,7 +6,7 @@ At half of its capacity, a cluster never recovered once most consumers lagged. A
 each subscriber read, verified and copied its own blocks. One group of 64 workers read its backlog 30 times. A flush had no time limit,
 so a busy broker missed heartbeats.
 
-**The collapse is gone, but most targets are missed.** Unless stated, figures are for 3 brokers of one pinned core on a virtual AMD EPYC with 32 cores,
+[The latest figures](#result-of-the-second-design) are at the end. Unless stated, figures are for 3 brokers of one pinned core on a virtual AMD EPYC with 32 cores,
 loopback with BBR, fsync on, 36,000 records/s of 216 B, 300 ranges and 200 services with a client each. That needs 7.2 M deliveries/s. Two or three
 such clusters ran at once on separate cores. No run of the tables below had a violation other than an unfinished drain.
 
@@ -44,7 +44,7 @@ such clusters ran at once on separate cores. No run of the tables below had a vi
 The page cache removes the disk reads, but the limit is CPU time: copying, verifying and indexing cost about 200 ns per record. Without any chunk cache,
 it also failed `catch-up.json` three times. The second row showed that a cache alone only moves the collapse, and led to the reads by position.
 
-## Result
+## Result of the first design
 
 These compare `6e545e05` with `40ce475c`, which has the read path of 0.2.0. The host was contended: its virtual CPUs waited for 121 s in total, against 1 to 23 s
 in the runs above. The catch-up runs alternated.
@@ -73,15 +73,83 @@ In the third new run, the virtual CPUs waited 58 s for their host, against 3 to 
 | `fanout.json`, 30 M deliveries/s on 3 brokers of 4 cores: p99 | 21, 19 and 20 ms | **100, 56 and 119 ms** |
 | Its broker CPU time in 24 s | 156, 151 and 150 s | **193, 190 and 200 s** |
 
-**Tailing at full fan-out has regressed.** The cause is not established. The candidates are the new read path, the clients' changes of replica, and the byte counters.
+## The second design
+
+### Why tailing had regressed
+
+A profile of `fanout.json` had a fifth of the delivery threads' time in the turns for lagging subscribers, and 2.3 times the socket writes, although nobody lagged.
+A flush skipped a subscription if 512 KiB were queued ahead of its session's last frame. But a socket is written only after the flush, which queues 1 MB for
+16 sessions. The flush thus demoted its own subscribers. Their turns counted as a backlog, which made the next pause four times as long, and the next flush four times as large.
+
+The window now grows with the socket's sessions. A flush of over 25 ms continues in the next pass instead of demoting the rest, and only a backlog that has
+lasted ten tasks lengthens the pause. These were timed only together: the p99 fell from 110 and 287 ms to 20 ms, and delivery from 6.4 to 4.1 cores.
+`DeliveryCostTest` has a case for each of the first two. Writing it showed that the slow socket of `LaggingConsumersTest` had never been slow: the limit applied only to later connections.
+
+### Why scattered readers did not join
+
+Eight reads ran at once, for the eight lowest positions. Those readers advanced in step and never met, which matches the seven-fold disk reads.
+A loop now has one read per stream, and starts it only if it has nothing older to send. Every fifth read, and at least one per tick, goes to the longest wait.
+A subscription's first read never waits, because lag probes and key reads often need no more.
+
+| | Before | After |
+|---|---|---|
+| Simulated, 40 readers over ten times the cache: disk reads per distinct byte | 3.2 | 1.7 |
+| Cursors spread over 40 s, with a cache of 64 MiB | 4.8 to 7.1 M deliveries/s; 880 to 1,190 MB/s from disk; lag rising | 11 to 16 M/s; 36 to 234 MB/s; caught up in 27 s (1 run) |
+
+At first a read waited for *any* cached work. A broker's three streams then caught up one after the other, and the highest lag stayed level until the end.
+The price of joining is that readers who are less far behind nearly stop until the others reach them.
+
+### Other changes
+
+| Change | Evidence |
+|---|---|
+| Redirects begin after 5 s of saturation instead of 2, and take the least lagging consumers | Brokers that saturated together redirected before gossip told them of each other, and a second replica read the longest backlogs again. `group-replay.json` read 1.3 times its bytes instead of 2.3 (1 run each). |
+| The [commit cycle](commit-cycle.md), which a saturated broker applies to all records | The write path took 0.6 of the 3 cores instead of 1.1. |
+| The pause during a backlog is 8 times as long instead of 4, up to 40 ms | Not timed alone |
+| The pause follows the count of sockets and sessions, and their measured cost | It was at most 6 ms, so 19,200 workers kept six loops 75% busy with frames of one record. Not timed alone. |
+| A flush compares selections by identity. A tick merges subscriptions only if a consumer has several, and sends half as many advances. A close no longer scans all subscriptions. | A third of a loop's samples with 9,600 workers. Not timed alone. |
+| An interval is charged 72 B and a subscription 184 B, instead of 256 B per interval | By the objects' sizes. The limit rises from 786,432 to 2.7 million intervals. |
+
+### Roofline
+
+One thread of a C program wrote one buffer to 64 loopback sockets as fast as it could. These are ns per 220 B, from one run of 0.7 s each.
+
+| Size of a write | 16 KiB | 62 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|---|
+| `write`, BBR | 179 | 83 | 78 | 83 |
+| `write`, CUBIC | 253 | 72 | 76 | 61 |
+| `sendfile` from a memory file, BBR | 207 | 70 | 77 | 64 |
+| `sendfile` from ext4, BBR | 206 | 57 | 58 | 59 |
+| `sendfile` from ext4, CUBIC | 216 | 60 | 37 | 37 |
+
+A chunk's bare write thus costs 78 ns per delivery on this machine, not the 55 ns that the target of 80 assumed. Only `sendfile` from ext4 is clearly cheaper.
+It was not built: delivery loops would block on the data disk, and TLS could not use it.
+
+### Result of the second design
+
+| Scenario | Conditions | Result |
+|---|---|---|
+| `catch-up.json` | Alone, before the commit cycle; 1 run | 10 s, with a worst live p99 of 86 ms |
+| `fan-out-burst.json` | The same | 16 s |
+| `catch-up.json` | Up to three clusters at once, with 7 or 8 cores per generator | 10 s, and twice still 5 to 6 s behind after 15 s. The live p99 reached 92, 745 and 1,638 ms. A delivery cost 105 to 180 ns. |
+| `fan-out-burst.json` | The same | 14 and 15 s, and once not within 17 s |
+| `catch-up-minute.json` | The same; 1 run | 38 s at up to 22 M deliveries/s and 95 ns each; a live p99 of 2 s |
+| Kafka 4.4 without fsync, 3 partitions, `catch-up.json` | The same; 1 run | 0.8 to 11.5 M deliveries/s. It had not caught up after 17 s, and its live p99 reached 8.9 s. |
+| `filters.json` | Brokers of 2 cores; 1 run each | 56 of 2,854 MB/s (2.0%), and 41 against 58 s of broker CPU time |
+| 600 groups of 32 workers | Brokers of 3 cores, 1,000 records/s; 1 run | No violation. They were 17 s behind after their start, and 1 s at the end of 30 s. |
+| `replay.json` at a quarter of its length | 1 run each | 830 MB/s, against 984 MB/s at `40ce475c` |
+
+Those runs precede the last changes to the reads and the pause. Running clusters at once was a mistake: one generator alone uses 6 cores during a catch-up.
+
+Two runs of `catch-up-spread.json` did not catch up, and neither is a valid measurement. At a time scale of 0.3, the restarts ran into the resume, and the compilers took a third of the cores;
+it read about 4.5 times the distinct bytes. At a quarter of the rate on an overloaded machine, the generator was the limit, and the brokers read 200 MB/s to deliver 400 MB/s.
+That shows a limit of the design: **readers join only while the broker is what limits them.** An idle loop reads for whoever waits.
 
 ## What remains
 
-- All three burst runs, and the run on 4 clients, were 4 to 8 s behind **before** their fault, while the one old burst run was not. The host, or compilation on the
-  single core, may explain it, but a slower start of the tailing path is not ruled out.
-- Delivery gets only 1.4 of the 3 cores. In a profile on a busy machine, 61% of it was in system calls, and only 14% in the kernel's copy.
-- Readers spread far beyond the cache keep pace, but those furthest behind do not gain: turns are equal, and only reads favour them. Try giving them more turns.
-- A redirect makes a second replica read the same bytes. That probably explains the group replay's 2.3.
+- Consumers that are less than 30 s behind keep their own replicas, so each of the three reads the backlog.
+- Turns give each socket equal bytes. Among 1,600 lagging workers on overloaded brokers, a lagging consumer of all keys needs eight times a worker's bytes, and stayed 40 s behind in two of three runs.
+  Weight the turns by position.
 - Saturation means busy delivery threads. A full network interface is not detected.
-- The limit of 786,432 subscribed intervals per broker is unchanged. By arithmetic, 600 groups of 32 workers fit on three evenly loaded brokers with up to 60 intervals per worker. That was not run.
-- `group-restarts.json` fell behind from its start in two runs, before the client's changes to groups, and ended with over 20,000 violations of unrecorded kinds. A fifth of it drained with none. The likely cause is [the checker](measuring-lag.md).
+- 600 consumers whose 3,000 intervals all have different positions still exceed the subscription limit on two brokers.
+- TLS encrypts a shared frame once per socket, and was not measured here.

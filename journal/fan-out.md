@@ -50,3 +50,22 @@ brokers used 3.3 cores, which leaves 1 core of the target's 4.3 for 6.6 GB/s. A 
 At `7b4477f8`, the whole scenario reached 4.53, 4.65 and 4.85 M under BBR, with a p99 of 21 to 23 ms. In alternating runs under Reno, it reached 5.73, 5.72 and
 5.79 M, with 20 to 21 ms. Against the 1 ns pause on another machine of the same type, that is 13% and 27% more per core, and
 under Reno about twice the p99.
+
+## A second attempt
+
+This followed the repair of [a regression](chunk-cache.md#why-tailing-had-regressed). Two runs of `fanout.json` changed the variant every second, about six times each.
+The second had a contended host. It also counted the busy time of the brokers' cores, because a write that returns early leaves its work to timer interrupts, which no thread is charged for.
+
+| Variant | First run: ns of delivery threads per delivery | Second run: busy cores of the brokers; of the generator |
+|---|---|---|
+| A pause of 6 ms | 142 | 8.12; 12.56 |
+| **A pause of 12 ms** after a flush of several MB | 126 | 7.72; 12.01 |
+| `TCP_NOTSENT_LOWAT` of 4 MiB instead of 128 KiB | 123 | 7.76; 12.58 |
+| Both | | 7.36; 11.93 |
+| One promise per 128 KB instead of one per buffer | 139 | |
+| The sockets take turns with writes of 64 KB, to avoid the pacing timers | 153 | |
+
+The higher `TCP_NOTSENT_LOWAT` gains 5% of the brokers' cores. It was not kept, because each stalled connection could then hold 4 MiB of [kernel memory](socket-budget.md).
+
+7 M deliveries/s per core leave 4.3 cores. Ingest, control and the compiler take 2.0, and [bare writes](chunk-cache.md#roofline) of the bytes 2.5. The limit under BBR is therefore 6.7 M,
+unless ingest gets cheaper. [Performance](../docs/testing/performance.md#fan-out-and-lag) has the result.

@@ -170,7 +170,8 @@ final class DeliveryWorker {
     }
     long delayNanos =
         isContinued && catchUpScheduler.hasBacklog()
-            ? FlushDelay.MAX_EXTENDED_NANOS : flushDelay.computeNanos(meter, streamCount, catchUpScheduler.hasSustainedBacklog());
+            ? FlushDelay.MAX_EXTENDED_NANOS
+            : flushDelay.computeNanos(meter, streamCount, catchUpScheduler.hasSustainedBacklog());
     if (delayNanos >= MIN_FLUSH_DELAY_NANOS || !waitingStreams.isEmpty()) {
       scheduleFlush(delayNanos);
     }
@@ -197,7 +198,7 @@ final class DeliveryWorker {
   }
 
   private void sampleLoad() {
- flushDelay.addSample(loop.getUsage());
+    flushDelay.addSample(loop.getUsage());
     subscribedIntervalCount = connections.stream().mapToLong(ConsumeConnection::getStepCount).sum();
     saturation.addSample(
         loop.getUsage(),

@@ -46,7 +46,9 @@ final class FlushDelay {
     writeCostFactor = Math.clamp(writeCostFactor * ratio, 1, MAX_FACTOR);
   }
 
-  /** Returns the pause after the flush of {@code streamCount} streams that {@code meter} counted. */
+  /**
+   * Returns the pause after the flush of {@code streamCount} streams that {@code meter} counted.
+   */
   long computeNanos(TaskMeter meter, int streamCount, boolean hasBacklog) {
     int socketCount = meter.getSocketCount();
     // Blocks pace one frame per stream. Each further one costs its client as much as a write.

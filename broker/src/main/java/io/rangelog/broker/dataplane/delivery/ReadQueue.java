@@ -1,9 +1,9 @@
 package io.rangelog.broker.dataplane.delivery;
-import java.util.Arrays;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

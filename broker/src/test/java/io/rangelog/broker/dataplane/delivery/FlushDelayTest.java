@@ -17,7 +17,8 @@ class FlushDelayTest {
   @ParameterizedTest
   @CsvSource({"10, 10", "40, 24", "200, 40"})
   void pauseFollowsTheMeasuredCostOfWrites(long writeMicros, long expectedMillis) {
-    TaskMeter meter = new TaskMeter(new Scheduler(1).createProcess("broker").createLoop("delivery"));
+    TaskMeter meter =
+        new TaskMeter(new Scheduler(1).createProcess("broker").createLoop("delivery"));
     IntStream.range(0, SOCKET_COUNT).forEach(_ -> meter.countFrame(200, 0, 0));
     FlushDelay delay = new FlushDelay(new FlushPolicy(), 6_000_000, new LoopUsage(0, 0, 0, 0, 0));
     long busyNanos = 0;
@@ -25,7 +26,8 @@ class FlushDelayTest {
 
     for (int second = 1; second <= 5; second++) {
       pauseNanos = delay.computeNanos(meter, 1, /* hasBacklog= */ false);
-      busyNanos += Math.min(SECOND_NANOS, SECOND_NANOS * SOCKET_COUNT * writeMicros * 1000 / pauseNanos);
+      busyNanos +=
+          Math.min(SECOND_NANOS, SECOND_NANOS * SOCKET_COUNT * writeMicros * 1000 / pauseNanos);
       delay.addSample(new LoopUsage(second * SECOND_NANOS, busyNanos, 0, 0, 0));
     }
 
