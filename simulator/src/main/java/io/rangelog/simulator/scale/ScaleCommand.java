@@ -97,6 +97,11 @@ public final class ScaleCommand {
     createRun().runIdle();
   }
 
+  @Command(name = "surge", description = "Runs a surge and its peak.")
+  void measureSurge() {
+    printLine("Records verified: " + createRun().runSurgeAndPeak());
+  }
+
   @Command(name = "rack-loss", description = "Runs a surge, the loss of a rack and its return.")
   void measureRackLoss(
       @Option(names = "--forced-splits", defaultValue = "0", description = "Splits at the peak.")

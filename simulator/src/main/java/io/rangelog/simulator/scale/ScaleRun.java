@@ -141,6 +141,13 @@ final class ScaleRun {
     return load.finishLoad();
   }
 
+  /** Raises the load tenfold within 30 s. Returns the count of verified records. */
+  long runSurgeAndPeak() {
+    runSurge();
+    runPeriod("peak", 10);
+    return load.finishLoad();
+  }
+
   private void runSurge() {
     startCluster(DEFAULT_RETENTION);
     load.startLoad();
