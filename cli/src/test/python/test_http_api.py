@@ -358,22 +358,22 @@ class GroupTest(TopicTestCase):
         self.assert_processed(self.join_group(SECOND_BROKER), self.expected)
 
     def test_worker_gets_all_but_the_skipped_record(self) -> None:
-        worker = self.join_group(FIRST_BROKER)
-        while not (failing := FIRST_BROKER.send_request("GET", self.group_path)["failingRecords"]):
-            FIRST_BROKER.send_request("POST", f"{worker}/poll")
+        worker = self.join_group(SECOND_BROKER)
+        while not (failing := SECOND_BROKER.send_request("GET", self.group_path)["failingRecords"]):
+            SECOND_BROKER.send_request("POST", f"{worker}/poll")
         key, append_time = failing[0]["key"], failing[0]["appendTime"]
         skip_path = f"{self.group_path}/skip"
         with self.assertRaisesRegex(ApiError, "400 INVALID_ARGUMENT"):
-            SECOND_BROKER.send_request("POST", skip_path, {"key": key})
+            FIRST_BROKER.send_request("POST", skip_path, {"key": key})
 
         body = {"key": key, "appendTime": append_time}
-        result = SECOND_BROKER.send_request("POST", skip_path, body)
+        result = FIRST_BROKER.send_request("POST", skip_path, body)
 
         query = {"key": key, "cursor": result["cursor"], "end": result["end"], "appendTime": "true"}
-        (skipped,) = FIRST_BROKER.send_request("GET", f"{self.path}/records", **query)["records"]
+        (skipped,) = SECOND_BROKER.send_request("GET", f"{self.path}/records", **query)["records"]
         self.assertEqual(skipped["appendTime"], append_time)
-        generation = FIRST_BROKER.send_request("GET", self.group_path)["workers"][0]["generation"]
-        while int(FIRST_BROKER.send_request("POST", f"{worker}/poll")["generation"]) < generation:
+        generation = SECOND_BROKER.send_request("GET", self.group_path)["workers"][0]["generation"]
+        while int(SECOND_BROKER.send_request("POST", f"{worker}/poll")["generation"]) < generation:
             pass
         rest = [record for record in self.expected if record["value"] != skipped["value"]]
         self.assertEqual(len(rest), len(self.expected) - 1)
