@@ -115,7 +115,7 @@ These are the other differences.
 
 ## Changes after `08c1d7f9`
 
-A second model, which wrote none of the product, read these.
+A second model, which wrote none of the product, read these, through `6dee2cb1`. It did not read the refreshed mutation patches.
 
 | Change | Verdict | Reason |
 |---|---|---|
@@ -129,7 +129,12 @@ A second model, which wrote none of the product, read these.
 | 3bd33b51: `GroupRestoreTest#workerOfAnAbandonedHistory...` waits 2 s instead of 5 s. | As strict | The old worker must now end with `CURSOR_DIVERGED`, and the test also runs after the finalization. |
 | 8d672646: thirteen expected failures now assert the limit that they used to expose. | Nothing that passed is weaker. | They fix no bug: each behavior is a limit that the manual states. A regression within a limit now fails. |
 | 842b3600: `ReplicationBacklogTest#burstAbove...` | As strict | It reads the leader's status, instead of inferring a stall from duplicates. |
-| 842b3600: `SaturatedLinkTest#checksThatPassAgain...` | Weaker | It no longer checked that the broker recovers once its link is fast. |
+| 842b3600: `SaturatedLinkTest#checksThatPassAgain...` | It was weaker, and is strict again. | It had lost the check that the broker recovers once its link is fast. |
 | `ClusterRestore.wasReadAfterwards`, for the loss of a site | Stricter | A record that was read after a restore can no longer count as dropped by it. Those runs draw no clock steps. |
 | `ArchiveLossTest` waits 50 s instead of 20 s for a deletion. | As strict | Restore points now pin the objects for 30 s in that test. |
 | 12b77224: `GroupChecker` | As strict | It exempts only the records that an operator has skipped. |
+| `SendOrderChecker` | Stricter | Nothing may be stored after the failed record of a producer that stops on failure. Half of the automatic producers now do, so existing seeds run other schedules. |
+| `IncidentInjector`, `DiskLedger` and `SiteLoss` count delayed, archived and restored blocks as surviving. | Stricter about losses | Those records may no longer be missing, and `DUPLICATE` is the right answer to their resends. |
+| 09e94413, 5a2c6f80: `LaggingConsumersTest` and `DeliveryCostTest` let their consumers settle first. | Stricter | Their bandwidth limits had not applied to open sockets. The bounds are unchanged. |
+| d6bfb6fb: `DestroyedCopiesTest#acceptanceOutlasts...` calls another broker than the one that it crashes. | As strict | A call whose broker fails has an unknown outcome. The assertions are unchanged. |
+| `FinalizationTest`, `ProducerStateTest`, `ProduceBudgetTest`, `LossChecker.haveReadsCaughtUp` | As strict | They follow a faster refusal, a deleted method, a moved class and a paused reader. |
