@@ -56,7 +56,8 @@ they had been lowered ([latency.md](../latency.md)), was not measured.
 30 s of each. With both cores saturated, moving the copies back to three racks takes longer, and one health request takes 2 to 6 s. Once the workload had ended,
 the health was `ok` 4 to 7 s after a cut. No run on two cores reached the check of its history.
 
-That limit used to show only after all three cuts, as "the workload ended before the faults". Release 0.2.0 fails with the same message (one run of 385 s), so it is no regression.
+That limit used to show only after all three cuts, as "the workload ended before the faults". Release 0.2.0 fails with the same message (one run of 385 s).
+Side by side on four contended cores, both versions listened after 40 s, and neither was healthy 150 s after the first cut. No regression showed, but no quiet machine compared them.
 The case now stops at the first cut that misses the 30 s.
 
 On four cores, one run with all changes passed, with no violation. The health was `ok` 26, 14 and 12 s after the cuts, and the longest delay was 8.6 s.
