@@ -104,6 +104,7 @@ The price of joining is that readers who are less far behind nearly stop until t
 | Change | Evidence |
 |---|---|
 | Redirects begin after 5 s of saturation instead of 2, and take the least lagging consumers | Brokers that saturated together redirected before gossip told them of each other, and a second replica read the longest backlogs again. `group-replay.json` read 1.3 times its bytes instead of 2.3 (1 run each). |
+| Redirects, on real processes | With one stream, 18,000 records/s and 198 services 35 s behind, one broker served all of them and needed 30 s. With redirects, all three delivered, and were back at the tailing rate within 20 s (1 run each). |
 | The [commit cycle](commit-cycle.md), which a saturated broker applies to all records | The write path took 0.6 of the 3 cores instead of 1.1. |
 | The pause during a backlog is 8 times as long instead of 4, up to 40 ms | Not timed alone |
 | The pause follows the count of sockets and sessions, and their measured cost | It was at most 6 ms, so 19,200 workers kept six loops 75% busy with frames of one record. Not timed alone. |
