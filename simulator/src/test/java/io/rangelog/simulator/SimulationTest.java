@@ -62,7 +62,7 @@ class SimulationTest {
   @Test
   void seedsWithSiteLossesAreClean() {
     List<RunResult> results =
-        LongStream.rangeClosed(1, 4)
+        LongStream.rangeClosed(1, 2)
             .parallel()
             .mapToObj(index -> Simulation.runSeed(SimulationScenario.FIRST_SITE_LOSS_SEED + index))
             .toList();

@@ -139,6 +139,7 @@ class BackupIT {
 
   /** Returns a time by which every shard has a restore point from after this call's start. */
   private Instant waitForRestorePoint() throws Exception {
+    // Before a shard's first point, its age is that of its coordinator, which is older than this.
     Instant minPointTime = Instant.now();
     TestCluster.waitUntil(
         "a restore point",
@@ -146,7 +147,9 @@ class BackupIT {
           long elapsedMillis = Duration.between(minPointTime, Instant.now()).toMillis();
           JsonNode status =
               JsonMapper.shared().readTree(cluster.runCommand("cluster status --json").output());
-          return status.get("restorePointAgeSeconds").asDouble() * 1000 < elapsedMillis;
+          // A shard reports no age until its coordinator has learned of the archive.
+          return status.has("restorePointAgeSeconds")
+              && status.get("restorePointAgeSeconds").asDouble() * 1000 < elapsedMillis;
         });
     return Instant.now();
   }
