@@ -37,3 +37,51 @@ The first version cut an eighth of the interval after the clients' flush, and ag
 were used about equally, because some of six clients always need more than 0.6 ms. There is now one cut, after a quarter of the interval.
 
 Blocks of 5 ms exceed the threshold for [writing through](write-once.md), which took large groups as a sign of a busy disk. The log's idle time now counts in that decision.
+
+## Measurements
+
+Two sets of three runs each were made on idle 32-core AMD EPYC virtual machines, with one consumer service, no added fsync delay and no violation. Each run measured 6 s after
+21 s of warm-up. Several loads ran at once, on separate cores and one disk. That was a mistake, because the disk sustains only about 570 MB/s, which 1.5 M records/s need alone.
+[Performance](../docs/testing/performance.md#cpu-time-per-record) has the latencies.
+
+| ns per record | 0.2.0 (`40ce475c`), set 1 | Two cuts per interval, set 1 | One cut (`47f06cc3`), set 2 | Kafka, set 1 | Of which C2 compiler | Target |
+|---|---|---|---|---|---|---|
+| 600,000/s | 4,689, 4,731, 4,622 | 3,289, 2,795, 2,907 | 3,004, 2,807, 2,762 | 4,657, 4,945, 4,979 | 2,132, 2,128, 2,114 | 1,200 |
+| 1.5 M/s | 1,936, 1,899, 1,888 | 1,655, 1,388, 1,230 | 1,647 | 1,839, 1,950, 1,920 | 528, 798, 782 | 700 |
+| 300 topics | 52,185, 52,579, 54,139 | 50,171, 38,010, 41,604 | 41,139, 33,319, 43,273 | | | Half |
+| Named producers | | | 13,501, 9,934, 9,346 | | | 4,700 |
+
+**Every target is missed.** The ratio to Kafka at 600,000/s is 0.57, but only because Kafka was still compiling. Without either compiler it is about 0.9.
+
+- In set 2, two of three runs at 1.5 M/s fell behind, to 1.25 M/s and 0.09 M/s. They shared the disk with two other loads, and those of set 1 did not.
+- `throughput-one-core.json --time-scale 0.4`, alone on the machine, ended at 0.93 M/s three times. Its p99 was 16 ms at 1.07 M/s, and then a stall of about 150 ms came at the same rate in each run.
+  The cause is unknown. At that rate, a block first reaches the 128 KiB for writing through, and the disk is near its limit.
+
+| Set 2 | 0.2.0 | `47f06cc3` |
+|---|---|---|
+| Closed loop on brokers of one core, 1 send in flight, records/s | 491, 673, 571 | 453, 503, 489 |
+| 64 in flight | 14,668, 19,160, 19,451 | 13,450, 15,242, 17,300 |
+| 1,024 in flight | 185,000, 293,000, 290,000 | 132,000, 196,000, 210,000 |
+| `latency.json --time-scale 0.35`, p50 / p99 in ms | 3.2 / 10.8, 2.6 / 7.0, 2.7 / 8.0 | 4.3 / 131, 3.4 / 10.9, 3.2 / 11.3 |
+
+These rows are worse, and are no fair comparison: the named producers ran beside them only for the new code, because that load failed to start for 0.2.0. One send in flight never lingers, and lost 14% too.
+In the simulator, a window of 128 sends loses 5% in its first 3 s, while trials are most frequent (`CommitCycleTest#closedLoopKeepsItsRateOnBusyBrokers`).
+
+## Each change by itself
+
+Shares are from single profiles on an overloaded machine.
+
+| Change | Gain |
+|---|---|
+| The cycle | Nearly all of the above. At 600,000/s, kernel time fell from 2,360 to 980 ns per record, and context switches from 36,000 to 19,000 per second. |
+| One cut instead of two, with the committer woken outside the log's lock | None that the two sets can show, for 1.4 ms at the median. I had expected a quarter. |
+| Three lookups per section instead of two per record, and a counting sort | Not measured alone. Routing and sorting took about 270 ns per record before, and 210 after. |
+| No boxed keys in the stream table, and a cached interval in `LastRecordTracker` | With 300 topics, appends fell from 15.2% to 12.2% of the data thread. |
+| Blocks in direct buffers | Not built. All copies together were 3% of the first profile, and every reader of a block uses its array. |
+
+## What remains
+
+- Repeat the closed loop, `latency.json`, 1.5 M/s and the ramp alone on a machine, with the full warm-up. Compare one cut with two there, and find the ramp's stall.
+- With 300 topics, a block still holds one or two records, and the profile is flat: cache misses on each stream's objects. Only blocks shared between topics remove those.
+- The leader's lookup of a named producer is 12% of the data thread. The lookups of one request could overlap.
+- The compiler, the control loop and the monitors take about 600 ns per record at 600,000/s, which is half of the target. Each packet also still wakes the data loop.

@@ -65,6 +65,21 @@ class CommitCycleTest {
     run.finish();
   }
 
+  @Test
+  void closedLoopKeepsItsRateOnBusyBrokers() {
+    ScriptedRun run = startRun(1, /* coreCount= */ 1);
+    TestProducer producer = run.startProducer("window");
+    measureWindowRate(run, producer, Duration.ofMillis(20));
+    // The brokers need longer than this to recommend an interval.
+    double initialRate = measureWindowRate(run, producer, Duration.ofMillis(80));
+
+    double laterRate = measureWindowRate(run, producer, Duration.ofSeconds(3));
+
+    assertThat(initialRate).isGreaterThan(10_000);
+    assertThat(laterRate).isGreaterThan(0.9 * initialRate);
+    run.finish();
+  }
+
   @SeededTest
   void lingeringClientLosesNothingInHandoffAndPowerLoss(long seed) {
     ScriptedRun run = startRun(seed, /* coreCount= */ 1);
@@ -131,6 +146,21 @@ class CommitCycleTest {
     long startNanos = run.getNowNanos();
     IntStream.range(0, 100).forEach(_ -> producer.sendAndWait(Keys.UPPER));
     return run.getNowNanos() - startNanos;
+  }
+
+  /** Keeps 128 sends in flight, and returns the records per second. */
+  private static double measureWindowRate(
+      ScriptedRun run, TestProducer producer, Duration duration) {
+    List<SentRecord> records = producer.getRecords();
+    int initialCount = records.size();
+    long endNanos = run.getNowNanos() + duration.toNanos();
+    while (run.getNowNanos() < endNanos) {
+      if (records.size() >= 128) {
+        run.waitUntil("a free slot", records.get(records.size() - 128)::isAcknowledged);
+      }
+      producer.send(KEYS.get(records.size() % KEYS.size()));
+    }
+    return (records.size() - initialCount) * 1e9 / duration.toNanos();
   }
 
   private static Duration getDelay(SentRecord record) {
