@@ -94,6 +94,8 @@ that they lack is new. The leader therefore opens the keys at once, and rejects 
 - My first version shared a source's pass only among scopes with one mask, but started all scopes at once. Two scopes with different earlier losses then overwrote each other's keys, and 3 of
   about 150 loss seeds stored a retry twice.
 - A further loss still starts again. The partly rebuilt rows also list the records since the first loss, which the second may have destroyed, and a row does not say which sequence came from where.
+- By reading, each finished interval leaves a scope change of its own. Above 64, stream copies no longer record them, so a later loss of the whole shard gives up the streams that it has forgotten.
+  Merging them needs another order of the records than their count.
 - Retention no longer waits for the replay. The resend of a record that expires before its replay gets `STALE_SEQUENCE`.
 - I first held only the resending producer's records. That gained nothing: a client probes a rejected interval with its oldest record, so its other producers waited anyway.
 
@@ -105,6 +107,7 @@ that they lack is new. The leader therefore opens the keys at once, and rejects 
 | With history IDs | 250 from 30,410,001 | None |
 | With acknowledgements, and with retention, partitions, clock steps and repeated restores in the runs | 700 from 31,000,001 | 31000346, at commit `3903c918` |
 | Commit `08c1d7f9` | 2,000 from 31,100,001 | 31100110, 31100712, 31100837 and 31101989 |
+| Commit `47f06cc3`, before its last rebase | 500 from 31,400,001, and 40 with an archive | None |
 
 | Seeds | Cause |
 |---|---|

@@ -74,6 +74,8 @@ Two more runs, at commit 8a0cf9fc, ran side by side on an otherwise idle 32-core
 | That commit | 1,349,447 | 852, 941, 1,603 | None | 0.47 s | 1.06 s |
 
 The first misses the target of 1 s by one measured record, during the upgrade of a whole rack. Its cause is not established.
+It is probably no wait of the protocol. A simulation drained, stopped, started and activated each rack of nine brokers under 100 records/s and continuous splits, merges and handoffs. In 100 seeds each, the longest
+delivery took 200 ms with the code of 0.2.0, and 170 ms with commit 47f06cc3. That simulation mixes no releases, and lacks the likeliest cause: three JVMs that start at once, and take keys while their code is cold.
 
 An earlier run was void, because its workload ended before its steps. The schedule now drains a rack's brokers concurrently.
 `stale_survivor`, `two_replaced_disks` and `retries_after_losses` each passed once with some brokers on 0.2.0.

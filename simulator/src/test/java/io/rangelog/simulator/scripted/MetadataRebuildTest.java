@@ -390,6 +390,33 @@ class MetadataRebuildTest {
     assertThat(readSequences(Keys.UPPER)).containsExactly(DATA_LOST);
   }
 
+  @SeededTest
+  void recordsBehindDamageThatTheCopyingFindsSurviveASecondAcceptance(long seed) {
+    startCluster(seed);
+    createTopic(firstIds);
+    sendRecord(0, Keys.UPPER);
+    runForSeconds(1);
+    BrokerHost lagging = cluster.getBroker(firstIds.get(1));
+    SimulatedDisk.Snapshot backup = lagging.getDisk().takeSnapshot();
+    IntStream.range(1, 20).forEach(sequence -> sendRecord(sequence, Keys.UPPER));
+    scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
+    memberIds.forEach(brokerId -> cluster.getBroker(brokerId).destroy());
+    firstIds.forEach(brokerId -> cluster.getBroker(brokerId).crash());
+    lagging.restoreDisk(backup);
+    SimulatedDisk disk = cluster.getBroker(firstIds.getFirst()).getDisk();
+    String fileName = findLargestDataFile(disk);
+    disk.flipBurst(fileName, disk.getFileSizeBytes(fileName) / 2 * Byte.SIZE);
+
+    destroyBrokers(memberIds, firstIds.subList(2, 3));
+
+    awaitResult(admin.declareBrokerLostAsync(firstIds.getFirst(), true));
+
+    assertThat(readSequences(Keys.UPPER))
+        .startsWith(0, 1)
+        .containsSubsequence(DATA_LOST, 18, 19, DATA_LOST);
+    assertThat(sendRecord(19, Keys.UPPER)).isEqualTo(SendResult.DUPLICATE);
+  }
+
   @Test
   void rebuildWaitsForEveryBrokerThatIsNotDeclaredLost() {
     startCluster(1);
