@@ -96,12 +96,13 @@ Each row is one run on real processes, on a busy machine.
 | A quarter of the age, and rerouted records merged in send order | 14,585 | 36.2 s | 2,682 |
 | The same with an eighth | 0 | 27.5 s | 1,547 |
 | Also a minimum share of the disk for each leader | 0 | 25.6 s | 258 |
+| The final rule for that share, at `07f2689b` | 0 | 27.8 s | 600 |
 
-The last change removes a second cause. Each leader admits by the headroom of its own disk, so the one with the slowest disk had none, and led a tenth of its share. Placement then took that
-for a low load, and gave it more keys. An unconditional share, as in that run, raised a quiet topic's p99 to 224 ms in `OverloadTest`, probably because the bandwidth estimate lags behind a slowdown.
+The share addresses a second cause. Each leader admits by the headroom of its own disk, so the one with the slowest disk had none, and led a tenth of its share. Placement then took that
+for a low load, and gave it more keys. An unconditional share, as in the fourth run, raised a quiet topic's p99 to 224 ms in `OverloadTest`, probably because the bandwidth estimate lags behind a slowdown.
 It now applies only without headroom, and up to what the last tick admitted. `BacklogOrderTest` and `BacklogTest` test the order.
 
-Leaders still share the disks equally, whatever their backlogs, and placement sees only the admitted load. That is the likely cause of the remaining 7 s.
+Leaders still share the disks equally, whatever their backlogs, and placement sees only the admitted load. That is the likely cause of the remaining 9 s.
 
 ## False recoveries on cold JVMs
 

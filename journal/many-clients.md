@@ -57,9 +57,18 @@ Neither was kept.
 
 ## A tenth of the target
 
-`scenarios/production/target.json` at a tenth keeps all 600 groups, so each of nine brokers has the load of one of the 90. They would have 36 cores, and here shared 32 with 820 clients. One run, before the
-header signatures, saturated the machine and was stopped without a report. The delivery threads took 14.4 cores, the clients 7.7, the data loops 1.9 and the control loops 1.6. In a smaller copy, socket
-writes with TLS are now 57% of the delivery threads: each filtered worker gets a few records per write from every broker.
+`scenarios/production/target.json` at a tenth keeps all 600 groups, so each of nine brokers has the load of one of the 90. They would have 36 cores, and here shared 32 with 820 clients.
+**That does not fit.** Each row is one run at `--time-scale 0.8`, with a peak of 300,000 records/s.
+
+| Run | Result | Cores of delivery threads; data loops; clients |
+|---|---|---|
+| Before the header signatures | Saturated, and stopped without a report | 14.4; 1.9; 7.7 |
+| `07f2689b`; the host withheld about 3 cores | It fell behind from about 100,000 records/s and 1.8 M deliveries/s, and was 65 s behind at the end. | 10.8; 3.6; 6.7 |
+| `07f2689b` with a tenth of the groups too | p50 / p99 of 45 / 145 ms at the peak, with a scheduling delay of 81 ms at the p99; no violation | 5.3; 5.2; 8.6 |
+
+The second run counted two violations, whose kinds were not saved. Its drain timeout of 10 s must have given `NOT_DRAINED`. A smaller copy on three brokers that fell 14 s behind, and had time to drain, had none.
+The deliveries of the second run also fell far below their earlier rate, which was not diagnosed. In a profile of a smaller copy, socket writes with TLS are 57% of the delivery threads: each filtered
+worker gets a few records per write from every broker. Longer pauses for such workers, or fewer brokers per worker, are the next things to try.
 
 ## The runs on 90 brokers
 

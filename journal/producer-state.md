@@ -213,4 +213,5 @@ the leader's lookup 9%, checkpoints 7% and pending sequences 5%. All producer st
 - **A block's rows are looked up once,** in passes whose cache misses overlap. They were prefetched to a fixed depth, and then looked up again.
 
 Both together lowered the p99 from 47, 57 and 81 ms to 21 and 23 ms. The brokers' CPU time stayed within the noise, at 2.42 to 2.54 cores before and 2.44 and 2.49 after, probably because freed time became more cycles.
-The two were not measured apart, nor with the timed commit cycle. Applying summaries without objects was not built: parsing them is 2.3% of the loop. The leader still looks a row up at admission and again at the commit.
+The two were not measured apart. With the timed commit cycle too, `07f2689b` took 1.46, 1.48 and 1.25 cores, with a p99 of 22, 31 and 16 ms. That is 8,300 to 9,900 ns per record, or 0.5 to 0.6 times the earlier runs, which were on another machine of the same type.
+Applying summaries without objects was not built: parsing them is 2.3% of the loop. The leader still looks a row up at admission and again at the commit.
