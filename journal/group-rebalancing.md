@@ -27,6 +27,9 @@ Exactly equal shares make each change cut every slice. With a tolerance of an ei
 `StickySlices` gives a new worker the slice of one that has left, so 20 replacements among 16 workers end with 39 intervals and no realignment.
 Reserving a slice for its absent worker, as Kafka's static membership does, was rejected, because its keys would wait for the whole restart.
 
+A killed worker that restarted within its session timeout joined beside its old session, took keys from all others, and never got its own back. Ending the old session at once is unsafe, since names need not be unique.
+The new worker now waits until the other of its name commits or expires, and in the second case takes its slice in one move. The cost is one commit interval for a second worker that really shares the name.
+
 ## A restart loop
 
 A dead HTTP worker stays a member until its processing timeout, so a loop keeps several in the group. Keys passed between them at joins as well as at expiries,
@@ -75,4 +78,3 @@ duplicates and an unfinished drain. Duplicates are expected once sessions expire
 
 - Repeat both scenarios alone on pinned cores, three times per build.
 - At 4,700 commits/s, the control loop had as many profile samples as all delivery loops. Applying the commits was an eighth of it, and most of the rest was forwarding and framing. One request per client and shard would remove much of that.
-- A killed worker that restarts within its session timeout joins beside its old self, and so does not get its slice back.

@@ -1,5 +1,6 @@
 package io.rangelog.broker.consumergroup;
 
+import java.util.concurrent.TimeUnit;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.IntervalSet;
 import java.util.LinkedHashMap;
@@ -16,6 +17,9 @@ import java.util.function.Predicate;
  * Two rules stop keys from passing among them forever. A worker that is not committing while others
  * are neither gives nor gets keys. When it leaves, its keys go to established workers, and no
  * joining worker gets keys until those have had time to read them.
+ *
+ * <p>A worker that joins under the name of an established one may be its restarted process. It gets no keys until that
+ * <i>predecessor</i> commits again or leaves, and in the second case its whole slice.
  */
 final class GroupBalancer {
   /** Moved keys pause, so slices follow brokers only this often. */
@@ -39,6 +43,11 @@ final class GroupBalancer {
 
     /** Of its last commit, or of its first keys. */
     long progressNanos;
+
+    /** Is 0 without a predecessor, and once this worker has keys. */
+    long predecessorId;
+
+    long joinNanos;
   }
 
   private final Group group;
@@ -115,7 +124,15 @@ final class GroupBalancer {
 
   private void updateActivities(long nowNanos) {
     for (GroupMember worker : group.getWorkers()) {
+      boolean isNew = !activitiesByWorkerId.containsKey(worker.workerId());
       Activity activity = getActivity(worker.workerId());
+      if (isNew) {
+        activity.joinNanos = nowNanos;
+        activity.predecessorId = findPredecessorId(worker);
+      }
+      if (!worker.targetKeys().isEmpty() || isPredecessorAlive(activity, nowNanos)) {
+        activity.predecessorId = 0;
+      }
       if (!activity.ownsKeys) {
         activity.ownsKeys = !worker.ownedKeys().isEmpty();
         activity.firstKeysNanos = nowNanos;
@@ -124,16 +141,34 @@ final class GroupBalancer {
     }
   }
 
+  /** Returns 0 unless exactly one other worker has the name. One in a restart loop does not count. */
+  private long findPredecessorId(GroupMember worker) {
+    List<Long> sameNameIds = group.getWorkers().stream().filter(other -> other.workerId() != worker.workerId() && other.name().equals(worker.name())).map(GroupMember::workerId).toList();
+    Activity other = sameNameIds.size() == 1 ? activitiesByWorkerId.get(sameNameIds.getFirst()) : null;
+    return other != null && other.progressNanos - other.firstKeysNanos > MAX_COMMIT_INTERVAL_NANOS ? sameNameIds.getFirst() : 0;
+  }
+
+  /** Heartbeats are no evidence, because a gateway sends those of a dead HTTP worker. */
+  private boolean isPredecessorAlive(Activity activity, long nowNanos) {
+    GroupMember predecessor = group.findWorker(activity.predecessorId);
+    return predecessor != null && (getActivity(predecessor.workerId()).progressNanos - activity.joinNanos > 0
+        || nowNanos - activity.joinNanos > 2 * TimeUnit.MILLISECONDS.toNanos(predecessor.sessionTimeoutMillis()));
+  }
+
+  private long getPredecessorId(GroupMember worker) {
+    return getActivity(worker.workerId()).predecessorId;
+  }
+
   /** Returns the workers whose targets may change now. */
   private List<GroupMember> selectParticipants(long failedWorkerId, long nowNanos) {
-    List<GroupMember> workers = List.copyOf(group.getWorkers());
+    List<GroupMember> workers = group.getWorkers().stream().filter(worker -> group.findWorker(getPredecessorId(worker)) == null).toList();
     List<GroupMember> active = preferWorkers(workers, worker -> isActive(worker, nowNanos));
     boolean isHolding = nowNanos - holdEndNanos < 0;
     if (group.hasUntargetedKeys()) {
       List<GroupMember> established =
           preferWorkers(
-              active, worker -> worker.workerId() < failedWorkerId || hasWorkedLong(worker));
-      return preferWorkers(established, worker -> !isHolding || !worker.targetKeys().isEmpty());
+              active, worker -> worker.workerId() < failedWorkerId || hasWorkedLong(worker) || getPredecessorId(worker) != 0);
+      return preferWorkers(established, worker -> !isHolding || !worker.targetKeys().isEmpty() || getPredecessorId(worker) != 0);
     }
     if (isHolding) {
       return List.of();

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.GroupBatch;
@@ -117,6 +118,34 @@ class GroupRebalanceTest {
     assertThat(sampleKeys(List.of(restarted))).isEqualTo(expectedKeys);
   }
 
+  @Test
+  void killedWorkerGetsItsSliceBackIfItRestartsWithinItsSessionTimeout() {
+    List<PollingWorker> workers = new ArrayList<>(startWorkers(4));
+    run.runFor(Duration.ofSeconds(5));
+    List<Set<String>> expectedKeys = sampleKeys(workers);
+
+    PollingWorker killed = workers.get(1);
+    killed.commitAndCrash();
+    run.runFor(Duration.ofMillis(500));
+    workers.set(1, new PollingWorker(killed.options));
+    run.runFor(Duration.ofSeconds(4));
+
+    // These are all keys since the kill, so none has passed through another worker.
+    assertThat(workers).map(worker -> worker.polledKeys).isEqualTo(expectedKeys);
+    assertThat(findMaxDelay(_ -> true)).isLessThan(DEFAULTS.sessionTimeout().plusMillis(500));
+  }
+
+  @Test
+  void workerWithTheNameOfALiveOneGetsKeysAfterThatOnesNextCommit() {
+    PollingWorker first = startWorkers(1).getFirst();
+    run.runFor(Duration.ofSeconds(5));
+
+    PollingWorker second = new PollingWorker(first.options);
+    run.runFor(COMMIT_INTERVAL.multipliedBy(2).plusMillis(500));
+
+    assertThat(second.polledKeys).isNotEmpty();
+  }
+
   /** A gateway keeps the session of a dead HTTP worker alive, as the client does here. */
   @ParameterizedTest
   @ValueSource(ints = {500, 2000, 7000})
@@ -188,6 +217,13 @@ class GroupRebalanceTest {
       closed = true;
       var _ = consumer.commitAsync(lastBatch);
       run.await(consumer.closeAsync());
+    }
+
+    void commitAndCrash() {
+      closed = true;
+      consumer.notifyWhenReady(() -> {});
+      assertThat(worker.commit(lastBatch)).isTrue();
+      worker.getHost().getProcess().crash();
     }
 
     private GroupBatch pollBatch() {
