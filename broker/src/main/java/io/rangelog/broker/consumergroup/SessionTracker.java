@@ -30,11 +30,13 @@ final class SessionTracker {
     }
   }
 
+  private final EventLoop loop;
   private final GroupProposer proposer;
   private final PauseTolerantClock clock;
   private final Map<Long, Session> sessionsByWorkerId = new LinkedHashMap<>();
 
   SessionTracker(EventLoop loop, GroupProposer proposer, long tickIntervalNanos) {
+    this.loop = loop;
     this.proposer = proposer;
     this.clock = new PauseTolerantClock(loop::getMonotonicNanos, 2 * tickIntervalNanos);
   }
@@ -77,9 +79,11 @@ final class SessionTracker {
 
   void expireSessions(ObjLongConsumer<GroupKey> onExpiry) {
     clock.updateTime();
+    // Heartbeats may be waiting for this loop, and each expiry would add to its work.
+    long extensionNanos = loop.getTimeoutExtensionNanos();
     sessionsByWorkerId.forEach(
         (workerId, session) -> {
-          if (!session.expired && clock.getNanos() > session.deadlineNanos) {
+          if (!session.expired && clock.getNanos() > session.deadlineNanos + extensionNanos) {
             session.expired = true;
             onExpiry.accept(session.groupKey, workerId);
             GroupRequest.Heartbeat.Builder leave =

@@ -314,6 +314,19 @@ class GroupShardTest {
   }
 
   @Test
+  void starvedCoordinatorExtendsSessions() {
+    process.setMaxPassDelayNanos(Duration.ofMillis(150).toNanos());
+    var _ = joinGroup("earlier");
+    runFor(Duration.ofSeconds(10));
+    var _ = joinGroup("group");
+
+    runFor(Duration.ofMillis(3500));
+    assertThat(describeGroup("group").getGroups(0).getWorkersCount()).isEqualTo(1);
+    runFor(Duration.ofSeconds(3));
+    assertThat(describeGroup("group").getGroups(0).getWorkersCount()).isZero();
+  }
+
+  @Test
   void invalidRequestsChangeNothing() {
     IntervalMap<Long> slice = new IntervalMap<>();
     slice.put(UPPER_HALF, 1L);
