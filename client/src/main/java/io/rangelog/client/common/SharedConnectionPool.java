@@ -72,6 +72,7 @@ public final class SharedConnectionPool {
 
   private final EventLoop loop;
   private final Network network;
+  private final ReplicaRankings rankings;
   private final List<Entry> entries = new ArrayList<>();
   private final TimeoutBackoff backoff = new TimeoutBackoff();
   private long lastSlowTransferNanos;
@@ -79,6 +80,11 @@ public final class SharedConnectionPool {
   SharedConnectionPool(EventLoop loop, Network network) {
     this.loop = loop;
     this.network = network;
+    this.rankings = new ReplicaRankings(() -> loop.getRandom().nextLong());
+  }
+
+  public ReplicaRankings getRankings() {
+    return rankings;
   }
 
   /** Returns the backoff of all connections, which ends when no transfer has been slow for long. */

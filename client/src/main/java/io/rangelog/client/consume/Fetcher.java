@@ -97,6 +97,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   void stop() {
     stopped = true;
     locator.stop();
+    selector.setSlice(IntervalSet.EMPTY);
     context.ticker().removeListener(this);
     closeConnections();
   }

@@ -1,5 +1,7 @@
 package io.rangelog.client.consume;
 
+import org.jspecify.annotations.Nullable;
+import io.rangelog.client.common.ReplicaRankings;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.BrokerEndpoint;
@@ -13,8 +15,7 @@ import java.util.function.Predicate;
 
 /**
  * Chooses the replicas of one consumer: its own rack first, then brokers that it is connected to,
- * then by a random ranking. The ranking is fixed per consumer, which keeps its connections few, and
- * differs between consumers, which spreads them over the replicas.
+ * then by one of the {@link ReplicaRankings}. That is fixed per consumer, which keeps its connections few.
  *
  * <p>Within the rack preference, a narrow slice of a widely spread topic is read from its leaders.
  * A follower's failure then delays none of its keys (journal/overload.md). A replay also reads from
@@ -32,9 +33,11 @@ final class ReadReplicaSelector {
   private final LoopContext context;
   private final LagMeter lagMeter;
   private final Predicate<String> isConnected;
-  private final Map<Integer, Long> ranksByBrokerId = new HashMap<>();
   private final Map<String, Avoidance> avoidancesByAddress = new HashMap<>();
   private double sliceFraction;
+
+  /** Null until the first selection, because the constructor may run on any thread. */
+  private ReplicaRankings.@Nullable Ranking ranking;
 
   ReadReplicaSelector(
       LoopContext context, IntervalSet slice, LagMeter lagMeter, Predicate<String> isConnected) {
@@ -45,11 +48,15 @@ final class ReadReplicaSelector {
   }
 
   void setSlice(IntervalSet slice) {
+    double oldFraction = sliceFraction;
     sliceFraction =
         slice.getIntervals().stream()
             .mapToDouble(
                 interval -> Math.scalb((double) ((interval.last() - interval.first()) >>> 1), -63))
             .sum();
+    if (ranking != null) {
+      ranking.addKeyShare(sliceFraction - oldFraction);
+    }
   }
 
   /** Ranks a broker last for a while, and for twice as long if that is soon needed again. */
@@ -106,7 +113,7 @@ final class ReadReplicaSelector {
         .thenComparing(replica -> !rack.isEmpty() && replica.getRack().equals(rack))
         .thenComparing(replica -> prefersLeader && replica.equals(route.getReplicas(0)))
         .thenComparing(replica -> isFavored.test(replica.getAddress()))
-        .thenComparingLong(this::getRank);
+        .thenComparing(getRanking().createComparator(route.getReplicasList()));
   }
 
   private boolean isAvoided(String address) {
@@ -119,8 +126,10 @@ final class ReadReplicaSelector {
     return context.brokers().isSuspected(replica.getAddress());
   }
 
-  private long getRank(BrokerEndpoint replica) {
-    return ranksByBrokerId.computeIfAbsent(
-        replica.getBrokerId(), id -> context.loop().getRandom().nextLong());
+  private ReplicaRankings.Ranking getRanking() {
+    if (ranking == null) {
+      ranking = context.consumeConnections().getRankings().acquireRanking(sliceFraction);
+    }
+    return ranking;
   }
 }

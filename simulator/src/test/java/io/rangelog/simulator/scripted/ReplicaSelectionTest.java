@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.client.Cursor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
@@ -46,6 +47,31 @@ class ReplicaSelectionTest {
           .isLessThan(Duration.ofMillis(50));
     }
     run.finish();
+  }
+
+  @Test
+  void narrowSlicesOfAClientShareASocket() {
+    FrameRules.Rule subscriptions = run.getFrameRules().record(Frames.hasType(FrameType.SUBSCRIBE));
+    ClientHost host = run.createClient(config -> config);
+    Cursor start = run.await(host.getSession().client().resolveCursorAsync(run.getTopic().name(), StartPosition.earliest()));
+    for (Cursor slice : start.split(16).subList(0, 12)) {
+      var _ = new TestConsumer(run, host, StartPosition.after(slice), DEFAULTS);
+    }
+    run.runFor(Duration.ofSeconds(1));
+
+    assertThat(subscriptions.getMatches().stream().map(Frame::connection).distinct()).hasSize(1);
+  }
+
+  @Test
+  void consumersOfAClientSpreadEvenly() {
+    FrameRules.Rule subscriptions = run.getFrameRules().record(Frames.hasType(FrameType.SUBSCRIBE));
+    ClientHost host = run.createClient(config -> config);
+    for (int index = 0; index < 60; index++) {
+      var _ = new TestConsumer(run, host, StartPosition.earliest(), DEFAULTS);
+    }
+    run.runFor(Duration.ofSeconds(1));
+
+    assertThat(subscriptions.getMatches().stream().collect(Collectors.groupingBy(Frame::getDestinationHost, Collectors.counting())).values()).containsExactly(20L, 20L, 20L);
   }
 
   @Test
