@@ -71,6 +71,8 @@ final class Group {
   /** Whether some key is in no target or some worker has none. Derived from the workers. */
   private boolean needsTargets;
 
+  private long keyChangeCount;
+
   Group(GroupKey key, TopicCursor cursor, LongSupplier generations) {
     this.key = key;
     this.positionMap = cursor.positions();
@@ -189,6 +191,11 @@ final class Group {
     resetGeneration = 0;
     resetId = 0;
     replacedResetIds.clear();
+  }
+
+  /** Rises with each change of the workers or their keys. Not replicated. */
+  long getKeyChangeCount() {
+    return keyChangeCount;
   }
 
   boolean needsTargets() {
@@ -322,9 +329,14 @@ final class Group {
 
   /** Sets each worker's target, and gives it the keys of that target that nobody owns. */
   private void grantKeys(Function<GroupMember, IntervalSet> getTarget) {
+    keyChangeCount++;
     IntervalSet freeKeys = uniteKeys(GroupMember::ownedKeys).getComplement();
     for (GroupMember worker : List.copyOf(workers.values())) {
       IntervalSet target = workers.size() == 1 ? IntervalSet.ALL : getTarget.apply(worker);
+      if (target.equals(worker.targetKeys())
+          && (freeKeys.isEmpty() || target.equals(worker.ownedKeys()))) {
+        continue;
+      }
       IntervalSet ownedKeys = worker.ownedKeys().union(target.intersect(freeKeys));
       boolean isUnchanged =
           ownedKeys.equals(worker.ownedKeys())

@@ -1,6 +1,5 @@
 package io.rangelog.broker.consumergroup;
 
-import java.util.concurrent.TimeUnit;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.IntervalSet;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -18,8 +18,9 @@ import java.util.function.Predicate;
  * are neither gives nor gets keys. When it leaves, its keys go to established workers, and no
  * joining worker gets keys until those have had time to read them.
  *
- * <p>A worker that joins under the name of an established one may be its restarted process. It gets no keys until that
- * <i>predecessor</i> commits again or leaves, and in the second case its whole slice.
+ * <p>A worker that joins under the name of an established one may be its restarted process. It gets
+ * no keys until that <i>predecessor</i> commits again or leaves, and in the second case its whole
+ * slice.
  */
 final class GroupBalancer {
   /** Moved keys pause, so slices follow brokers only this often. */
@@ -54,7 +55,9 @@ final class GroupBalancer {
   private final StickySlices stickySlices = new StickySlices();
   private final Map<Long, Activity> activitiesByWorkerId = new LinkedHashMap<>();
   private long lastCommitNanos;
+  private boolean hasSeenCommit;
   private long holdEndNanos;
+  private long plannedKeyChangeCount;
   private long nextAlignmentNanos;
   private long nextDefragmentationNanos;
 
@@ -74,14 +77,26 @@ final class GroupBalancer {
     activity.hasCommitted = true;
     activity.progressNanos = nowNanos;
     lastCommitNanos = nowNanos;
+    hasSeenCommit = true;
   }
 
   void recordExpiry(long workerId) {
     getActivity(workerId).hasExpired = true;
   }
 
+  /** Returns whether {@link #computeTargets} would change nothing. */
+  boolean isSettled(long nowNanos) {
+    return balanced
+        && !group.needsTargets()
+        && plannedKeyChangeCount == group.getKeyChangeCount()
+        && (stickySlices.hasVacancy()
+            ? !stickySlices.hasExpiredVacancy(nowNanos)
+            : nowNanos - nextAlignmentNanos < 0);
+  }
+
   /** Returns the targets that the workers should have. The previous result must be applied. */
   List<IntervalSet> computeTargets(TopicWatcher.Topic topic, long nowNanos) {
+    plannedKeyChangeCount = group.getKeyChangeCount();
     List<IntervalSet> targets = group.getTargets();
     if (stickySlices.hasExpiredVacancy(nowNanos)) {
       stickySlices.rememberSlices(group.getWorkers(), targets);
@@ -141,18 +156,31 @@ final class GroupBalancer {
     }
   }
 
-  /** Returns 0 unless exactly one other worker has the name. One in a restart loop does not count. */
+  /**
+   * Returns 0 unless exactly one other worker has the name. One in a restart loop does not count.
+   */
   private long findPredecessorId(GroupMember worker) {
-    List<Long> sameNameIds = group.getWorkers().stream().filter(other -> other.workerId() != worker.workerId() && other.name().equals(worker.name())).map(GroupMember::workerId).toList();
-    Activity other = sameNameIds.size() == 1 ? activitiesByWorkerId.get(sameNameIds.getFirst()) : null;
-    return other != null && other.progressNanos - other.firstKeysNanos > MAX_COMMIT_INTERVAL_NANOS ? sameNameIds.getFirst() : 0;
+    List<Long> sameNameIds =
+        group.getWorkers().stream()
+            .filter(
+                other ->
+                    other.workerId() != worker.workerId() && other.name().equals(worker.name()))
+            .map(GroupMember::workerId)
+            .toList();
+    Activity other =
+        sameNameIds.size() == 1 ? activitiesByWorkerId.get(sameNameIds.getFirst()) : null;
+    return other != null && other.progressNanos - other.firstKeysNanos > MAX_COMMIT_INTERVAL_NANOS
+        ? sameNameIds.getFirst()
+        : 0;
   }
 
   /** Heartbeats are no evidence, because a gateway sends those of a dead HTTP worker. */
   private boolean isPredecessorAlive(Activity activity, long nowNanos) {
     GroupMember predecessor = group.findWorker(activity.predecessorId);
-    return predecessor != null && (getActivity(predecessor.workerId()).progressNanos - activity.joinNanos > 0
-        || nowNanos - activity.joinNanos > 2 * TimeUnit.MILLISECONDS.toNanos(predecessor.sessionTimeoutMillis()));
+    return predecessor != null
+        && (getActivity(predecessor.workerId()).progressNanos - activity.joinNanos > 0
+            || nowNanos - activity.joinNanos
+                > 2 * TimeUnit.MILLISECONDS.toNanos(predecessor.sessionTimeoutMillis()));
   }
 
   private long getPredecessorId(GroupMember worker) {
@@ -161,14 +189,23 @@ final class GroupBalancer {
 
   /** Returns the workers whose targets may change now. */
   private List<GroupMember> selectParticipants(long failedWorkerId, long nowNanos) {
-    List<GroupMember> workers = group.getWorkers().stream().filter(worker -> group.findWorker(getPredecessorId(worker)) == null).toList();
+    List<GroupMember> workers =
+        group.getWorkers().stream()
+            .filter(worker -> group.findWorker(getPredecessorId(worker)) == null)
+            .toList();
     List<GroupMember> active = preferWorkers(workers, worker -> isActive(worker, nowNanos));
     boolean isHolding = nowNanos - holdEndNanos < 0;
     if (group.hasUntargetedKeys()) {
       List<GroupMember> established =
           preferWorkers(
-              active, worker -> worker.workerId() < failedWorkerId || hasWorkedLong(worker) || getPredecessorId(worker) != 0);
-      return preferWorkers(established, worker -> !isHolding || !worker.targetKeys().isEmpty() || getPredecessorId(worker) != 0);
+              active,
+              worker ->
+                  worker.workerId() < failedWorkerId
+                      || hasWorkedLong(worker)
+                      || getPredecessorId(worker) != 0);
+      return preferWorkers(
+          established,
+          worker -> !isHolding || !worker.targetKeys().isEmpty() || getPredecessorId(worker) != 0);
     }
     if (isHolding) {
       return List.of();
@@ -231,7 +268,14 @@ final class GroupBalancer {
 
   private boolean isActive(GroupMember worker, long nowNanos) {
     Activity activity = getActivity(worker.workerId());
-    return !isStalled(activity) || nowNanos - activity.progressNanos > MAX_STALL_NANOS;
+    // Keys would otherwise pass from one dead worker to the next between two commits of the others.
+    boolean isUnproven =
+        activity.ownsKeys
+            && !activity.hasCommitted
+            && hasSeenCommit
+            && nowNanos - lastCommitNanos < MAX_COMMIT_INTERVAL_NANOS;
+    return !(isStalled(activity) || isUnproven)
+        || nowNanos - activity.progressNanos > MAX_STALL_NANOS;
   }
 
   private boolean hasWorkedLong(GroupMember worker) {

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Batches the changes and reads of all groups of a shard. An idle shard starts a Raft round at
  * once, and a busy one at a fixed interval, so the rounds and their fsyncs do not grow with the
- * count of workers.
+ * count of workers. The intervals follow the wall clock, so all shards share packets and fsyncs.
  */
 final class GroupProposer {
-  private static final long MIN_FLUSH_INTERVAL_NANOS = 20_000_000;
+  private static final long FLUSH_INTERVAL_NANOS = 20_000_000;
 
   /** Keeps a command, and the unapplied log, far below Raft's limits for the shard's topics. */
   private static final long MAX_UNAPPLIED_BYTES = MemoryBudgets.UNAPPLIED_GROUP_BYTES_PER_SHARD;
@@ -91,7 +91,8 @@ final class GroupProposer {
 
   private void flush() {
     flushTimer = null;
-    nextFlushNanos = loop.getMonotonicNanos() + MIN_FLUSH_INTERVAL_NANOS;
+    long phaseNanos = Math.floorMod(loop.getWallClockNanos(), FLUSH_INTERVAL_NANOS);
+    nextFlushNanos = loop.getMonotonicNanos() + FLUSH_INTERVAL_NANOS - phaseNanos;
     List<Runnable> reads = readCallbacks;
     readCallbacks = new ArrayList<>();
     if (changeCallbacks.isEmpty()) {

@@ -56,6 +56,9 @@ final class SlicePlanner {
           group, group.getKey().createChange().setDrop(GroupChange.Drop.getDefaultInstance()));
       return;
     }
+    if (getBalancer(group).isSettled(loop.getMonotonicNanos())) {
+      return;
+    }
     List<IntervalSet> slices = getBalancer(group).computeTargets(topic, loop.getMonotonicNanos());
     if (!slices.equals(group.getTargets())) {
       GroupChange.Targets.Builder targets = GroupChange.Targets.newBuilder();

@@ -10,8 +10,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders the brokers for the consumers of one loop. Narrow slices share a ranking, and thus sockets,
- * until they add up to a whole topic. Successive rankings prefer the racks in turn, which spreads a client's load evenly.
+ * Orders the brokers for the consumers of one loop. Narrow slices share a ranking, and thus
+ * sockets, until they add up to a whole topic. Successive rankings prefer the racks in turn, which
+ * spreads a client's load evenly.
  */
 public final class ReplicaRankings {
   /** A fixed order of the brokers. */
@@ -29,13 +30,21 @@ public final class ReplicaRankings {
       keyShare += share;
     }
 
-    /** Racks count only if each has one of {@code replicas}, since they would otherwise get unequal loads. */
+    /**
+     * Racks count only if each has one of {@code replicas}, since they would otherwise get unequal
+     * loads.
+     */
     public Comparator<BrokerEndpoint> createComparator(List<BrokerEndpoint> replicas) {
-      List<String> replicaRacks = replicas.stream().map(BrokerEndpoint::getRack).distinct().toList();
+      List<String> replicaRacks =
+          replicas.stream().map(BrokerEndpoint::getRack).distinct().toList();
       replicaRacks.stream().filter(rack -> !racks.contains(rack)).forEachOrdered(racks::add);
       boolean usesRacks = replicaRacks.size() == replicas.size();
-      return Comparator.<BrokerEndpoint>comparingLong(replica -> usesRacks ? (rackOffset + racks.indexOf(replica.getRack())) % racks.size() : 0)
-          .thenComparingLong(replica -> ranksByBrokerId.computeIfAbsent(replica.getBrokerId(), id -> random.nextLong()));
+      return Comparator.<BrokerEndpoint>comparingLong(
+              replica ->
+                  usesRacks ? (rackOffset + racks.indexOf(replica.getRack())) % racks.size() : 0)
+          .thenComparingLong(
+              replica ->
+                  ranksByBrokerId.computeIfAbsent(replica.getBrokerId(), id -> random.nextLong()));
     }
   }
 

@@ -1,8 +1,7 @@
 package io.rangelog.client.consume;
 
-import org.jspecify.annotations.Nullable;
-import io.rangelog.client.common.ReplicaRankings;
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.ReplicaRankings;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.StreamRoute;
@@ -12,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the replicas of one consumer: its own rack first, then brokers that it is connected to,
- * then by one of the {@link ReplicaRankings}. That is fixed per consumer, which keeps its connections few.
+ * then by one of the {@link ReplicaRankings}. That is fixed per consumer, which keeps its
+ * connections few.
  *
  * <p>Within the rack preference, a narrow slice of a widely spread topic is read from its leaders.
  * A follower's failure then delays none of its keys (journal/overload.md). A replay also reads from

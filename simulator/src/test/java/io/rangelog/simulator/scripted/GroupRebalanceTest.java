@@ -1,6 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.GroupBatch;
@@ -11,6 +10,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.MemoryCheckpointStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -148,7 +148,7 @@ class GroupRebalanceTest {
 
   /** A gateway keeps the session of a dead HTTP worker alive, as the client does here. */
   @ParameterizedTest
-  @ValueSource(ints = {500, 2000, 7000})
+  @ValueSource(ints = {300, 450, 480, 500, 2000, 7000})
   void workerInARestartLoopDelaysKeysByOneTimeout(int restartIntervalMillis) {
     var _ = startWorkers(2);
     producer.startTraffic(KEYS, Duration.ofMillis(10));

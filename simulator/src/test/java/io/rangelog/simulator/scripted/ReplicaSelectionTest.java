@@ -1,9 +1,9 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.client.Cursor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.simulated.Frame;
@@ -53,7 +53,11 @@ class ReplicaSelectionTest {
   void narrowSlicesOfAClientShareASocket() {
     FrameRules.Rule subscriptions = run.getFrameRules().record(Frames.hasType(FrameType.SUBSCRIBE));
     ClientHost host = run.createClient(config -> config);
-    Cursor start = run.await(host.getSession().client().resolveCursorAsync(run.getTopic().name(), StartPosition.earliest()));
+    Cursor start =
+        run.await(
+            host.getSession()
+                .client()
+                .resolveCursorAsync(run.getTopic().name(), StartPosition.earliest()));
     for (Cursor slice : start.split(16).subList(0, 12)) {
       var _ = new TestConsumer(run, host, StartPosition.after(slice), DEFAULTS);
     }
@@ -71,7 +75,11 @@ class ReplicaSelectionTest {
     }
     run.runFor(Duration.ofSeconds(1));
 
-    assertThat(subscriptions.getMatches().stream().collect(Collectors.groupingBy(Frame::getDestinationHost, Collectors.counting())).values()).containsExactly(20L, 20L, 20L);
+    assertThat(
+            subscriptions.getMatches().stream()
+                .collect(Collectors.groupingBy(Frame::getDestinationHost, Collectors.counting()))
+                .values())
+        .containsExactly(20L, 20L, 20L);
   }
 
   @Test
