@@ -36,6 +36,8 @@ A dead HTTP worker stays a member until its processing timeout, so a loop keeps 
 so a rule for expiries alone was not enough. Names were no evidence either: they need not be unique or stable. `GroupBalancer` uses commits and seniority.
 With a timeout of 10 s, the longest delay fell from over 100 s to 10 s on real processes. Without the rule about stalled workers, the simulated loop has 45 to 48 s, which is its length.
 
+That rule still let keys hop between dead workers that joined between two commits of the others: restarts every 480 ms gave 12.8 s. A worker now gives no keys away before its first commit, while others are committing.
+
 ## Expired sessions
 
 The first guesses were a missing backoff of joins, and sessions that are renewed too late. Neither was changed. The causes that tests confirm are these:
@@ -74,7 +76,37 @@ The brokers were saturated from the start. `a0a68b40` lacks the second fix of th
 The groups of the first scenario never caught up, and its checker counted 9,000 to 75,000 violations, whose kinds were not recorded. An overloaded repeat had only
 duplicates and an unfinished drain. Duplicates are expected once sessions expire, but were not traced to expiries.
 
+## Why groups fall behind on one core
+
+In `group-restarts.json`, a broker's core went to the C2 compiler (28%), delivery (25%), the control loop (23%) and the write path (15%). The compiler was still that busy after 40 s.
+Delivery sent about 4,000 frames/s, with 7 records per tailing frame and 28 per lagging one, and half of its time was socket writes. The [read path](chunk-cache.md) has the brokers' changes. These were added:
+
+| Change | Evidence |
+|---|---|
+| A client's narrow slices [share a replica ranking](replica-selection.md#rankings) | Twelve slices use one socket. |
+| All shards start their group rounds at the same wall-clock instants, and settled groups are not planned | Not measured apart. In one profile each, the log's commit thread fell from 8% to 6% of the core, and the control loop stayed at 23%. |
+| A starved coordinator extends sessions by its loop's timeout extension | `GroupShardTest.starvedCoordinatorExtendsSessions`; not measured apart |
+| A client keeps waiting on a connection that still answers other heartbeats | Removed before it was committed. One seed showed 39 connections instead of 65, but five seeds showed 32 to 54 against 32 to 57. |
+
+Both builds then ran three times, alternately, on an otherwise idle 32-core AMD EPYC machine. Three scenarios ran at once on separate cores, each with three brokers of one core and records of 216 bytes.
+The baseline is `40ce475c`, which is 0.2.0 with the newer benchmark. The runs of `group-restarts.json` were ended before their report, so their rates are samples of one second, and their final checks did not run.
+
+| | 0.2.0 | With these changes |
+|---|---|---|
+| `group-restarts.json`, M deliveries/s of the required 1.0, at 10, 20 and 30 s | 0.01 to 0.52 | 0.35 to 0.54 |
+| The same at 40, 50 and 60 s | 0.07 to 0.31 | 0.70 to 1.89 |
+| Its plain consumers' highest sampled p99 | 0.9, 10 and 1.0 s | 0.1, 44 and 39 s |
+| `group-many-workers.json`, expired sessions in 40 s | 12,749, 11,217 and 14,107 | 1,088, 1,003 and 322 |
+| Its deliveries/s in the last 5 s, of the required 120,000 | No report, 3,000 and 20,000 | 525,000, 511,000 and 174,000 |
+
+**Both scenarios miss their targets.** The groups gain only after half a minute, and had not caught up at the end. The plain consumers are worse than before in two runs. The likely cause is that one
+falls behind at the start, and then gets no more per turn than a slice of an eighth. The finished runs had no violation except the unfinished drain.
+
+With unpinned brokers on a busy machine, `group-many-workers.json` delivered everything without an expired session, at a p99 of 1.0 s (one run). Its 19,200 slices need about 40,000 subscribed intervals by calculation, far below a broker's limit.
+On that machine, 64 workers of `group-replay.json` read 1.5, 1.4 and 1.4 times their 662 MB, in 3.5, 6.5 and 5.4 s including their joins. One worker read it 1.06 times in 2.9 s, so more workers were still slower.
+
 ## What remains
 
-- Repeat both scenarios alone on pinned cores, three times per build.
-- At 4,700 commits/s, the control loop had as many profile samples as all delivery loops. Applying the commits was an eighth of it, and most of the rest was forwarding and framing. One request per client and shard would remove much of that.
+- Give a lagging subscription turns in proportion to its share of the keys.
+- Add groups to `JitWarmUp`, and repeat both scenarios alone and on warm brokers. The rise after 35 s suggests the compiler, but that was not verified.
+- Heartbeats are not batched. One request per client and shard would help only clients with many workers.

@@ -19,6 +19,11 @@ A recovery chose a broker that had just started as the leader, and that broker f
 A consumer whose records are over 30 s old moves to each stream's first replica, so that replays share a cache. The age of the cursor would be the wrong signal, since it is old on any idle topic.
 A broker that redirects as saturated is avoided for 30 s, and twice as long at each repetition.
 
+## Rankings
+
+Each consumer first drew its own ranking. The narrow slices of one client then used a socket to every broker, and socket writes are half of their cost. `ReplicaRankings` gives them one ranking until they add up to a whole topic.
+Successive rankings prefer the racks in turn, so 60 consumers of one client divide exactly 20, 20 and 20. Between clients, the variance remains.
+
 ## Sockets
 
 Sessions that are over 2 s behind share no socket with live ones. A backlog in the socket buffers also made a healthy connection time out: the heartbeats behind it reported a credit as
@@ -35,5 +40,15 @@ One run each at `a092903c`, with 200 services on four clients and three unpinned
 | `catch-up.json` at 12,000 records/s, with 50 services resuming 10 s behind | They caught up in 2 s, during which the live p99 was 73 and 22 ms. Over the whole run it was 156 ms. |
 
 At 36,000 records/s on brokers of one core that were saturated before the resume, the live p99 was 3.2, 3.5 and 10.5 s (`a0a68b40`), against 17.6 and 22.4 s with the old client and read path. Two of the three new runs caught up, and no old one did.
+
+With the shared rankings and the second design of the read path, each row ran three times:
+
+| Scenario | 0.2.0 | Now |
+|---|---|---|
+| `catch-up.json` with four clients, 150 live and 50 resuming services, on [brokers of one core](group-rebalancing.md#why-groups-fall-behind-on-one-core): time to catch up | Never | 4, 4 and 3 s |
+| The live p99 in the worst second of the five after the resume; the target is 100 ms | 6.8, 6.3 and 10.6 s | 210, 55 and 143 ms |
+| `fan-out-rolling-restart.json` at a tenth of its rate, unpinned on a busy machine: MB/s per broker, a minute after the last restart | Not run | 45, 43, 41; 44, 42, 41; 43, 42, 40 |
+
+In the first 15 s after the brokers' start, before any consumer stopped, the live p99 of a second reached 0.7 to 1.5 s.
 
 The gains of the separate sockets and of the shared replica were not measured apart from the brokers' chunk cache. The count of connections on 90 brokers was not measured either; the return ignores which brokers are connected, so it may rise.
