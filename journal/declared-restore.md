@@ -108,6 +108,7 @@ that they lack is new. The leader therefore opens the keys at once, and rejects 
 | With acknowledgements, and with retention, partitions, clock steps and repeated restores in the runs | 700 from 31,000,001 | 31000346, at commit `3903c918` |
 | Commit `08c1d7f9` | 2,000 from 31,100,001 | 31100110, 31100712, 31100837 and 31101989 |
 | Commit `47f06cc3`, before its last rebase | 500 from 31,400,001, and 40 with an archive | None |
+| Commits `47f06cc3` and `433a8b21` | 1,423 from 31,500,001, and the next 77 | None |
 
 | Seeds | Cause |
 |---|---|

@@ -77,6 +77,9 @@ The first misses the target of 1 s by one measured record, during the upgrade of
 It is probably no wait of the protocol. A simulation drained, stopped, started and activated each rack of nine brokers under 100 records/s and continuous splits, merges and handoffs. In 100 seeds each, the longest
 delivery took 200 ms with the code of 0.2.0, and 170 ms with commit 47f06cc3. That simulation mixes no releases, and lacks the likeliest cause: three JVMs that start at once, and take keys while their code is cold.
 
+A fifth run, at commit e15ad8c4 with clients of 0.2.0, stored about 2.7 million records without a violation. The load average was 100 to 150, and brokers logged pauses of up to 0.56 s. In planned steps, 17 measured records took over 1 s, and
+at most 2.87 s. All were in upgrades of whole racks again, and none in upgrades of single brokers.
+
 An earlier run was void, because its workload ended before its steps. The schedule now drains a rack's brokers concurrently.
 `stale_survivor`, `two_replaced_disks` and `retries_after_losses` each passed once with some brokers on 0.2.0.
 
