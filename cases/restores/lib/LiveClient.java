@@ -6,9 +6,9 @@ import java.util.*;
 import java.util.concurrent.*;
 
 /**
- * Long-lived producers and consumers that log one tab-separated event per line.
- * Arguments: BOOTSTRAP NAME ROLES TOPICS INTERVAL_MILLIS. ROLES contains "produce" or
- * "consume". The producers stop at the end of stdin.
+ * Long-lived producers and consumers that log one tab-separated event per line. Arguments:
+ * BOOTSTRAP NAME ROLES TOPICS INTERVAL_MILLIS. ROLES contains "produce" or "consume". The producers
+ * stop at the end of stdin.
  */
 public class LiveClient {
   static volatile boolean isStopped;

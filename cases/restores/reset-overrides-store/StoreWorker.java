@@ -40,7 +40,9 @@ public class StoreWorker {
       return false;
     }
     updateCheckpoints(
-        topic, group, all -> all.stream().map(each -> each.equals(expected) ? next : each).toList());
+        topic,
+        group,
+        all -> all.stream().map(each -> each.equals(expected) ? next : each).toList());
     return true;
   }
 
