@@ -41,7 +41,10 @@ class ScrapedMetricsTest(unittest.TestCase):
     def start_cluster(self, directory):
         """Returns the brokers' HTTP addresses."""
         self.addCleanup(run_command, RANGELOG, "cluster", "down", "--dir", directory)
-        addresses = run_command(RANGELOG, "cluster", "up", "--dir", directory, "--brokers=3")
+        archive_directory = directory.with_name("archive")
+        archive_directory.mkdir()
+        options = ["--brokers=3", f"--archive={archive_directory.as_uri()}"]
+        addresses = run_command(RANGELOG, "cluster", "up", "--dir", directory, *options)
         bootstrap = f"--bootstrap={addresses}"
         run_command(RANGELOG, "topic", "create", "parcels", bootstrap)
         run_command(RANGELOG, "produce", "parcels", bootstrap, input='{"key": "k", "value": "v"}')
