@@ -58,5 +58,8 @@ A profile puts a third of the Java samples on gathering the records in position 
 | Reused page buffers, exactly sized S3 bodies, and a longer read-ahead, together | None that the noise let through. They are kept for their lower allocation and for a slower store. |
 | Permuting the row arrays in a loop of their own | None: 790 to 1,150 ns in the benchmark. Not committed. |
 
+`Rows.prefetchRecords` loads 128 records before it gathers them. On a busy machine, one run of the benchmark then took 640 to 700 ns in place of 670 to 860 ns.
+[Whole brokers](archive-tiering.md#live-records-and-replays) showed no gain.
+
 A record is still copied three times after decompression. The next step is to compute each record's offset from the position and length columns, and to
 write it from its page straight into a chunk.

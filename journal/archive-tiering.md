@@ -41,11 +41,25 @@ several streams ahead would remove most of that.
 | Longest task after a rack loss | 152 to 235 ms | 164 to 216 ms |
 | Snapshot | 205 to 361 ms | 203 to 331 ms |
 
-The last two miss the target of 200 ms. The snapshot should be encoded in steps, as it is decoded.
+The task after a rack loss was `DiskGenerationCheckDriver`, with 256 commands for each of 90 brokers. With a limit of 4,096 in total, it takes 20 to 54 ms on an idle
+machine, and allocates 29 MB in place of 101 MB. The snapshot takes 325 to 334 ms there, and misses the target of 200 ms. It should be encoded in steps, as it is decoded.
 
-## Not measured
+## Live records and replays
 
-The live p99 during uploads and replays, the scaling of a replay with workers, and Amazon S3 itself. Loss runs have no store faults.
+Three brokers, each sized for four cores, shared an otherwise idle 32-core EPYC and its disk with SeaweedFS. The live load was `steady.json` with parcel JSON at 100,000 records/s,
+measured for 7 to 10 s. The history had 10 M records. Runs with and without an archive alternated, three times each.
+
+| | Result | Target |
+|---|---|---|
+| Live p99 without an archive | 4.7, 4.9 and 5.0 ms | |
+| With the backup, and a local retention of 6 s | 7.0, 7.8 and 8.1 ms, which is 1.6 times as much | 1.2: missed |
+| With the backup, during a replay of 1.5 to 2 M records/s | 8.4, 8.6 and 13.0 ms, which is 1.8 times as much | 1.5: missed |
+| Replay by one consumer | 1.4 to 1.7 M records/s; 475,000 to 531,000 per broker core | 700,000: missed |
+| Replay by a group of four, with its joins | 1.7 to 1.9 M records/s; 351,000 to 389,000 per core | It hardly scales. |
+| One parcel's events | 0.10 to 0.15 s, and 0.62 to 0.65 s as a JVM's first read | 1 s |
+
+The second row rolls every stream each 6 s, and the first rolls none, so the run does not separate the handoffs, the uploads and the shared disk. The cores include all
+work of three brokers that had run for less than a minute, also their compilers. Amazon S3 itself has not been measured.
 
 ## What remains
 

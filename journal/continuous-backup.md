@@ -27,6 +27,13 @@ Two faults were found after the first version:
 - A restored shard's stream IDs lie above those of any Raft epoch, so a rebuild after the loss of its whole log did not see them. Brokers now report them when they are
   fenced (`BackupTest#rebuildOfARestoredShardFindsTheStreamsOfItsSource`).
 
+## Evidence
+
+- A generated backup with the metadata of 857,000 streams and 32,768 ranges took 37 MB. Three brokers on a busy machine restored it in 18 s, and stored a record 3 s later.
+  Their own points then had at most 88 kB, and were at most 2.3 s old in five samples.
+- Of 77 seeds from 40,000,001, three failed in the simulator's own code. Its operator selected no branch, and its ledger counted restored records as destroyed by a later loss of disks.
+  They pass after those fixes. The three `mutations/backup-*` patches fail their tests.
+
 ## What remains
 
 - One unavailable range stalls the points of all topics on its shard. Its old cut could be kept while the others advance.
