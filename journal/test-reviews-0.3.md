@@ -138,4 +138,4 @@ A second model, which wrote none of the product, read these, through `6dee2cb1`.
 | 09e94413, 5a2c6f80: `LaggingConsumersTest` and `DeliveryCostTest` let their consumers settle first. | Stricter | Their bandwidth limits had not applied to open sockets. The bounds are unchanged. |
 | d6bfb6fb: `DestroyedCopiesTest#acceptanceOutlasts...` calls another broker than the one that it crashes. | As strict | A call whose broker fails has an unknown outcome. The assertions are unchanged. |
 | `FinalizationTest`, `ProducerStateTest`, `ProduceBudgetTest`, `LossChecker.haveReadsCaughtUp` | As strict | They follow a faster refusal, a deleted method, a moved class and a paused reader. |
-| `DiskChecker`, `SealChecker` and `ClusterModel` allow a damaged sole copy, a divided tile and its filler after an accepted loss. This change followed `6dee2cb1`. | It stays weaker. | The old rules rejected a correct rebuild. The new ones do not require the divided part to be lost, and any accepted loss enables them for all streams. The checks of acknowledged records are unchanged. |
+| `DiskChecker`, `SealChecker` and `ClusterModel` allow a damaged sole copy, a divided tile and its filler after an accepted loss. This change followed `6dee2cb1`. | It was weaker, and is reverted. | The old rules rejected a correct rebuild. The new ones do not require the divided part to be lost, and any accepted loss enables them for all streams. The checks of acknowledged records are unchanged. |

@@ -55,8 +55,8 @@ abandoned, and its runs could cut those of the present one.
 - Damage to any state log marks every copy of the disk as damaged, so its stored markers are not trusted, and its open streams were given
   up (seed 30000049). `MarkerScanner` now reads the markers of such a copy from its blocks, while the shard waits.
 - An open copy listed its unreadable last block, so its stream was closed at an end that no majority could fetch (seed 23000269).
-- If only the copying after the listing finds the damage, the stream is still closed at that end, and stays on one disk until a second acceptance. The invariant checkers rejected that in one ordinary run. After an accepted loss, they now allow
-  a damaged sole copy, a tile that is divided in three, and a filler for exactly one tile. Their model does not know which tile is lost. The checks of acknowledged records are unchanged.
+- If only the copying after the listing finds the damage, the stream is still closed at that end, and stays on one disk until a second acceptance. The invariant checkers rejected that in one ordinary run. That was seed 43, in a schedule that has shifted since. Commit 433a8b21 let them allow
+  a damaged sole copy, a tile that is divided in three, and a filler for exactly one tile. Their model does not know which tile is lost. A review found those rules too wide, so they were removed, and such a run fails again. A strict rule needs to know which tiles are lost.
   Shortening the listed copy was tried and dropped: it gave up ten intact, acknowledged records that now survive
   (`MetadataRebuildTest#recordsBehindDamageThatTheCopyingFindsSurviveASecondAcceptance`). By reading, damage that is found before the listing still gives up such records, within the reported loss.
 

@@ -109,11 +109,6 @@ final class DiskChecker implements ClusterListener {
       singleCopyStreams.remove(stream);
     } else if (undeclaredCount < stream.getMajoritySize()) {
       singleCopyStreams.add(stream);
-    } else if (model.getHistory().isLossAccepted()
-        && stream.hasDamagedCompleteCopy()
-        && stream.getMetadata().completeBrokerIds().isEmpty()) {
-      // A rebuild keeps the blocks behind a damaged one, which no replica can copy yet.
-      singleCopyStreams.add(stream);
     }
     if (holderCount < (singleCopyStreams.contains(stream) ? 1 : stream.getMajoritySize())) {
       throw new Violation(

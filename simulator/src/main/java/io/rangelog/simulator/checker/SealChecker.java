@@ -107,25 +107,15 @@ final class SealChecker implements ClusterListener {
     }
   }
 
-  /** An accepted loss divides a tile around its lost part, and keeps the bounds of the whole. */
+  /** An accepted loss divides a tile at its stream's end, and keeps the bounds of the whole. */
   private boolean isUnchanged(Tile tile, Set<Tile> currentTiles, long streamEndPosition) {
-    if (currentTiles.contains(tile)) {
-      return true;
-    }
-    return model.getHistory().isLossAccepted()
-        && (containsParts(currentTiles, tile, streamEndPosition, streamEndPosition)
-            || currentTiles.stream()
-                .filter(gap -> gap.interval().equals(tile.interval()))
-                .anyMatch(
-                    gap ->
-                        containsParts(currentTiles, tile, gap.startPosition(), gap.endPosition())));
-  }
-
-  private static boolean containsParts(Set<Tile> tiles, Tile whole, long firstEnd, long lastStart) {
-    return tiles.contains(
-            new Tile(whole.streamId(), whole.interval(), whole.startPosition(), firstEnd))
-        && tiles.contains(
-            new Tile(whole.streamId(), whole.interval(), lastStart, whole.endPosition()));
+    long streamId = tile.streamId();
+    return currentTiles.contains(tile)
+        || (model.getHistory().isLossAccepted()
+            && currentTiles.contains(
+                new Tile(streamId, tile.interval(), tile.startPosition(), streamEndPosition))
+            && currentTiles.contains(
+                new Tile(streamId, tile.interval(), streamEndPosition, tile.endPosition())));
   }
 
   private void checkSealedEnds(StreamModel stream, TopicView.Stream previous) {

@@ -197,17 +197,6 @@ public final class ClusterModel implements StorageObserver {
     fillersAllowed = true;
   }
 
-  /** Returns whether an accepted loss has made exactly the positions of {@code block} a tile. */
-  private boolean isGivenUp(StreamModel stream, Block block) {
-    return getHistory().isLossAccepted()
-        && stream.isClosed()
-        && stream.getMetadata().tiles().stream()
-            .anyMatch(
-                tile ->
-                    tile.startPosition() == block.getPreviousPosition()
-                        && tile.endPosition() == block.getLastPosition());
-  }
-
   @Override
   public void recordAppend(int brokerId, Block encoded) {
     StreamModel stream = getStream(encoded.getStreamId());
@@ -216,9 +205,7 @@ public final class ClusterModel implements StorageObserver {
             .hashBytesToLong(encoded.getArray(), encoded.getOffset(), encoded.getSizeBytes());
     Map.Entry<Long, BlockModel> known =
         stream.getBlocksByLastPosition().higherEntry(encoded.getPreviousPosition());
-    if ((fillersAllowed || isGivenUp(stream, encoded))
-        && encoded.getRecordCount() == 0
-        && encoded.readMarkers().isEmpty()) {
+    if (fillersAllowed && encoded.getRecordCount() == 0 && encoded.readMarkers().isEmpty()) {
       stream.getCopy(brokerId).appendedPosition = encoded.getLastPosition();
       return;
     }

@@ -169,12 +169,6 @@ public final class StreamModel {
     return metadata.brokerIds().stream().filter(this::isCompleteOrLost).count();
   }
 
-  /** Returns whether a fault has hit a replica's disk while it held the closed end. */
-  public boolean hasDamagedCompleteCopy() {
-    return metadata.brokerIds().stream()
-        .anyMatch(id -> getCopy(id).lostPosition >= getEndPosition());
-  }
-
   public int getMajoritySize() {
     return initialBrokerIds.size() / 2 + 1;
   }
