@@ -36,3 +36,5 @@ One kcat process sent 2 M JSON records of about 230 B to three brokers, five tim
 which is 310,000 to 380,000 records/s per core. Half of that is the Java client's I/O thread. It excludes the brokers' storage and replication.
 
 `KafkaRequestFuzzTest` ran 7.5 M inputs in 91 s without a failure.
+
+With a quota of 1 MiB/s, kcat took 14.7 s for 60,000 records of 12.8 MiB, and none failed. In `MigrationTest`, the broker was killed after MirrorMaker had copied about 6,800 of 300,000 records, and the copy was exact.

@@ -1,5 +1,6 @@
 package io.rangelog.bench.kafka.driver;
 
+import io.rangelog.protocol.proto.ForceOperations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,8 +40,8 @@ import tools.jackson.databind.json.JsonMapper;
 class MigrationTest {
   private static final String TOPIC = "parcels";
   private static final int KEY_COUNT = 100;
-  private static final int COPIED_COUNT = 20_000;
-  private static final int TOTAL_COUNT = 25_000;
+  private static final int COPIED_COUNT = 300_000;
+  private static final int TOTAL_COUNT = 305_000;
   private static final String FAST_START_OPTION = "-XX:TieredStopAtLevel=1";
 
   @TempDir Path directory;
@@ -65,7 +66,7 @@ class MigrationTest {
           RangelogClient client = RangelogClient.connect(cluster.getBootstrap())) {
         admin.createTopics(List.of(new NewTopic(TOPIC, 6, (short) 1))).all().get();
         produceRecords(source, 0, COPIED_COUNT);
-        copyTopic(source, target, client);
+        copyTopic(source, target, cluster, client);
 
         Cursor cutover = client.resolveCursor(TOPIC, StartPosition.latest());
         produceRecords(target, COPIED_COUNT, TOTAL_COUNT);
@@ -78,7 +79,8 @@ class MigrationTest {
     }
   }
 
-  private void copyTopic(String source, String target, RangelogClient client) throws Exception {
+  /** Splits ranges and kills the broker while MirrorMaker copies. */
+  private void copyTopic(String source, String target, LocalCluster cluster, RangelogClient client) throws Exception {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -102,19 +104,28 @@ class MigrationTest {
             .redirectOutput(logFile.toFile())
             .start();
     try {
-      while (!client.getAdmin().listTopics().contains(TOPIC)
-          || readValues(client, StartPosition.earliest()).values().stream()
-                  .mapToInt(List::size)
-                  .sum()
-              < COPIED_COUNT) {
-        if (connect.waitFor(Duration.ofMillis(200))) {
-          throw new AssertionError(Files.readString(logFile));
-        }
-      }
+      waitForRecords(client, 1, connect, logFile);
+      client.getAdmin().forceOperations(TOPIC, ForceOperations.Kind.SPLIT, 20);
+      cluster.getBroker(0).kill();
+      cluster.getBroker(0).start();
+      cluster.waitUntilReady();
+      waitForRecords(client, COPIED_COUNT, connect, logFile);
     } finally {
       connect.destroyForcibly().waitFor();
     }
   }
+
+  private static void waitForRecords(RangelogClient client, int recordCount, Process connect, Path logFile) throws Exception {
+      while (!client.getAdmin().listTopics().contains(TOPIC)
+          || readValues(client, StartPosition.earliest()).values().stream()
+                  .mapToInt(List::size)
+                  .sum()
+              < recordCount) {
+        if (connect.waitFor(Duration.ofMillis(200))) {
+          throw new AssertionError(Files.readString(logFile));
+        }
+      }
+}
 
   private static void produceRecords(String bootstrap, int firstValue, int endValue) {
     try (var producer =
