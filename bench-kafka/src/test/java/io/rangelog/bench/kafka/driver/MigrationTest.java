@@ -1,6 +1,5 @@
 package io.rangelog.bench.kafka.driver;
 
-import io.rangelog.protocol.proto.ForceOperations;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.localcluster.BrokerLauncher;
 import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.localcluster.LocalClusterSettings;
+import io.rangelog.protocol.proto.ForceOperations;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,7 +80,8 @@ class MigrationTest {
   }
 
   /** Splits ranges and kills the broker while MirrorMaker copies. */
-  private void copyTopic(String source, String target, LocalCluster cluster, RangelogClient client) throws Exception {
+  private void copyTopic(String source, String target, LocalCluster cluster, RangelogClient client)
+      throws Exception {
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -115,17 +116,16 @@ class MigrationTest {
     }
   }
 
-  private static void waitForRecords(RangelogClient client, int recordCount, Process connect, Path logFile) throws Exception {
-      while (!client.getAdmin().listTopics().contains(TOPIC)
-          || readValues(client, StartPosition.earliest()).values().stream()
-                  .mapToInt(List::size)
-                  .sum()
-              < recordCount) {
-        if (connect.waitFor(Duration.ofMillis(200))) {
-          throw new AssertionError(Files.readString(logFile));
-        }
+  private static void waitForRecords(
+      RangelogClient client, int recordCount, Process connect, Path logFile) throws Exception {
+    while (!client.getAdmin().listTopics().contains(TOPIC)
+        || readValues(client, StartPosition.earliest()).values().stream().mapToInt(List::size).sum()
+            < recordCount) {
+      if (connect.waitFor(Duration.ofMillis(200))) {
+        throw new AssertionError(Files.readString(logFile));
       }
-}
+    }
+  }
 
   private static void produceRecords(String bootstrap, int firstValue, int endValue) {
     try (var producer =
