@@ -146,8 +146,22 @@ Two runs of `catch-up-spread.json` did not catch up, and neither is a valid meas
 it read about 4.5 times the distinct bytes. At a quarter of the rate on an overloaded machine, the generator was the limit, and the brokers read 200 MB/s to deliver 400 MB/s.
 That shows a limit of the design: **readers join only while the broker is what limits them.** An idle loop reads for whoever waits.
 
+### Final runs
+
+These are of `888fcf05`, on one machine. The clusters' busy phases were staggered, and the generators shared 23 cores. The baseline was not run again, and no run had a violation.
+
+| Scenario | Result | Delivery and read threads per delivery |
+|---|---|---|
+| `fanout.json`, time scale 0.4 | 4.55, 4.82 and 4.58 M per core; a p99 of 24, 22 and 25 ms. On another machine, at 0.5, `40ce475c` had 4.3 M and 25 ms twice. | 130 to 144 ns; there, 147 ns |
+| `catch-up.json` | 13, 11 and 13 s; **a live p99 of 1,573, 1,032 and 1,540 ms** in the third or fourth second | 110 to 122 ns |
+| `catch-up-minute.json`, 1 run | 28 s; a live p99 of 77 ms | 83 to 89 ns |
+| `fan-out-burst.json` | 9, 6 and 5 s | 86 to 102 ns, and 95 to 100 ns when tailing afterwards |
+
 ## What remains
 
+- **The live p99 of `catch-up.json` has probably regressed.** It was 86 ms in the one run just before `80053a2e`, so the generator's cores were a wrong guess. The cause is not established. The candidates are
+  the four urgent turns that every subscription gets, the longer pause, the commit cycle and changes to the client. Bisect this first.
+- `catch-up-spread.json` has no valid run.
 - Consumers that are less than 30 s behind keep their own replicas, so each of the three reads the backlog.
 - Turns give each socket equal bytes. Among 1,600 lagging workers on overloaded brokers, a lagging consumer of all keys needs eight times a worker's bytes, and stayed 40 s behind in two of three runs.
   Weight the turns by position.
