@@ -318,3 +318,9 @@ and its logs do not remain. At `6e04e20`, without starvation, all 756 forced req
 [docs/testing/audit.md](../docs/testing/audit.md#on-separate-machines) has the four runs of `6e04e20`, which ran side by side. The three with fsync had 7,044,215 acknowledged
 records, 3,614 splits, 3,468 merges, 3,697 handoffs and 1,426 recoveries, and no violation. They were not repeated after the fix of G4. No run covers `c752e59` (ingress groups) or
 `48a3fd5` (ballots after an accepted loss).
+
+## A failed recorder made its case hang
+
+`workload-on-two-cores` once printed its verdict after 255 s, and then hung until its timeout of 900 s. The recorder pauses one of its worker processes most of the time.
+If the recorder ends early, that process stays paused, and holds the case's output pipe open. Killing the recorder at such a moment gave the same hang and the same last lines.
+The schedule now kills the recorder's process group and logs its exit code, and the case then ends. Why the recorder ended early in that run is unknown, because only the last 40 lines were kept.

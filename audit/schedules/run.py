@@ -2,6 +2,7 @@
 
 import importlib
 import shutil
+import signal
 import sys
 import traceback
 from pathlib import Path
@@ -56,4 +57,6 @@ if __name__ == "__main__":
             "Usage: audit schedule DIRECTORY NAME [ARGUMENT...]\n"
             + "\n".join(f"  {name}: {function.__doc__}" for name, function in SCHEDULES.items())
         )
+    # A termination then ends the child processes, as an interrupt does.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     sys.exit(0 if run_schedule(Path(sys.argv[1]).resolve(), sys.argv[2], sys.argv[3:]) else 1)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -23,6 +24,19 @@ def count_forwarded_frames(brokers):
 
 
 @contextlib.contextmanager
+def run_recorder(command):
+    """Waits for command on exit, and kills its children, which a failed recorder leaves paused."""
+    process = subprocess.Popen(command, process_group=0)
+    try:
+        with process:
+            yield process
+    finally:
+        log_step(f"the recorder's exit code is {process.returncode}")
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+
+
+@contextlib.contextmanager
 def record_history(cluster, records_per_second, duration_seconds, audit=AUDIT):
     """Yields the function that starts a phase, and checks the history on exit."""
     history = cluster.directory / "history"
@@ -36,7 +50,7 @@ def record_history(cluster, records_per_second, duration_seconds, audit=AUDIT):
         with (history / "faults").open("a") as faults_file:
             print(time.time_ns() // 1_000_000, name, file=faults_file)
 
-    with subprocess.Popen(
+    with run_recorder(
         [audit, "record", *arguments, records_per_second, duration_seconds]
     ) as recorder:
         time.sleep(30)
