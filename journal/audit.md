@@ -1,6 +1,6 @@
 # The audit on separate machines
 
-The method and the latest results are in [docs/testing/audit.md](../docs/testing/audit.md).
+The method and the latest results are in [journal/details/audit-checks.md](details/audit-checks.md).
 
 ## The first seven runs
 
@@ -315,7 +315,7 @@ and its logs do not remain. At `6e04e20`, without starvation, all 756 forced req
 
 ### Separate machines
 
-[docs/testing/audit.md](../docs/testing/audit.md#on-separate-machines) has the four runs of `6e04e20`, which ran side by side. The three with fsync had 7,044,215 acknowledged
+[journal/runs/correctness.md](runs/correctness.md#on-separate-machines) has the four runs of `6e04e20`, which ran side by side. The three with fsync had 7,044,215 acknowledged
 records, 3,614 splits, 3,468 merges, 3,697 handoffs and 1,426 recoveries, and no violation. They were not repeated after the fix of G4. No run covers `c752e59` (ingress groups) or
 `48a3fd5` (ballots after an accepted loss).
 

@@ -42,7 +42,7 @@ Blocks of 5 ms exceed the threshold for [writing through](write-once.md), which 
 
 Two sets of three runs each were made on idle 32-core AMD EPYC virtual machines, with one consumer service, no added fsync delay and no violation. Each run measured 6 s after
 21 s of warm-up. Several loads ran at once, on separate cores and one disk. That was a mistake, because the disk sustains only about 570 MB/s, which 1.5 M records/s need alone.
-[Performance](../docs/testing/performance.md#cpu-time-per-record) has the latencies.
+[Performance](runs/one-machine.md#cpu-time-per-record) has the latencies.
 
 | ns per record | 0.2.0 (`40ce475c`), set 1 | Two cuts per interval, set 1 | One cut (`47f06cc3`), set 2 | Kafka, set 1 | Of which C2 compiler | Target |
 |---|---|---|---|---|---|---|

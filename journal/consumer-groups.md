@@ -82,7 +82,7 @@ itself. A second test holds the commit in the network until the worker is replac
 ## Cost
 
 Each shard batches commits and heartbeats into at most one Raft round per 20 ms; no other interval
-was measured. The figures are in [the manual](../docs/develop/consumer-groups.md#measured-figures): 4,800
+was measured. The figures are in [the manual](runs/features.md#consumer-groups): 4,800
 commits/s cost about one core over three brokers, and did not raise the p99 of deliveries.
 
 At first, every run had a commit p99 of 0.6 to 0.9 s. Two guesses were wrong:

@@ -1,6 +1,6 @@
 # The cost of a block and of a producer row
 
-[docs/testing/performance.md](../docs/testing/performance.md) has the final figures. Unless stated, a figure here is one profile on a busy
+[journal/runs/one-machine.md](runs/one-machine.md) has the final figures. Unless stated, a figure here is one profile on a busy
 machine, in thousandths of a core over three brokers.
 
 ## Producer rows

@@ -68,4 +68,4 @@ The second had a contended host. It also counted the busy time of the brokers' c
 The higher `TCP_NOTSENT_LOWAT` gains 5% of the brokers' cores. It was not kept, because each stalled connection could then hold 4 MiB of [kernel memory](socket-budget.md).
 
 7 M deliveries/s per core leave 4.3 cores. Ingest, control and the compiler take 2.0, and [bare writes](chunk-cache.md#roofline) of the bytes 2.5. The limit under BBR is therefore 6.7 M,
-unless ingest gets cheaper. [Performance](../docs/testing/performance.md#fan-out-and-lag) has the result.
+unless ingest gets cheaper. [Performance](runs/one-machine.md#fan-out-and-lag) has the result.

@@ -153,4 +153,4 @@ With that correction, at 0424534, the two runs on a quiet host had a p50 of 2.3 
 2.0 and 4.6 ms for the one quiet run of 02c387f. The correction therefore recovered at most a third of the loss, and the
 guess that pacing caused all of it was wrong. The rest was not isolated. The brokers use about 5% more CPU in
 this scenario, and the stage histograms and the round's safety changes are on the same path.
-[docs/testing/performance.md](../docs/testing/performance.md) lists every run.
+[journal/runs/one-machine.md](runs/one-machine.md) lists every run.

@@ -88,7 +88,7 @@ share that budget, as they would on a real volume.
 
 ## A repeat on a noisy host
 
-At commit `e2cdc25`, both systems were much slower than on the earlier day; [Performance](../docs/testing/performance.md)
+At commit `e2cdc25`, both systems were much slower than on the earlier day; [Performance](runs/one-machine.md)
 has every run. The median p99 of `latency.json` rose from 6.8 to 18.2 ms for Rangelog, and from 6.8 to 15.6 ms for
 the unchanged Kafka. Two conditions differed. The steal time was 6 to 37 s per run. And free memory was filled with
 page cache before each run, because first writes to free pages ran at only 450 MB/s. The two were not separated,

@@ -1,7 +1,7 @@
 # Random runs that lose records
 
 `LossBudget` leaves every record a copy, so no random run checked how a loss is reported (K38). The seeds from 30,000,000 on now
-[lose records and restore whole clusters](../docs/testing/simulation.md#loss-runs).
+[lose records and restore whole clusters](details/simulator.md#loss-runs).
 
 ## Design
 

@@ -2,7 +2,7 @@
 
 The p99 at 1.5 M records/s was about 0.6 s. [Forwarding](forwarding.md) and the [flush policy](flush-policy.md) have
 their own entries. This one covers the measurement, and what else the profiles showed. The final figures are in
-[docs/testing/scale.md](../docs/testing/scale.md). Unless stated, a figure is the median second of one 10 s phase.
+[journal/runs/ninety-brokers.md](runs/ninety-brokers.md). Unless stated, a figure is the median second of one 10 s phase.
 
 ## Making latency visible
 

@@ -54,7 +54,7 @@ halve the packets, by calculation, for a second hop and a second protocol.
 
 ## What the runs on 90 brokers showed
 
-The figures are in [docs/testing/scale.md](../docs/testing/scale.md). The causes below come from those runs' logs. The
+The figures are in [journal/runs/ninety-brokers.md](runs/ninety-brokers.md). The causes below come from those runs' logs. The
 changes were measured in virtual time, one seed each, and "old" is the commit before all of them.
 
 ### Every range was handed off at once
@@ -159,7 +159,7 @@ Both simulations used a changed `NetworkConfig` in `ScaleCluster`, which was not
 ## The second set of runs on 90 brokers
 
 These ran at `e2cdc25`, with all the changes above and a [shorter handoff pause](handoff-pause.md).
-Their separate gains are unknown. The figures are in [docs/testing/scale.md](../docs/testing/scale.md).
+Their separate gains are unknown. The figures are in [journal/runs/ninety-brokers.md](runs/ninety-brokers.md).
 
 | One run each | Before | After |
 |---|---|---|

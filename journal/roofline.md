@@ -2,7 +2,7 @@
 
 The limits come from two small C programs on an otherwise idle 32-core AMD EPYC virtual machine
 (Linux 6.18, ext4 without a journal, one virtio queue). Each figure is one run of 0.7 to 1.5 s unless
-stated. The current distance from each limit is in [performance.md](../docs/testing/performance.md). What was
+stated. The current distance from each limit is in [journal/runs/one-machine.md](runs/one-machine.md). What was
 changed is in [throughput.md](throughput.md), [latency.md](latency.md) and
 [flush-policy.md](flush-policy.md).
 

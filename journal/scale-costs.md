@@ -4,7 +4,7 @@
 
 No steady cost may grow with ranges, history, age or broker count. Until this work, only SWIM and
 formation had run with more than 15 brokers under a measurement. `bin/simulate-scale` now runs whole
-brokers at 90 and 1,000, and counts per period. [The manual](../docs/testing/scale-costs.md) has the current
+brokers at 90 and 1,000, and counts per period. [The manual](runs/scale-costs.md) has the current
 figures. All times here are from a shared machine with a load average of 30 to 100.
 
 The first run at 90 brokers already met the stated targets: a longest delay of 0.89 s after a rack

@@ -53,7 +53,7 @@ acceptor thread used 0.8 ms. The broker's resident size was 360 MB in plaintext,
 
 ## The cost of TLS
 
-[The figures](../docs/operate/security.md#what-tls-costs) miss the fan-out target. The same alternating series ran the
+[The figures](runs/features.md#what-tls-costs) miss the fan-out target. The same alternating series ran the
 commit before security in plaintext: 124, 131 and 125 broker CPU seconds with a p99 of 18, 17 and 13 ms, against
 133, 127 and 122 s and 27, 15 and 13 ms after it. The plaintext path is therefore not measurably slower.
 The virtual CPUs waited 138, 28 and 97 s for the host in the three pairs of plaintext and TLS runs.

@@ -11,5 +11,5 @@ A later commit can shift their schedules, so each diagnosed seed has a directed 
 | 30011142, 30011402, 30011412 | Metadata stays unavailable. | Health named no broker for [a shard without members](memberless-shard-names-no-broker.md). |
 | 30010793, 30011191, 30010859 | Metadata stays unavailable, or redundancy does not return. | [The registry went back](registry-rewinds-after-accepted-loss.md) after an accepted loss. |
 | 24000213 | A stream is closed at an end that one replica holds. | It is the [suffix that is kept behind damage](damaged-block-discards-suffix.md). It also [acknowledged retries on one copy](retry-acknowledged-on-one-copy.md), which is fixed. The closure is right, because two disks had lost writes and the suffix may have been acknowledged. The ordinary runs cannot model a lost run inside a stream, so such a seed still fails. |
-| 24001307 | A probe is refused. | It is the [documented refusal](../../docs/develop/java-client.md#how-far-back-a-repeat-is-recognized) of a producer above its share, in an outage of other keys. The seed has a budget of 68 spans, and the probe had 12 spans and a share of 10. With a default budget, no producer of up to 64 spans is refused. `AvailabilityChecker` does not excuse this, and was left as it is. |
+| 24001307 | A probe is refused. | It is the [documented refusal](../../docs/reference/limits.md#sequences-with-gaps) of a producer above its share, in an outage of other keys. The seed has a budget of 68 spans, and the probe had 12 spans and a share of 10. With a default budget, no producer of up to 64 spans is refused. `AvailabilityChecker` does not excuse this, and was left as it is. |
 | 24001915 | `LossDemandChecker` finds a demand for acceptance that no loss explains. | The checker was wrong. Two replicas of a closed stream were destroyed and the third was isolated, which P13 counts as a missing majority. It now accepts a demand in just that state. |

@@ -86,7 +86,7 @@ space, because its ID is a skipped one, and so does a stale copy of a deleted to
 - A deletion that no surviving broker remembers is undone by a copy that missed it. `MetadataRebuildTest#deletedTopicReturnsWithAReportedLossIfEveryTombstoneIsDestroyed` is expected to fail.
   No rebuild can avoid that: if every survivor was down at the deletion, their disks equal those of a history without it, in which D2 demands the records.
   The other way, a deletion that waits for every broker, would let one failed broker block it, which A2 forbids.
-- [Topics](../../docs/operate/topics.md#rebuilt-topics) lists the streams that are given up although a disk holds them. Each is reported as a loss, unless no
+- [Topics](../details/loss-rules.md#rebuilt-topics) lists the streams that are given up although a disk holds them. Each is reported as a loss, unless no
   stream of its topic stores the name. `MetadataRebuildTest#onlyOpenCopyWithADamagedMarkerIsReportedLost` is expected to fail for one of those causes.
 - The shard waits for every broker that is not declared lost, since any may hold a copy. `MetadataRebuildTest#rebuildWaitsForEveryBrokerThatIsNotDeclaredLost` is expected to fail.
 - Only the shard's members store its groups. `MetadataRebuildTest#groupSurvivesTheLossOfItsShard` is expected to fail.

@@ -18,7 +18,7 @@ arrives once and in key order. Its counts and bytes repeat exactly on one commit
 
 CPU and wall times are from a shared 32-core AMD EPYC virtual machine with a load average of 40 to 100.
 Each figure is of one seed, at a commit from `fd83055` to `4ba2e0a`. Handoffs are now paced and gossip is
-slower above 255 brokers, so today fewer ranges move at once than these tables show. [Ninety brokers](scale.md)
+slower above 255 brokers, so today fewer ranges move at once than these tables show. [Ninety brokers](ninety-brokers.md)
 has the runs on real machines.
 
 ## Surge and rack loss
@@ -48,10 +48,10 @@ rate and the policies' rate thresholds are all divided by `--rate-divisor`; a re
 
 The control share divides these bytes by the replication of the modelled peak: 1.5 M records/s of 220 B
 to two followers are 7.3 MB/s per broker. On a real cluster, read both from
-[`cluster status --traffic`](../reference/cli.md).
+[`cluster status --traffic`](../../docs/reference/cli.md).
 
 About 5 s after the loss and again at the return, every stream replaces a follower, which hands off
-all its ranges, [a few streams at a time](../design/placement.md#the-pace-of-handoffs-and-repair).
+all its ranges, [a few streams at a time](../../docs/design/placement.md#the-pace-of-handoffs-and-repair).
 After 60 s, Raft groups replace their lost members, with 8 leadership transfers, and
 repair starts. The simulator does not show what the copies of producer state and of closed streams
 cost then; `dataPlane.repairBytesPerSecond` bounds the latter.
@@ -64,7 +64,7 @@ bin/simulate-scale slow-brokers --cores 2 --brokers 6 --ranges 384 --rate-diviso
 
 With `--cores`, the brokers' work takes CPU time. `slow-brokers` gives one broker a quarter of its speed at the peak, and
 `rolling-restart` takes the same options and restarts one broker after another. At commit `2b734f68`, the p99 is 10 ms before
-the slowdown, 263 ms in its first 10 s, and 10 ms once [placement](../design/placement.md#slow-brokers) has relieved the broker.
+the slowdown, 263 ms in its first 10 s, and 10 ms once [placement](../../docs/design/placement.md#slow-brokers) has relieved the broker.
 
 ## Idle
 
@@ -105,7 +105,7 @@ roll every 30 s. The policies keep their time constants, so each swing splits an
 
 A topic with up to 12 leaders has one run per leader. A larger one is compacted to that when it
 exceeds 4 runs per leader, or 1.25 while it is quiet. The 90-broker run is of commit `fd83055`, before
-the [limit on a returning rack's first brokers](../../journal/scale-costs.md#the-first-broker-of-a-returning-rack-took-everything).
+the [limit on a returning rack's first brokers](../scale-costs.md#the-first-broker-of-a-returning-rack-took-everything).
 
 ## A week of history
 
@@ -160,7 +160,7 @@ bin/simulate-scale rack-loss --ranges 27000 --peak 900 --rate-divisor 1 --forced
 - **Divide 300,000 ranges among topics.** A coordinator evaluates a whole topic in one task per second.
   With 51 real brokers at 17 per 4 cores, one topic of that size caused 16 elections in 45 s; no
   send failed. `coordinator.placement.createdRangesPerLeader=300` keeps the stream count low.
-- **Mind the [limit on ranges](../develop/java-client.md#administration)**, which follows each broker's heap.
+- **Mind the [limit on ranges](../../docs/develop/java-client.md#administration)**, which follows each broker's heap.
 - **Raise the timeouts on shared cores.** In that run, without JIT warm-up, the first topics caused at least 27
   needless recoveries. The settings are `cluster.timeouts.peerTimeoutNanos`, `cluster.raft.minElectionTimeoutNanos`
   and `maxElectionTimeoutNanos`, `coordinator.seal.responseTimeoutNanos` and `dataPlane.leaderTimeoutNanos`.

@@ -1,4 +1,4 @@
-# Audit
+# What the audit checks
 
 The `audit` module records what clients send and get back while brokers fail, and checks that
 history offline. It uses only the public client and the HTTP API, and shares no code with the checkers of the
@@ -8,8 +8,8 @@ of the product. It has two parts: a workload that runs against any cluster, and
 
 ## Running the workload
 
-Create one token per right, and start brokers in three racks with [TLS and those tokens](../operate/security.md#setting-up-a-cluster).
-Then [form their cluster](../operate/cluster-identity.md). With nine or more brokers, the producers use [forwarding](../design/forwarding.md).
+Create one token per right, and start brokers in three racks with [TLS and those tokens](../../docs/operate/security.md#setting-up-a-cluster).
+Then [form their cluster](../../docs/operate/cluster-identity.md). With nine or more brokers, the producers use [forwarding](../../docs/design/forwarding.md).
 
 ```sh
 for right in produce consume admin; do
@@ -63,7 +63,7 @@ Every other client has a token with only the right that it needs. The native rea
 
 `HistoryCheckerTest` makes each check fail with a changed history.
 
-| Promise ([guarantees](../reference/guarantees.md), [client](../develop/java-client.md)) | Violation |
+| Promise ([guarantees](../../docs/reference/guarantees.md), [client](../../docs/develop/java-client.md)) | Violation |
 |---|---|
 | 1. A record acknowledged as `APPENDED` or `DUPLICATE` is in the final read-back | `LOST` |
 | A polled record has the key and value that were sent | `NEVER_SENT` |
@@ -82,7 +82,7 @@ Every other client has a token with only the right that it needs. The native rea
 | Every reader reaches the end after the faults | `INCOMPLETE` |
 | Delays are bounded, and other ranges keep serving | Reported per phase, without a limit |
 
-| Promise of [groups](../develop/consumer-groups.md) | Violation |
+| Promise of [groups](../../docs/develop/consumer-groups.md) | Violation |
 |---|---|
 | A batch has consecutive records of each key | `GAP`, `REPEAT` |
 | After a move, a replacement or a rewind, a key restarts at a commit: nothing is skipped. Every HTTP poll does so. | `GROUP_GAP` |
@@ -95,7 +95,7 @@ Every other client has a token with only the right that it needs. The native rea
 A worker counts as replaced once another poll has returned its records. A commit that was refused
 before that, or had no response, may have been applied.
 
-| Promise of [HTTP](../develop/http.md) | Violation |
+| Promise of [HTTP](../../docs/develop/http.md) | Violation |
 |---|---|
 | Status 200 means that every line is stored, and lines of one key in their order | `LOST`, `SEND_ORDER` |
 | A request with a producer ID is safe to repeat through any broker, also while the first is open | `DUPLICATED`, `APPENDED_TWICE`, `STALE_SEQUENCE` |
@@ -103,7 +103,7 @@ before that, or had no response, may have been applied.
 | `from`, `untilEnd` and cursors mean the same as in the Java client | As in the first table |
 | The only errors are no response, `TIMEOUT`, `KEY_UNAVAILABLE` and `OVERLOADED`. They are allowed at any time, because the chosen broker may be the faulty one. | `UNEXPECTED_ERROR` |
 
-| Promise of [access control](../operate/security.md#tokens-and-rights) | Violation |
+| Promise of [access control](../../docs/operate/security.md#tokens-and-rights) | Violation |
 |---|---|
 | No call succeeds without its right, natively or over HTTP, during any fault. That includes the use of another token's cursor, worker or producer ID. | `ACCESS_GRANTED` |
 | A refused call has no effect: no record, topic, group, setting, group cursor or broker mode | `ACCESS_GRANTED` |
@@ -128,7 +128,7 @@ bin/audit schedule /tmp/run-3 rolling_upgrade old     # with the clients of that
 AUDIT_OLD_BROKERS=0,2 bin/audit schedule /tmp/run-4 stale_survivor   # these brokers run that release
 ```
 
-| Promise about [disks](../operate/lost-disks.md) | Schedules |
+| Promise about [disks](../../docs/operate/lost-disks.md) | Schedules |
 |---|---|
 | While a copy survives, no restored, truncated, wiped or damaged disk loses a record, however long that copy is away. | `old_disk`, `two_old_disks`, `restore_is_undone`, `successive_disk_faults`, `random` |
 | Two of three killed brokers serve without the third. | `restart_two_of_three` |
@@ -140,7 +140,7 @@ AUDIT_OLD_BROKERS=0,2 bin/audit schedule /tmp/run-4 stale_survivor   # these bro
 | A restored or lost majority names exactly its brokers, and waits for `--accept-data-loss`. Readers then get every record that another disk holds. | `two_old_disks`, `backup_before_growth`, `declared_while_partitioned` |
 | Backups from before a membership change give no outdated answer. | `backup_before_growth`, `backup_before_decommission` |
 | The documented restores and the upgrade from 0.1.0 work. | `cluster_restore`, `return_to_smaller_cluster`, `upgrade` |
-| [Full disks](../operate/capacity.md#disk-space) refuse sends, while reads and restarts continue. Sends resume in order. | `full_disks`, `workload_on_full_disks` |
+| [Full disks](../../docs/operate/capacity.md#disk-space) refuse sends, while reads and restarts continue. Sends resume in order. | `full_disks`, `workload_on_full_disks` |
 
 | Other promise | Schedules |
 |---|---|
@@ -150,7 +150,7 @@ AUDIT_OLD_BROKERS=0,2 bin/audit schedule /tmp/run-4 stale_survivor   # these bro
 | Acknowledged metadata survives faults while Raft groups change their members. | `membership_changes` |
 | An overloaded topic keeps its send order, and causes no error in other topics. | `overload` |
 | Refused producer IDs keep the send order, and the retry of an expired automatic ID is not stored twice. | `producer_limit`, `paused_producer` |
-| No record reaches a deleted topic's successor or [another cluster](../operate/cluster-identity.md) by mistake. | `topic_recreation`, `reused_address`, `cloned_machine`, `same_base_port` |
+| No record reaches a deleted topic's successor or [another cluster](../../docs/operate/cluster-identity.md) by mistake. | `topic_recreation`, `reused_address`, `cloned_machine`, `same_base_port` |
 | A broker with an empty disk and no `cluster-id` forms no cluster, and joins only the one that has all its seeds. | `wiped_founder`, `foreign_seeds` |
 | An event stream's end does not move, and a series of long polls reaches its end. | `event_stream_end`, `long_poll_end` |
 | The previous release upgrades and rolls back under that workload, with its own clients or with new ones. | `rolling_upgrade` |
@@ -160,76 +160,12 @@ A schedule's reboot empties `/dev/shm`, but keeps unsynced writes. Only separate
 
 ## What is not checked
 
-- From the [guarantees](../reference/guarantees.md): retention's deadlines, the end of a named producer's deduplication
+- From the [guarantees](../../docs/reference/guarantees.md): retention's deadlines, the end of a named producer's deduplication
   window, the scrub, and how an overload is shared among topics.
 - Headers, size limits, `withKey`, `withUntil` and the command line's cursor files.
-- A group's balance, lag, reset and delays, and the [JDBC store](../develop/sql.md). Replacement by session timeout comes from
+- A group's balance, lag, reset and delays, and the [JDBC store](../../docs/develop/sql.md). Replacement by session timeout comes from
   pauses and kills of a worker, and from faults of brokers; no worker is cut off alone.
 - Groups after an accepted data loss, and whether `DATA_LOST` comes exactly where records are missing.
 - Revocation of tokens, invalid certificates, and the limits per client and of HTTP. A forbidden split, merge
   or handoff is judged only by its response.
 - Hundreds of brokers or consumers.
-
-## Results
-
-[journal/audit.md](../../journal/audit.md) lists every run and every failure.
-
-### On one machine
-
-At commit `dabc360e`, 46 of 47 runs of the schedules passed. `overload` and the three `workload` schedules did not run on that commit. Two findings remain:
-
-- **`old_disk wipe 0 kill-holder` fails.** After one disk is wiped and another machine reboots, the metadata waits for `declare-lost`.
-- **`workload_in_rack_cuts` fails on two cores.** With nine brokers and all clients on two busy cores, repair takes about a minute after each cut,
-  and the workload ends before the last one. It passes on four cores.
-
-### On separate machines
-
-These runs are of commit `6e04e20`, with one VM per broker, three racks and ext4. A client VM with 8 cores offered
-7,500 new records/s for 330 s, with groups and HTTP clients. The clusters of nine brokers had up to 254 forwarding channels open.
-Each row is a single run, and the VMs' speeds differ by up to a factor of 2.
-
-| Brokers | Faults | Acknowledged records | Violations |
-|---|---|---|---|
-| 9 with 2 cores, buffered | Power losses, an old disk during an outage of 51 s, a machine declared lost | 2,209,696 | None |
-| 9 with 3 cores, TLS and tokens | Kills, a pause, five kinds of partition, power loss of all | 2,422,273 | None |
-| 9 with 2 cores, buffered | Clock steps, a slow disk, packet loss, full disks with a power loss, an empty disk | 2,412,246 | None |
-| Control: 3 without fsync, for 50 s | Power loss of all | 353,340 | **66,621 `LOST`**, and others |
-
-Outside the control, no broker halted or logged an error, and the health was `ok` at the end. Each disk was filled only once, and
-the brokers then freed some of their own space, so sends were refused for about 7 s. The schedules keep disks full for longer.
-
-| Fault | Longest delay from scheduled send to delivery |
-|---|---|
-| None, while the JVMs compile | 0.45 s |
-| `kill -9` of a rack; a broker restarts with an empty disk | 0.29 s; 0.36 s |
-| 20 s pause of a broker | 0.85 s |
-| Silent cut of a rack from everything; only from the other brokers | 1.48 s; 1.30 s |
-| A rack sends nothing; the client cannot reach a rack | 0.94 s; 0.93 s |
-| Power loss of a broker; of a rack | 1.11 s; 0.91 s |
-| Repeated clock steps of up to 40 s on all brokers, with a kill; steps of 3 h | 0.35 s; 0.24 s |
-| A disk with 40 operations/s; 5% packet loss and 10% reordering at a broker | 0.23 s; 0.28 s |
-| The disks of a rack fill; all disks fill, for the sends that were not refused | 1.43 s; 3.13 s |
-
-Without a quorum, the delay includes the outage, and the brokers' start and [warm-up](../reference/cli.md#broker-run).
-
-| Fault | Longest delay |
-|---|---|
-| Power loss of all brokers, restarted after 2 to 3 s; also twice in a row, and with full disks | 9.3 to 10.5 s |
-| All racks are cut from each other for 12 to 15 s | 15.5 s |
-| Power loss of all; one does not return, and is declared lost after about 26 s | 28.0 s |
-| An old disk, while the good copies are away for 51 s | 53.4 s |
-
-### What the power-loss runs prove
-
-The VMs' power loss discards unsynced writes in the page cache. It keeps `O_DIRECT` writes and whole
-4 KiB blocks, and any fsync saves all earlier creates and renames. It also keeps `/dev/shm`, so the runs
-delete the broker's file there, as a reboot would.
-
-- The write-ahead log uses `O_DIRECT`, so a run on unmodified brokers would pass without its fsync.
-- The **buffered** runs use the same jars, with an `LD_PRELOAD` library that removes `O_DIRECT`, and
-  `--fsync-delay 20ms` so that an early acknowledgement would have time to be lost. They show that
-  acknowledgements follow the fsync.
-- In the **control**, that library also turns every fsync into a no-op. One power loss, 10 s after a
-  `sync`, lost about 10 s of records, so the method detects loss.
-- No run tests directory fsyncs, torn blocks or a drive's write cache. The machines do not lose
-  power at the same instant, so a defect with a window of a few milliseconds can pass.

@@ -1,9 +1,9 @@
-# Ninety brokers
+# Runs on ninety brokers
 
 Ninety brokers of 2 cores carry a surge to 1.5 M records/s with a p99 of 86 and 98 ms at its peak. A third run had 494 ms,
 because the network lost links during the peak. On the same machines, release 0.1.0 (`02c387f`) had 461 to 522 ms, and Kafka
 without fsync 274 ms. No checked run lost, repeated or reordered a record. [Costs at scale](scale-costs.md) has the figures
-that do not depend on hardware, and [Benchmarking](benchmarking.md#several-machines) has the commands.
+that do not depend on hardware, and [Benchmarking](../../docs/testing/benchmarking.md#several-machines) has the commands.
 Every run on this page precedes the fixes of release 0.2.0.
 
 | Condition | Value |
@@ -52,9 +52,9 @@ Each cell has the p50 / p99 of the median second, in ms, for each of the three r
 | 1,000,000 | 35 / 64, 32 / 69, 34 / 82 | 117 / 340, 91 / 303, 126 / 403 |
 | 1,500,000 | 40 / 82, 36 / 76, 38 / 95 | 194 / 502, 157 / 447, 195 / 513 |
 
-At low load, the [forwarding hop](../design/forwarding.md) and its batching make the median 6 ms slower than direct connections.
+At low load, the [forwarding hop](../../docs/design/forwarding.md) and its batching make the median 6 ms slower than direct connections.
 
-| [Stage](benchmarking.md#latency-stages) at the first run's peak | Client queue | Forwarding | Leader queue | Commit | Delivery | Loop delay |
+| [Stage](../../scenarios/README.md#latency-stages) at the first run's peak | Client queue | Forwarding | Leader queue | Commit | Delivery | Loop delay |
 |---|---|---|---|---|---|---|
 | p50 / p99 of a batch's oldest item, rounded up, ms | 20 / 30 | 15 / 30 | 7 / 20 | 10 / 30 | 0.2 / 7 | 0.3 / 10 |
 
@@ -119,7 +119,7 @@ after the restart, and the backlog was gone after 47 s.
 
 | Resource | Rule |
 |---|---|
-| Cores | Packets cost more than records, so fewer and busier clients are cheaper. On machines like these, 16,000 records/s per broker have a p99 near 90 ms from 300 clients, and near 200 ms from 2,000. Efficient batches reach the [single-machine figures](performance.md). |
+| Cores | Packets cost more than records, so fewer and busier clients are cheaper. On machines like these, 16,000 records/s per broker have a p99 near 90 ms from 300 clients, and near 200 ms from 2,000. Efficient batches reach the [single-machine figures](one-machine.md). |
 | Rack loss | Two racks must carry the peak, so keep a third of the capacity free. |
 | Heap | 1 GiB held 100,000 producer IDs and 40,000 ranges. Set `-Xms` equal to `-Xmx`, with `-XX:+AlwaysPreTouch`, where first use of memory is slow. |
 | Disk | Three copies of rate x record size x retention, divided by the brokers. A record is written once or twice per copy. |

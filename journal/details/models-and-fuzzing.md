@@ -1,7 +1,4 @@
-# Verification
-
-Four Spin models check the design of seals, handoffs, recovery and elections. Jazzer checks how the code
-treats bad input. [Simulation](simulation.md) checks the code under faults.
+# Models and fuzzing
 
 ## Spin models
 
@@ -82,14 +79,6 @@ accepted loss; `RestoreTest` covers that.
 An election is one atomic step, the process on a lost disk stops at once, and a leader keeps at least
 two voters. The faults may be of any kinds. The model has one change of the group's placement, and does not count the log
 of a member that has been removed as a copy.
-
-## Mutations
-
-Each patch in `mutations/` removes one rule; its header states the rule and names a test.
-`bin/check-mutations [PATCH...]` applies each to a copy of `HEAD` and fails unless that test fails,
-which takes one build per patch. `bin/test` runs it with `--dry-run`, which checks only that each
-patch applies and that its test exists. To refresh a patch, make its change again and replace the
-text after the header with the output of `git diff -U1`.
 
 ## Fuzzing
 

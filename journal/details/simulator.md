@@ -1,4 +1,4 @@
-# Simulation
+# The simulator's runs and checkers
 
 The simulator runs the production broker, storage and client on one thread, in virtual time, from
 one seed. A seed replays exactly on the same commit, in any JVM.
@@ -9,34 +9,11 @@ bin/simulate --seeds 42 --trace            # decoded frames, commands, metadata 
 bin/simulate --seeds 42 --hashes           # the hash of all frames, to compare two replays
 ```
 
-The build runs seeds 1 to 80, 20 from 20,000,000 on, 16 [upgrade runs](../reference/formats.md#how-compatibility-is-tested) from 25,000,000 on, and a few [loss runs](#loss-runs) from 30,000,000 on. A seed simulates about a minute and a half. The last line of a campaign, `TOTAL name=count ...`, can be summed
+The build runs seeds 1 to 80, 20 from 20,000,000 on, 16 [upgrade runs](promise-tests.md#how-compatibility-is-tested) from 25,000,000 on, and a few [loss runs](#loss-runs) from 30,000,000 on. A seed simulates about a minute and a half. The last line of a campaign, `TOTAL name=count ...`, can be summed
 over machines. On machines of unequal speed, give each more seeds than it can run and `--time-limit
 SECONDS`: it runs a prefix of its seeds, and all end together. A seed that runs for 60 s is reported at once.
 
-`bin/simulate-scale` measures clusters of up to 1,000 brokers; see [Costs at scale](scale-costs.md).
-
-## Largest campaign
-
-At commit `33a35803`, **55,060 of 55,063 new seeds passed**, on 62 machines of 8 cores with `--time-limit 205`.
-The seeds simulated 1,448 hours, with 122 M appended records. Another 14 machines were stopped before they had printed
-their totals. Their seeds are not counted, and one of them failed too. Those failures are fixed.
-
-| Rare branch | Count |
-|---|---|
-| Suffix copied in a recovery | 383,057 |
-| Old disk; bit flips; truncated file | 201,820; 206,615; 201,113 |
-| Empty disk; destroyed broker | 210,886; 30,823 |
-| Disk declared lost; data loss accepted | 58,614; 17,313 |
-| Second cluster on a reused address; all disks full | 42,444; 95,687 |
-| Run with further faults after a declaration | 3,662 |
-
-### Open failures
-
-At commit `80b54f0e`, 2 of 10,000 ordinary seeds from 29,000,001 failed, each with a refused call whose [cause is not established](../../journal/bugs/open-after-commit-dabc360e.md#random-runs).
-Of 2,000 loss seeds from 30,200,001, two showed the [skips of one open bug](#loss-runs). The checkers also report two documented behaviors:
-
-- `DiskChecker` reports a stream that is closed behind a damaged block while only one disk holds its end.
-- `AvailabilityChecker` reports a send that a very small budget of spans [refuses](../develop/java-client.md#how-far-back-a-repeat-is-recognized).
+`bin/simulate-scale` measures clusters of up to 1,000 brokers; see [Costs at scale](../runs/scale-costs.md).
 
 ## One run
 
@@ -131,7 +108,7 @@ These runs have no damaged data files, and none of the invariant checkers. They 
 ## Limits
 
 - Outside the loss runs, `LossBudget` admits a data loss only if a topic exists and an undamaged disk holds every committed block and Raft
-  entry, because [durability](../reference/guarantees.md) is promised only while a copy survives. A disk counts as damaged until its
+  entry, because [durability](../../docs/reference/guarantees.md) is promised only while a copy survives. A disk counts as damaged until its
   earlier streams are closed and all its copies read back intact. `AcceptedLossTest` scripts the loss of every copy.
 - At most two brokers are destroyed at a time, so that a new client still reaches one of its bootstrap addresses.
 - A broker with flipped bits is restarted by the end of the fault, since only a restart reads most files. It is
