@@ -3,28 +3,6 @@
 One file per design decision: the problem, the options with their numbers, what failed, and the
 choice. Current figures are in [docs/testing/performance.md](../docs/testing/performance.md).
 
-## Baseline
-
-`bin/rangelog demo` first passed at the commit "Add the rangelog command". The baseline, commit
-9d6dcd7, follows it by a few fixes to the load generator and one to catch-up reads, and has no
-tuning. Later versions are measured against it.
-
-One run each, on a 32-core AMD EPYC virtual machine with ext4 and JDK 25: three unpinned brokers and
-the generator, 216 B records, no injected fsync delay.
-
-| | `steady.json` | `rise-and-fall.json` |
-|---|---|---|
-| Violations | 0 | 0, in 310 M checked deliveries |
-| Load | 99,975 records/s, one service | A 10x rise and fall; 600 consumers, 1,435 resumes from saved cursors |
-| Deliver p50 / p99 / maximum | 1.4 / 4.2 / 35 ms | 3.5 / 13.5 / 70 ms |
-| Boundary p99 | 4.9 ms | 10.4 ms |
-| Automatic splits within 120 s, merges | 1,109, 0 | 3,904, 3,563 |
-| Ranges at the peak, at the end | 1,110, 1,110 | 4,160, 597 |
-| Broker cores, peak resident size of one broker | 3.0, 380 MiB | 8.5, 507 MiB |
-
-At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `surge.json` had a p99 of
-68 ms with false recoveries, and throughput ended near 930,000 records/s.
-
 ## Still far from the roofline
 
 | Path | Distance | Cause, and what has not been tried |
@@ -55,3 +33,18 @@ identify the testers' scripts and findings. Each file in `leads/` settles suspic
 | Services | [http-exactly-once](http-exactly-once.md), [http-record-encoding](http-record-encoding.md), [flink-source](flink-source.md), [kafka-listener](kafka-listener.md), [consumer-groups](consumer-groups.md), [group-rebalancing](group-rebalancing.md), [replica-selection](replica-selection.md), [header-filters](header-filters.md), [group-polls](group-polls.md), [poison-records](poison-records.md), [sql-checkpoints](sql-checkpoints.md), [http-gateway](http-gateway.md), [security](security.md) |
 | Evidence | [simulation](simulation.md), [widened-simulation](widened-simulation.md), [loss-simulation](loss-simulation.md), [simulated-cpu](simulated-cpu.md), [lineage-models](lineage-models.md), [failure-cases](failure-cases.md), [real-process-faults](real-process-faults.md), [audit](audit.md), [test-reviews](test-reviews.md), [test-reviews-lineages](test-reviews-lineages.md), [delivery-checker](delivery-checker.md), [distributed-benchmark](distributed-benchmark.md), [kafka-comparison](kafka-comparison.md) |
 | Tools | [containers](containers.md), [readiness](readiness.md), [measuring-lag](measuring-lag.md), [command-line](command-line.md), [client-artifact](client-artifact.md), [delay-diagnosis](delay-diagnosis.md), [runbook-rehearsal](runbook-rehearsal.md) |
+
+## Runs
+
+`runs/` keeps the measurements of earlier releases with their commits: [one machine](runs/one-machine.md), with the [baseline](runs/one-machine.md#baseline), [ninety brokers](runs/ninety-brokers.md),
+[costs at scale](runs/scale-costs.md), [single features](runs/features.md), and [the audit and the simulator](runs/correctness.md).
+
+## Details
+
+`details/` has what a contributor may need, and a user of the manual does not.
+
+| Subject | Pages |
+|---|---|
+| Exact rules | [protocols](details/protocol-rules.md), [accepted losses](details/loss-rules.md), [health](details/health-rules.md), [memory bounds](details/memory-bounds.md) |
+| Tests | [per promise](details/promise-tests.md), [simulator](details/simulator.md), [audit](details/audit-checks.md), [models and fuzzing](details/models-and-fuzzing.md) |
+| History | [releases](details/releases.md) |

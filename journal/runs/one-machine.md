@@ -295,3 +295,25 @@ One run of `bin/measure-clients 5000000 1`, which times three passes of the cons
 ## Not measured
 
 No run beside Kafka is long enough to contain a stream roll. Also missing are throughput on a disk per broker, and Kafka in the failover scenarios.
+
+## Baseline
+
+`bin/rangelog demo` first passed at the commit "Add the rangelog command". The baseline, commit
+9d6dcd7, follows it by a few fixes to the load generator and one to catch-up reads, and has no
+tuning. Later versions are measured against it.
+
+One run each, on a 32-core AMD EPYC virtual machine with ext4 and JDK 25: three unpinned brokers and
+the generator, 216 B records, no injected fsync delay.
+
+| | `steady.json` | `rise-and-fall.json` |
+|---|---|---|
+| Violations | 0 | 0, in 310 M checked deliveries |
+| Load | 99,975 records/s, one service | A 10x rise and fall; 600 consumers, 1,435 resumes from saved cursors |
+| Deliver p50 / p99 / maximum | 1.4 / 4.2 / 35 ms | 3.5 / 13.5 / 70 ms |
+| Boundary p99 | 4.9 ms | 10.4 ms |
+| Automatic splits within 120 s, merges | 1,109, 0 | 3,904, 3,563 |
+| Ranges at the peak, at the end | 1,110, 1,110 | 4,160, 597 |
+| Broker cores, peak resident size of one broker | 3.0, 380 MiB | 8.5, 507 MiB |
+
+At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `surge.json` had a p99 of
+68 ms with false recoveries, and throughput ended near 930,000 records/s.

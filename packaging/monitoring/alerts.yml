@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/operate/operations.md has the scrape jobs that they expect.
+# Prometheus alert rules. docs/operate/monitoring.md has the scrape jobs that they expect.
 groups:
   - name: rangelog
     rules:

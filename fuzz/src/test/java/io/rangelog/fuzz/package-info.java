@@ -3,7 +3,7 @@
  *
  * <p>Each class has one target, because Jazzer fuzzes one per JVM. Targets of package-private
  * parsers are in the parser's package. The normal build replays the seeds and the inputs under
- * {@code src/test/resources}; docs/testing/verification.md has the command that generates new
+ * {@code src/test/resources}; docs/testing/correctness.md has the command that generates new
  * inputs.
  */
 package io.rangelog.fuzz;

@@ -3,20 +3,18 @@ package io.rangelog.storage;
 /**
  * Sizes and intervals of a {@link Storage}. Any of them may change between restarts.
  *
- * @param logSegmentBytes size of one file of the write-ahead log
- * @param writeBufferBytes largest single write, and unit of allocation of the tail cache
- * @param writeThroughBytes bytes of one stream in one group, from which the group writes them to
- *     the stream's data file instead of the log
- * @param writeThroughPercent share of the recent commits' duration that their writes must have
- *     taken, for a group to write any stream through
- * @param checkpointBytes growth of the write-ahead log that starts a checkpoint
- * @param maxLogBytes size of the write-ahead log at which commits wait for a checkpoint
- * @param tailCacheBytes budget of the tail cache, shared by all streams
- * @param indexIntervalBytes distance in a stream file between index entries
- * @param checkpointIntervalNanos longest time between a write and the start of its checkpoint
- * @param readThreadCount count of concurrent disk reads
- * @param scrubIntervalNanos delay before each pass of the scrub over all data files
- * @param scrubBytesPerSecond read rate during a pass
+ * @param logSegmentBytes the size of one file of the write-ahead log
+ * @param writeBufferBytes the largest single write, and the unit of allocation of the tail cache
+ * @param writeThroughBytes the bytes of one stream in one fsync from which they are written to the stream's data file instead of the log
+ * @param writeThroughPercent the share of the recent commits' duration that their writes must have taken before any stream bypasses the log
+ * @param checkpointBytes the growth of the write-ahead log that starts a checkpoint
+ * @param maxLogBytes the size of the write-ahead log at which commits wait for a checkpoint
+ * @param tailCacheBytes the off-heap memory for the latest records of all streams
+ * @param indexIntervalBytes the distance between index entries in a stream's data file
+ * @param checkpointIntervalNanos the longest time between a write and the start of its checkpoint
+ * @param readThreadCount the number of concurrent disk reads
+ * @param scrubIntervalNanos the delay before each pass of the scrub, which verifies all data files
+ * @param scrubBytesPerSecond the rate at which the scrub reads
  */
 public record StorageConfig(
     int logSegmentBytes,

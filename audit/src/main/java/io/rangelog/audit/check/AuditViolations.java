@@ -8,7 +8,7 @@ import java.util.Map;
 public final class AuditViolations {
   private static final int PRINTED_COUNT_PER_KIND = 5;
 
-  /** The checks. Each is described in docs/testing/audit.md. */
+  /** The checks. Each is described in journal/details/audit-checks.md. */
   public enum Kind {
     LOST,
     DUPLICATED,

@@ -12,7 +12,7 @@ import java.util.List;
  *     cluster needs only one of them
  * @param clusterId the only cluster that the broker may belong to, or {@link ClusterIds#NONE} for
  *     that of its data directory or its seeds
- * @param shardCount the number of topic shards; read only when the cluster is formed
+ * @param shardCount the number of metadata shards, which is read only when the cluster is formed
  */
 public record ClusterConfig(
     int brokerId,

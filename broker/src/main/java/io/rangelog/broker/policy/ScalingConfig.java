@@ -6,11 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * The settings of automatic splits and merges.
  *
- * @param defaultSplitRecordsPerSecond the split threshold of topics that set none
- * @param rateTimeConstantNanos of the moving average that drives splits and spreading
- * @param peakTimeConstantNanos of the decaying peak that drives merges and consolidation
- * @param forcedHoldNanos how long the policies do not undo a forced split or handoff
- * @param maxRangeCount per topic
+ * @param defaultSplitRecordsPerSecond the rate above which a range splits, unless its topic sets another
+ * @param rateTimeConstantNanos the time constant of the moving average that drives splits and spreading
+ * @param peakTimeConstantNanos the time constant of the decaying peak that drives merges and consolidation
+ * @param forcedHoldNanos how long autoscaling does not undo a forced split or handoff
+ * @param maxRangeCount the most ranges per topic
  */
 public record ScalingConfig(
     double defaultSplitRecordsPerSecond,

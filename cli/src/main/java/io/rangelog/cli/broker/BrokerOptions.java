@@ -41,7 +41,7 @@ final class BrokerOptions {
   @Spec(Spec.Target.MIXEE)
   private @Nullable CommandSpec command;
 
-  @Option(names = "--id", paramLabel = "N", description = "Unique in the cluster (default: 0).")
+  @Option(names = "--id", paramLabel = "N", description = "The broker's ID, unique in the cluster (default: 0).")
   private int brokerId;
 
   @Option(names = "--rack", paramLabel = "NAME", description = "Failure domain (default: rack-0).")
@@ -77,7 +77,7 @@ final class BrokerOptions {
       names = "--data-dir",
       paramLabel = "DIR",
       converter = DirectoryConverter.class,
-      description = "Required. Created if missing.")
+      description = "The data directory, which is created if missing. Required.")
   private @Nullable Path dataDirectory;
 
   @Option(

@@ -69,7 +69,7 @@ final class SecurityOptions {
       names = "--max-client-buffered-bytes",
       paramLabel = "N",
       description =
-          "Incomplete requests and unread responses of one client (default: up to 1/4 of the heap).")
+          "Incomplete requests and unread responses of one client (default: 128 MiB with the default heap).")
   private @Nullable Long maxBufferedBytes;
 
   /** Throws unless {@code listenAddress} is loopback, secured, or allowed by {@code --insecure}. */

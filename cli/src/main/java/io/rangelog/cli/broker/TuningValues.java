@@ -36,18 +36,25 @@ final class TuningValues {
     if (values.isEmpty()) {
       return config;
     }
-    TuningValues tuning = new TuningValues(values, bounds);
-    T result = type.cast(tuning.copyRecord(config, ""));
+    T result = type.cast(new TuningValues(values, bounds).copyRecord(config, ""));
+    List<String> names = listNames(config, bounds);
     for (String name : values.keySet()) {
-      if (!tuning.knownNames.contains(name)) {
+      if (!names.contains(name)) {
         throw new IllegalArgumentException(
             "unknown tuning value '"
                 + name
                 + "'. The names are:\n  "
-                + String.join("\n  ", tuning.knownNames));
+                + String.join("\n  ", names));
       }
     }
     return result;
+  }
+
+  /** Returns the dotted names of all tuning values of {@code config}. */
+  static List<String> listNames(Record config, TuningBounds bounds) {
+    TuningValues tuning = new TuningValues(Map.of(), bounds);
+    tuning.copyRecord(config, "");
+    return tuning.knownNames;
   }
 
   private Object copyRecord(Object original, String prefix) {

@@ -6,12 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * The timeouts and size limits of a Raft member.
  *
- * @param tickIntervalNanos how often the host calls {@link RaftNode#tick}
- * @param minElectionTimeoutNanos also how long a member refuses votes after hearing from a leader
- * @param maxElectionTimeoutNanos also how long a leader continues without hearing from a majority
+ * @param tickIntervalNanos how often a member checks its timeouts
+ * @param heartbeatIntervalNanos the time between a leader's heartbeats
+ * @param minElectionTimeoutNanos the shortest election timeout, and how long a member refuses votes after hearing from a leader
+ * @param maxElectionTimeoutNanos the longest election timeout, and how long a leader continues without hearing from a majority
  * @param writeTimeoutNanos a member whose write takes longer neither leads nor campaigns
  * @param maxMessageBytes the size of a snapshot chunk, and of a batch of more than one entry
- * @param maxInFlightBytes the entries sent to one follower and not yet durable there
+ * @param maxInFlightBytes the limit on the entries that were sent to one follower and are not yet durable there
  * @param maxPendingBytes a leader with more proposed and unapplied bytes steps down
  * @param snapshotThresholdBytes a snapshot is taken after this many applied bytes, or half the size
  *     of the previous snapshot if that is more

@@ -10,7 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /**
- * Small versions of the measurements in docs/testing/scale-costs.md. They compare counts, not
+ * Small versions of the measurements in journal/runs/scale-costs.md. They compare counts, not
  * times.
  */
 class ScaleCostTest {

@@ -344,7 +344,7 @@ final class LeaderOperations {
       progress.stage = Stage.AWAITING_MARKER_COMMIT;
     }
     leader.appendMarkers(markers, minPosition, block -> onMarkersCommitted(marked, block));
-    // An external fault test waits for this line (docs/testing/benchmarking.md).
+    // An external fault test waits for this line (scenarios/README.md).
     LOG.debug("Appended {} seal markers, first {}", markers.size(), markers.getFirst().getKind());
     listener.onIntervalsChanged(leader);
   }
