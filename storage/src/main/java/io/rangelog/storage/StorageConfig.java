@@ -5,8 +5,10 @@ package io.rangelog.storage;
  *
  * @param logSegmentBytes the size of one file of the write-ahead log
  * @param writeBufferBytes the largest single write, and the unit of allocation of the tail cache
- * @param writeThroughBytes the bytes of one stream in one fsync from which they are written to the stream's data file instead of the log
- * @param writeThroughPercent the share of the recent commits' duration that their writes must have taken before any stream bypasses the log
+ * @param writeThroughBytes the bytes of one stream in one fsync from which they are written to the
+ *     stream's data file instead of the log
+ * @param writeThroughPercent the share of the recent commits' duration that their writes must have
+ *     taken before any stream bypasses the log
  * @param checkpointBytes the growth of the write-ahead log that starts a checkpoint
  * @param maxLogBytes the size of the write-ahead log at which commits wait for a checkpoint
  * @param tailCacheBytes the off-heap memory for the latest records of all streams

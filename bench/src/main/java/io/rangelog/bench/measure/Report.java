@@ -9,8 +9,8 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The result of a run; scenarios/README.md defines each field. A null figure was not
- * measured: the cluster was not local, no record qualified, or the scenario did not ask for it.
+ * The result of a run; scenarios/README.md defines each field. A null figure was not measured: the
+ * cluster was not local, no record qualified, or the scenario did not ask for it.
  */
 public record Report(
     String scenario,

@@ -11,8 +11,11 @@ import io.rangelog.broker.cluster.BrokerLoad;
  * @param createdRangesPerLeader a topic has at least one leader per this many created ranges
  * @param imbalanceTolerance the fraction by which a leader's load may exceed the mean
  * @param layoutIntervalNanos the least time between two load-driven layouts of one topic
- * @param balanceIntervalNanos the time between a topic's comparisons of broker loads, which must exceed the time that gossip takes to reflect a move
- * @param followerChoiceCount the number of brokers per rack from which one leader draws followers. More spread the load of a failed broker wider, but add connections and replica sets (journal/replica-sets.md)
+ * @param balanceIntervalNanos the time between a topic's comparisons of broker loads, which must
+ *     exceed the time that gossip takes to reflect a move
+ * @param followerChoiceCount the number of brokers per rack from which one leader draws followers.
+ *     More spread the load of a failed broker wider, but add connections and replica sets
+ *     (journal/replica-sets.md)
  * @param slowWriteDelayNanos the write delay below which no disk counts as slow
  */
 public record PlacementConfig(

@@ -41,7 +41,10 @@ final class BrokerOptions {
   @Spec(Spec.Target.MIXEE)
   private @Nullable CommandSpec command;
 
-  @Option(names = "--id", paramLabel = "N", description = "The broker's ID, unique in the cluster (default: 0).")
+  @Option(
+      names = "--id",
+      paramLabel = "N",
+      description = "The broker's ID, unique in the cluster (default: 0).")
   private int brokerId;
 
   @Option(names = "--rack", paramLabel = "NAME", description = "Failure domain (default: rack-0).")

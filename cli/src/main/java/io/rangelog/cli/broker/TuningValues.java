@@ -41,10 +41,7 @@ final class TuningValues {
     for (String name : values.keySet()) {
       if (!names.contains(name)) {
         throw new IllegalArgumentException(
-            "unknown tuning value '"
-                + name
-                + "'. The names are:\n  "
-                + String.join("\n  ", names));
+            "unknown tuning value '" + name + "'. The names are:\n  " + String.join("\n  ", names));
       }
     }
     return result;

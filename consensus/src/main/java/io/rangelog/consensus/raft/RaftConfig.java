@@ -8,11 +8,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * @param tickIntervalNanos how often a member checks its timeouts
  * @param heartbeatIntervalNanos the time between a leader's heartbeats
- * @param minElectionTimeoutNanos the shortest election timeout, and how long a member refuses votes after hearing from a leader
- * @param maxElectionTimeoutNanos the longest election timeout, and how long a leader continues without hearing from a majority
+ * @param minElectionTimeoutNanos the shortest election timeout, and how long a member refuses votes
+ *     after hearing from a leader
+ * @param maxElectionTimeoutNanos the longest election timeout, and how long a leader continues
+ *     without hearing from a majority
  * @param writeTimeoutNanos a member whose write takes longer neither leads nor campaigns
  * @param maxMessageBytes the size of a snapshot chunk, and of a batch of more than one entry
- * @param maxInFlightBytes the limit on the entries that were sent to one follower and are not yet durable there
+ * @param maxInFlightBytes the limit on the entries that were sent to one follower and are not yet
+ *     durable there
  * @param maxPendingBytes a leader with more proposed and unapplied bytes steps down
  * @param snapshotThresholdBytes a snapshot is taken after this many applied bytes, or half the size
  *     of the previous snapshot if that is more

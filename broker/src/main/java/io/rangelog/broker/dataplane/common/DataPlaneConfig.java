@@ -6,22 +6,28 @@ import java.util.concurrent.TimeUnit;
 /**
  * Limits and timeouts of the data plane.
  *
- * @param leaderTimeoutNanos the silence after which a follower suspects its leader, or up to 1.8 times as long while the leader is irregular
+ * @param leaderTimeoutNanos the silence after which a follower suspects its leader, or up to 1.8
+ *     times as long while the leader is irregular
  * @param stallTimeoutNanos the time without a commit after which a leader rejects records
  * @param followerLagTimeoutNanos the lag after which a leader asks for a follower's replacement
- * @param holdTimeoutNanos how long records and subscriptions wait for their keys to open on this broker
+ * @param holdTimeoutNanos how long records and subscriptions wait for their keys to open on this
+ *     broker
  * @param maxBlockBytes the size at which a block is cut without further waiting
  * @param maxBufferedBytes the uncommitted or unsynced bytes above which connections are not read
  * @param maxReadBytes the size of one read for a subscriber, a lagging follower or a repair
  * @param chunkCacheBytes the off-heap memory for the records that lagging consumers share
  * @param maxFlushDelayNanos pause between two flushes of a busy delivery loop, which only a flush
  *     of several MB, over a hundred sockets or a backlog extends
- * @param repairBytesPerSecond the highest rate at which a broker sends closed streams for repair, and at which it receives them
- * @param maxProducerCount the number of producer IDs over all topics above which new IDs are refused
+ * @param repairBytesPerSecond the highest rate at which a broker sends closed streams for repair,
+ *     and at which it receives them
+ * @param maxProducerCount the number of producer IDs over all topics above which new IDs are
+ *     refused
  * @param producerIdleTimeoutNanos how long an idle named producer is kept, unless its topic's
  *     retention is longer
- * @param maxSpanCount the number of spans of sequences over all topics around which the oldest are dropped
- * @param maxResolvedSpanCount how many spans are kept per producer below its lowest waiting sequence, memory permitting
+ * @param maxSpanCount the number of spans of sequences over all topics around which the oldest are
+ *     dropped
+ * @param maxResolvedSpanCount how many spans are kept per producer below its lowest waiting
+ *     sequence, memory permitting
  * @param producerPageBytes the size of the pages in which brokers exchange producer state
  */
 public record DataPlaneConfig(
