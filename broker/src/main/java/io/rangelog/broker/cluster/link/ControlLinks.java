@@ -76,7 +76,7 @@ public final class ControlLinks {
     return new BandwidthCheck(local, createConnector(address), sentBytes, requestedBytes);
   }
 
-  private Function<ConnectionHandler, Connection> createConnector(String address) {
+  Function<ConnectionHandler, Connection> createConnector(String address) {
     return handler ->
         network.connect(local.getLoop(), address, OutboundLink.createHello(local), handler);
   }

@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.ProcessProbe;
 import io.rangelog.broker.cluster.proto.DowntimeResponse.Downtime;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +67,7 @@ public final class BrokerDirectory {
     long directNanos;
 
     /** The sender of the last frame, whose disk need not be registered, and when it came. */
-    BrokerIdentity lastSender = BrokerIdentity.getDefaultInstance();
+    Sender lastSender = Sender.getDefaultInstance();
 
     long lastSenderNanos = Long.MIN_VALUE;
 
@@ -152,7 +154,7 @@ public final class BrokerDirectory {
   public WaitAdvice createWaitAdvice() {
     long sinceNanos = local.getUptimeNanos() - UNREGISTERED_SILENCE_NANOS;
     return new WaitAdvice(
-        getBrokers(), broker -> findProcess(broker.getBrokerId(), sinceNanos) != null);
+        getBrokers(), broker -> findLikelyProcess(broker.getBrokerId(), sinceNanos) != null);
   }
 
   public List<Integer> getAliveBrokerIds() {
@@ -192,14 +194,30 @@ public final class BrokerDirectory {
     return entry != null && entry.alive;
   }
 
-  /** Returns the broker's process, on any disk, if it is reachable or has sent since that time. */
-  public @Nullable BrokerIdentity findProcess(int brokerId, long sinceNanos) {
+  /** The probe also finds a process on an unregistered disk or address. */
+  public ProcessProbe createProbe(int brokerId) {
+    return new ProcessProbe(local, links, brokerId, () -> listAddresses(brokerId));
+  }
+
+  private List<String> listAddresses(int brokerId) {
+    return Stream.ofNullable(entries.get(brokerId))
+        .flatMap(entry -> Stream.of(getAddress(entry), entry.lastSender.getAddress()))
+        .filter(address -> !address.isEmpty())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the broker's process, on any disk, if it is reachable or a frame of it has arrived
+   * since {@code sinceNanos}. It may have exited before that time; {@link #createProbe} tells.
+   */
+  public @Nullable BrokerIdentity findLikelyProcess(int brokerId, long sinceNanos) {
     Entry entry = entries.get(brokerId);
     if (entry == null || brokerId == local.getBrokerId()) {
       return entry == null ? null : local.getIdentity();
     }
     if (entry.lastSenderNanos >= sinceNanos) {
-      return entry.lastSender;
+      return entry.lastSender.getIdentity();
     }
     long incarnation = getReachableIncarnation(entry);
     return incarnation == 0
@@ -285,7 +303,7 @@ public final class BrokerDirectory {
     if (entry == null) {
       return;
     }
-    entry.lastSender = sender.getIdentity();
+    entry.lastSender = sender;
     entry.lastSenderNanos = local.getUptimeNanos();
     if (!sender.getAddress().equals(entry.getRegisteredAddress())) {
       if (sender.getIdentity().getDiskId() != entry.registration.getDiskId()) {

@@ -85,14 +85,21 @@ final class AcceptanceWait {
       responder.accept(
           Failures.createResponse(
               StatusCode.ACCEPTANCE_TIMEOUT,
-              ("the loss of broker %d is accepted, but the shards %s have not applied it within %d s;%s"
+              ("%s, but the shards %s have not applied it within %d s;%s"
                       + " do not resend lost records while 'cluster status' reports unavailable data")
                   .formatted(
-                      declaredBrokerId,
+                      describeResult(),
                       pendingShards,
                       TIMEOUT_SECONDS,
                       describeAwaitedBrokers(health))));
     }
+  }
+
+  private String describeResult() {
+    return result.getRunning() || result.getPresentDiskKept()
+        ? "broker %d %s its current disk; a loss on other disks, or of damaged data, is accepted"
+            .formatted(declaredBrokerId, result.getRunning() ? "runs on" : "keeps")
+        : "the loss of broker %d is accepted".formatted(declaredBrokerId);
   }
 
   /** The registry names a broker that has just returned until its next election. */

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster.loss;
 
 import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.ProcessProbe;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
@@ -21,6 +22,7 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -32,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * a loss was accepted.
  */
 public final class DeclareLostHandler {
+  /** Outlasts a stale hint and a slow handshake, and leaves time for the {@link AcceptanceWait}. */
+  private static final int MAX_PROBE_ROUNDS = 8;
+
   private final GroupEnvironment environment;
   private final LossTable table;
   private final LeaderTable leaders;
@@ -46,25 +51,64 @@ public final class DeclareLostHandler {
   }
 
   public void onRequest(DeclareBrokerLost request, Consumer<ControlResponse> responder) {
-    LocalBroker local = environment.local();
-    long probeNanos = local.getUptimeNanos();
-    environment.directory().send(request.getBrokerId(), PeerFrame.newBuilder());
-    local
-        .getLoop()
-        .schedule(
-            local.getTimeouts().peerTimeoutNanos() + 2 * LocalBroker.TICK_NANOS,
-            () ->
-                requests.routeRequest(
-                    ControlRequest.newBuilder()
-                        .setGetHealth(GetHealth.getDefaultInstance())
-                        .build(),
-                    response ->
-                        declareLost(
-                            request,
-                            probeNanos,
-                            response.getHealth(),
-                            result ->
-                                sendResponse(request, response.getHealth(), result, responder))));
+    new Call(request, responder).startProbeRound();
+  }
+
+  /**
+   * Probes the broker until it replies, or nothing suggests any longer that it runs. A hint alone
+   * neither keeps its disk nor lets the disk be retired.
+   */
+  private final class Call {
+    private final LocalBroker local = environment.local();
+    private final DeclareBrokerLost request;
+    private final Consumer<ControlResponse> responder;
+    private final ProcessProbe probe;
+    private int roundCount;
+
+    Call(DeclareBrokerLost request, Consumer<ControlResponse> responder) {
+      this.request = request;
+      this.responder = responder;
+      this.probe = environment.directory().createProbe(request.getBrokerId());
+    }
+
+    void startProbeRound() {
+      long startNanos = local.getUptimeNanos();
+      roundCount++;
+      probe.sendRequests();
+      // An idle link to a failed broker goes down only once a frame is unacknowledged.
+      environment.directory().send(request.getBrokerId(), PeerFrame.newBuilder());
+      local
+          .getLoop()
+          .schedule(
+              local.getTimeouts().peerTimeoutNanos() + 2 * LocalBroker.TICK_NANOS,
+              () ->
+                  requests.routeRequest(
+                      ControlRequest.newBuilder()
+                          .setGetHealth(GetHealth.getDefaultInstance())
+                          .build(),
+                      response -> finishProbeRound(startNanos, response.getHealth())));
+    }
+
+    private void finishProbeRound(long startNanos, Health health) {
+      int brokerId = request.getBrokerId();
+      BrokerIdentity process = probe.findProcess();
+      BrokerIdentity hint = environment.directory().findLikelyProcess(brokerId, startNanos);
+      if (hint == null
+          || Objects.equals(hint, process)
+          || (process != null && roundCount == MAX_PROBE_ROUNDS)) {
+        declareLost(
+            request, process, health, result -> sendResponse(request, health, result, responder));
+      } else if (roundCount < MAX_PROBE_ROUNDS) {
+        startProbeRound();
+      } else {
+        responder.accept(
+            Failures.createResponse(
+                StatusCode.UNAVAILABLE,
+                ("nothing is declared lost, because broker %d seems to run, but does not answer"
+                        + " broker %d; stop it, or send the command to another broker")
+                    .formatted(brokerId, local.getBrokerId())));
+      }
+    }
   }
 
   private void sendResponse(
@@ -89,7 +133,7 @@ public final class DeclareLostHandler {
 
   private void declareLost(
       DeclareBrokerLost request,
-      long probeNanos,
+      @Nullable BrokerIdentity process,
       Health health,
       Consumer<ControlResponse> responder) {
     int brokerId = request.getBrokerId();
@@ -118,7 +162,6 @@ public final class DeclareLostHandler {
                     coversAnyDisk(request, Findings.listDiskIds(finding.getWait(), brokerId)))
             .toList();
     Optional<Finding> dataLoss = losses.stream().findFirst();
-    BrokerIdentity process = environment.directory().findProcess(brokerId, probeNanos);
     // A silent broker may only be paused, and the command may be meant for its earlier disk.
     boolean keepsPresentDisk =
         process == null

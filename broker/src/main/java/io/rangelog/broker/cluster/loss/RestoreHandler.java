@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster.loss;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.link.LocalBroker;
+import io.rangelog.broker.cluster.link.ProcessProbe;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
@@ -58,6 +59,7 @@ public final class RestoreHandler {
     private final Consumer<ControlResponse> responder;
     private final StepRetries retries;
     private final long startNanos = local.getUptimeNanos();
+    private final Map<Integer, ProcessProbe> probesByBrokerId = new TreeMap<>();
     private final Map<Integer, BrokerIdentity> processesByBrokerId = new TreeMap<>();
 
     Call(Consumer<ControlResponse> responder) {
@@ -70,9 +72,13 @@ public final class RestoreHandler {
       processesByBrokerId.clear();
       for (int brokerId : brokerIds) {
         environment.directory().send(brokerId, PeerFrame.newBuilder());
-        BrokerIdentity process = environment.directory().findProcess(brokerId, startNanos);
+        ProcessProbe probe =
+            probesByBrokerId.computeIfAbsent(brokerId, environment.directory()::createProbe);
+        BrokerIdentity process = probe.findProcess();
         if (process != null) {
           processesByBrokerId.put(brokerId, process);
+        } else {
+          probe.sendRequests();
         }
       }
       List<Integer> silentIds =
@@ -164,7 +170,7 @@ public final class RestoreHandler {
         if (process == null
             || broker == null
             || !Objects.equals(
-                process, environment.directory().findProcess(brokerId, startNanos))) {
+                process, environment.directory().findLikelyProcess(brokerId, startNanos))) {
           continue;
         }
         Stream.concat(broker.getRetiredDiskIdsList().stream(), Stream.of(broker.getDiskId()))

@@ -153,7 +153,7 @@ public final class LeaderTable {
         || !broker.getRetiredDiskIdsList().stream().allMatch(losses::isLossAccepted)) {
       return false;
     }
-    BrokerIdentity process = directory.findProcess(brokerId, local.getUptimeNanos());
+    BrokerIdentity process = directory.findLikelyProcess(brokerId, local.getUptimeNanos());
     return losses.isLossAccepted(broker.getDiskId())
         || broker.getRetiredDiskIdsCount() > 0
         || (process != null && losses.isDamageAccepted(process.getIncarnation()));
