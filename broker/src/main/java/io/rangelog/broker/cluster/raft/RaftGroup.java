@@ -24,10 +24,16 @@ import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.StateLog;
 import io.rangelog.storage.proto.WriteLoss;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This broker's member of one Raft group, connected to its state log, peers and service. */
 final class RaftGroup<R> implements RaftHost {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
+
   private record Leadership(long term, GroupService.Role role, GroupReconciler reconciler) {}
 
   private record StateLogStore(StateLog log) implements RaftStore {
@@ -281,6 +287,7 @@ final class RaftGroup<R> implements RaftHost {
 
   @Override
   public void onLeadershipStarted(long term) {
+    LOG.info("This broker serves as the leader of Raft group {}", RaftGroups.getGroupName(group));
     // First, so that a broker knows where to answer the coordinator's first commands.
     announcedVoterIds = getVoterIds(node.getStatus());
     leaders.setOwnHint(group, term, false, announcedVoterIds);
@@ -306,6 +313,14 @@ final class RaftGroup<R> implements RaftHost {
     removed = status.removed();
     if (knownLeader != null && !knownLeader.equals(status.leader()) && !removed) {
       environment.directory().onLeaderLost(knownLeader.brokerId());
+    }
+    if (!Objects.equals(knownLeader, status.leader())) {
+      LOG.info(
+          "Raft group {} has {} in term {}, at a timeout extension of {} ms",
+          RaftGroups.getGroupName(group),
+          status.leader() == null ? "no leader" : "the leader " + status.leader().brokerId(),
+          status.term(),
+          TimeUnit.NANOSECONDS.toMillis(getTimeoutExtensionNanos()));
     }
     knownLeader = status.leader();
     List<Integer> voterIds = getVoterIds(status);

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Restores the replication factor and the rack spread of closed streams, a few at a time and the
@@ -32,6 +34,11 @@ import java.util.function.IntPredicate;
  * without end, so no missed event can prevent a repair. Events only make repair start sooner.
  */
 public final class RepairDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(RepairDriver.class);
+
+  /** A cluster has too many small streams to log each repair. */
+  private static final long MIN_LOGGED_BYTES = 16 << 20;
+
   private record Candidate(int survivingCount, long streamId) {}
 
   private record RunningRepair(List<Integer> receiverIds, long startNanos) {}
@@ -216,6 +223,14 @@ public final class RepairDriver {
           // The next completed copy or interval continues here.
           candidates.add(candidate);
           break;
+        }
+        if (!receiverIds.isEmpty() && stream.sizeBytes() >= MIN_LOGGED_BYTES) {
+          LOG.info(
+              "Copying stream {} of {} bytes from the brokers {} to {}",
+              Long.toHexString(stream.streamId()),
+              stream.sizeBytes(),
+              ReplicaId.getBrokerIds(getSurvivors(stream)),
+              receiverIds);
         }
         repairsByStreamId.put(
             stream.streamId(), new RunningRepair(receiverIds, services.getElapsedNanos()));

@@ -21,6 +21,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.runtime.Backoff;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -66,7 +67,16 @@ public final class RecoveryDriver {
     LEADER_ISOLATED
   }
 
+  /** The steps of a recovery whose times are logged. */
+  private enum Step {
+    FENCES_SENT,
+    FIRST_REPLY,
+    END_DECIDED,
+    CLOSURE_PROPOSED
+  }
+
   private static final class Recovery {
+    final Map<Step, Long> millisByStep = new EnumMap<>(Step.class);
     final OpenStream stream;
     final long startNanos;
     final Map<Integer, Reply> repliesByBrokerId = new TreeMap<>();
@@ -177,6 +187,7 @@ public final class RecoveryDriver {
     if (recovery == null || recovery.proposed) {
       return;
     }
+    recordStep(recovery, Step.FIRST_REPLY);
     Reply reply = new Reply(sender, status);
     recovery.fenceRound.onReply(reply);
     // Replies may be reordered. Only a restart or damage shortens a log.
@@ -225,14 +236,25 @@ public final class RecoveryDriver {
     Recovery recovery = recoveries.remove(streamId);
     if (recovery != null) {
       lastEndNanos = services.getElapsedNanos();
-      long durationMillis = (services.getElapsedNanos() - recovery.startNanos) / 1_000_000;
       LOG.info(
-          "Recovery of stream {} ended after {} ms", Long.toHexString(streamId), durationMillis);
+          "Recovery of stream {} ended after {} ms; steps, in ms: {}",
+          Long.toHexString(streamId),
+          getAgeMillis(recovery),
+          recovery.millisByStep);
     }
+  }
+
+  private long getAgeMillis(Recovery recovery) {
+    return (services.getElapsedNanos() - recovery.startNanos) / 1_000_000;
+  }
+
+  private void recordStep(Recovery recovery, Step step) {
+    recovery.millisByStep.putIfAbsent(step, getAgeMillis(recovery));
   }
 
   private void onLeadershipConfirmed(Recovery recovery) {
     recovery.leadershipConfirmed = true;
+    recordStep(recovery, Step.FENCES_SENT);
     if (isRecovering(recovery.stream) && !recovery.proposed) {
       sendCommands(recovery);
     }
@@ -259,6 +281,7 @@ public final class RecoveryDriver {
     if (!proven && !confirmReplies(recovery)) {
       return;
     }
+    recordStep(recovery, Step.END_DECIDED);
     long endPosition = longest.getLastPosition();
     long holderCount =
         recovery.repliesByBrokerId.values().stream()
@@ -279,6 +302,7 @@ public final class RecoveryDriver {
               "stream %x is recovered at %d, below its committed record at %d"
                   .formatted(recovery.stream.getStreamId(), endPosition, commitPosition));
       recovery.proposed = true;
+      recordStep(recovery, Step.CLOSURE_PROPOSED);
       long suffixEnd =
           possibleLoss && mayLackAcknowledgedBlocks(recovery)
               ? findIntactSuffixEnd(recovery, endPosition)

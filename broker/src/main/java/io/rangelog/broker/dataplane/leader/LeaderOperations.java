@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LeaderOperations {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderOperations.class);
+  private static final long MIN_LOGGED_WAIT_MILLIS = 200;
 
   private final StreamLeader leader;
   private final LeaderListener listener;
@@ -46,6 +47,7 @@ final class LeaderOperations {
   private final LastRecordTracker lastRecords = new LastRecordTracker();
   private Map<Long, Progress> progressById = new LinkedHashMap<>();
   private long version = -1;
+  private long nextWaitLogNanos = Long.MIN_VALUE;
 
   /** An open marker is in the log, and no end marker. */
   private IntervalSet openIntervals = IntervalSet.EMPTY;
@@ -75,6 +77,7 @@ final class LeaderOperations {
     final Set<Integer> coveredBrokerIds = new HashSet<>(0);
     final LeaderStatus.Completion.Builder completion;
     Stage stage = Stage.AWAITING_END;
+    long coverageRequestNanos;
 
     Progress(Operation operation) {
       this.operation = operation;
@@ -258,6 +261,7 @@ final class LeaderOperations {
     Operation operation = progress.operation;
     boolean needsMarker = operation.hasOpen() && !operation.getOpen().getIsReplay();
     progress.stage = needsMarker ? Stage.AWAITING_PRODUCER_STATE : Stage.AWAITING_DURABLE_MAJORITY;
+    progress.coverageRequestNanos = loop.getMonotonicNanos();
     sendCoverageRequest(progress.coverageRequest);
     if (needsMarker
         && operation.getOpen().getScopesList().stream().anyMatch(ProducerScope::getRebuilding)) {
@@ -312,10 +316,21 @@ final class LeaderOperations {
    */
   private void openInterval(Progress progress) {
     if (progress.stage == Stage.AWAITING_PRODUCER_STATE && isAssigned(progress)) {
+      logLongWait(progress);
       long minPosition = progress.operation.getOpen().getStartPosition() + 1;
       listener.onOpening(leader, progress.interval);
       endSchedule.appendMarkersDueAt(minPosition);
       appendMarkers(List.of(progress), Math.max(minPosition, endSchedule.getClockPosition()));
+    }
+  }
+
+  /** Intervals that have waited together are logged once. */
+  private void logLongWait(Progress progress) {
+    long nowNanos = loop.getMonotonicNanos();
+    long waitMillis = (nowNanos - progress.coverageRequestNanos) / 1_000_000;
+    if (waitMillis >= MIN_LOGGED_WAIT_MILLIS && nowNanos >= nextWaitLogNanos) {
+      nextWaitLogNanos = nowNanos + MIN_LOGGED_WAIT_MILLIS * 1_000_000;
+      LOG.info("The keys {} waited {} ms for their producer state", progress.interval, waitMillis);
     }
   }
 
