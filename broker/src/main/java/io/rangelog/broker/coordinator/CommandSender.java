@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects;
@@ -177,7 +178,7 @@ public final class CommandSender {
       int brokerId, ClosedStream stream, StreamCommand.Builder command) {
     send(
         brokerId,
-        createDescriptor(stream.streamId(), stream.topicId(), listStarts(stream.runs()))
+        createDescriptor(stream.streamId(), stream.topicId(), IntervalSet.copyOf(stream.runs().stream().map(Run::interval).toList()), listStarts(stream.runs()))
             .setLeaderIncarnation(stream.leaderIncarnation())
             .setReplicaListVersion(stream.replicaListVersion()),
         stream.replicas(),
@@ -222,8 +223,7 @@ public final class CommandSender {
         brokerId,
         createDescriptor(
                 stream.getStreamId(),
-                stream.getTopic().getTopicId(),
-                Stream.concat(
+                stream.getTopic().getTopicId(), IntervalSet.ALL, Stream.concat(
                     listStarts(stream.getSealedRuns()), stream.getOwnershipStarts().stream()))
             .setLeaderIncarnation(stream.getLeaderIncarnation()),
         stream.getReplicas(),
@@ -259,7 +259,7 @@ public final class CommandSender {
   }
 
   private StreamDescriptor.Builder createDescriptor(
-      long streamId, long topicId, Stream<IntervalMap.Entry<Long>> runStarts) {
+      long streamId, long topicId, IntervalSet possibleKeys, Stream<IntervalMap.Entry<Long>> runStarts) {
     Topic topic = Objects.requireNonNull(metadata.findTopic(topicId));
     StreamDescriptor.Builder descriptor =
         StreamDescriptor.newBuilder()
@@ -267,7 +267,7 @@ public final class CommandSender {
             .setTopicId(topicId)
             .setLossEpoch(topic.getLossEpoch())
             .addAllArchiveGenerations(metadata.getArchiveLedger().getLaterGenerations())
-            .setTopic(topic.createRecord());
+            .setTopic(topic.createRecord(metadata.getFeatureVersion(), possibleKeys));
     runStarts
         .min(Comparator.comparingLong(IntervalMap.Entry::value))
         .filter(start -> start.value() > 0)

@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.broker.metadata.proto.TopicRecord;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.broker.metadata.proto.ScopeChange;
 import io.rangelog.protocol.HashInterval;
@@ -22,6 +23,9 @@ import java.util.stream.Stream;
  */
 public final class ProducerIdRemapping {
   final List<ScopeChange> changes = new ArrayList<>(0);
+
+  /** Keeps {@link #countAppliedChanges} from decreasing when a rebuild restores a merged list. */
+  int omittedChangeCount;
 
   public List<ScopeChange> listChanges() {
     return List.copyOf(changes);
@@ -93,15 +97,22 @@ public final class ProducerIdRemapping {
         .toList();
   }
 
+  int countAppliedChanges() {
+    return changes.size() - listPendingIntervals().size() + omittedChangeCount;
+  }
+
   /**
-   * Takes a result of {@link #listAppliedChanges} if it is later than this state, and drops the
+   * Takes the changes of {@code record} if they are later than this state, and drops the
    * pending changes. {@link #startRebuildOfAllKeys} must follow.
    */
-  void restoreChanges(List<ScopeChange> appliedChanges) {
+  void restoreChanges(TopicRecord record) {
+    int recordedCount =
+        record.getScopeChangesMerged() ? record.getAppliedScopeChangeCount() : record.getScopeChangesCount();
     changes.removeIf(change -> change.getState() == ScopeChange.State.PENDING);
-    if (appliedChanges.size() > changes.size()) {
+    if (recordedCount > countAppliedChanges()) {
       changes.clear();
-      changes.addAll(appliedChanges);
+      changes.addAll(record.getScopeChangesList());
+ omittedChangeCount = recordedCount - changes.size();
     }
   }
 

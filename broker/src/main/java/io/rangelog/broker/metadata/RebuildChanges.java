@@ -53,7 +53,7 @@ final class RebuildChanges {
       topic.settingsVersion = record.getSettingsVersion();
       topic.earlierExpiredPosition = record.getEarlierExpiredPosition();
     }
-    topic.producerScopes.restoreChanges(record.getScopeChangesList());
+    topic.producerScopes.restoreChanges(record);
     TopicHistory history = TopicHistory.fromBytes(record.getHistory());
     if (history.containsId(topic.history.id())) {
       topic.history = history;

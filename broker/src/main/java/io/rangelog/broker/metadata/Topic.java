@@ -1,5 +1,7 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.version.FeatureVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -30,9 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The ranges, streams and sealed history of one topic. */
 public final class Topic {
-  /** Every stream command repeats the scope changes of a {@link TopicRecord}. */
-  private static final int MAX_RECORDED_SCOPE_CHANGE_COUNT = 64;
-
+  /** Every stream command repeats the cuts of a {@link TopicRecord}. */
   private static final int MAX_RECORDED_CUT_COUNT = 64;
 
   private final String name;
@@ -110,10 +110,11 @@ public final class Topic {
     return settingsVersion;
   }
 
-  /** Returns what the copies of the topic's streams store about it. */
-  public TopicRecord createRecord() {
-    List<ScopeChange> scopeChanges = producerScopes.listAppliedChanges();
-    return TopicRecord.newBuilder()
+  /** Returns what the copies of a stream that can own {@code keys} store about the topic. */
+  public TopicRecord createRecord(FeatureVersion version, IntervalSet keys) {
+    TopicRecord.Builder record = TopicRecord.newBuilder();
+    ScopeRecords.writeChanges(producerScopes, keys, version.isAtLeast(FeatureVersion.V0_3), record);
+    return record
         .setName(name)
         .setCreateKey(createKey)
         .setCreatedRangeCount(createdRangeCount)
@@ -124,9 +125,7 @@ public final class Topic {
         .setRecoveryLog(recoveryLog)
         .setHistory(
             history.cuts().size() <= MAX_RECORDED_CUT_COUNT ? history.toBytes() : ByteString.EMPTY)
-        .setAppliedScopeChangeCount(scopeChanges.size())
-        .addAllScopeChanges(
-            scopeChanges.size() <= MAX_RECORDED_SCOPE_CHANGE_COUNT ? scopeChanges : List.of())
+        
         .build();
   }
 

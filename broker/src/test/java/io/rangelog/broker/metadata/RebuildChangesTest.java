@@ -1,5 +1,7 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.protocol.IntervalSet;
 import static io.rangelog.broker.metadata.MetadataFixture.TOPIC_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -82,7 +84,7 @@ class RebuildChangesTest {
             .setRestoreTopic(
                 Change.RestoreTopic.newBuilder()
                     .setTopicId(TOPIC_ID)
-                    .setTopic(fixture.getTopic().createRecord())));
+                    .setTopic(fixture.getTopic().createRecord(FeatureVersion.V0_3, IntervalSet.ALL))));
   }
 
   private static Change.AdoptStream.Builder createAdoption(

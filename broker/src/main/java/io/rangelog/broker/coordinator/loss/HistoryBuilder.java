@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.loss;
 
+import io.rangelog.broker.metadata.ScopeRecords;
 import io.rangelog.broker.metadata.RecoveryLogs;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.proto.RecoveryLog;
@@ -68,7 +69,7 @@ final class HistoryBuilder {
       }
     }
     // Without the masks of its producer IDs, the retries of its records would be stored again.
-    if (stream.isForgotten() && topic.getScopeChangesCount() < topic.getAppliedScopeChangeCount()) {
+    if (stream.isForgotten() && !ScopeRecords.hasChanges(topic)) {
       stream.limitEnd(0);
     }
   }

@@ -1,5 +1,7 @@
 package io.rangelog.broker.coordinator.loss;
 
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.broker.metadata.ScopeRecords;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.coordinator.BrokerTracker;
@@ -178,7 +180,7 @@ public final class RebuildPlanner {
   private TopicRecord selectRecord(long topicId) {
     List<TopicRecord> records =
         Stream.of(
-                Stream.ofNullable(metadata.findTopic(topicId)).map(Topic::createRecord),
+                Stream.ofNullable(metadata.findTopic(topicId)).map(topic -> topic.createRecord(metadata.getFeatureVersion(), IntervalSet.ALL)),
                 closedRecordsByTopicId.getOrDefault(topicId, List.of()).stream(),
                 getStreams(topicId).values().stream()
                     .flatMap(StreamEvidence::listDescriptors)
@@ -186,16 +188,14 @@ public final class RebuildPlanner {
                     .map(StreamDescriptor::getTopic))
             .flatMap(Function.identity())
             .toList();
-    return selectLatest(records, Comparator.comparingLong(TopicRecord::getSettingsVersion))
+    TopicRecord.Builder record = selectLatest(records, Comparator.comparingLong(TopicRecord::getSettingsVersion))
         .toBuilder()
         .setHistory(
             selectLatest(records, Comparator.comparingInt(each -> each.getHistory().size()))
                 .getHistory())
-        .clearScopeChanges()
-        .addAllScopeChanges(
-            selectLatest(records, Comparator.comparingInt(TopicRecord::getScopeChangesCount))
-                .getScopeChangesList())
-        .build();
+        ;
+ ScopeRecords.combineChanges(records, record);
+ return record.build();
   }
 
   private static TopicRecord selectLatest(
