@@ -56,7 +56,7 @@ abandoned, and its runs could cut those of the present one.
   up (seed 30000049). `MarkerScanner` now reads the markers of such a copy from its blocks, while the shard waits.
 - An open copy listed its unreadable last block, so its stream was closed at an end that no majority could fetch (seed 23000269).
 - If only the copying after the listing finds the damage, the stream is still closed at that end, and stays on one disk until a second acceptance. The invariant checkers rejected that in one ordinary run. That was seed 43, in a schedule that has shifted since. Commit 433a8b21 let them allow
-  a damaged sole copy, a tile that is divided in three, and a filler for exactly one tile. Their model does not know which tile is lost. A review found those rules too wide, so they were removed, and such a run fails again. A strict rule needs to know which tiles are lost.
+  a damaged sole copy, a tile that is divided in three, and a filler for exactly one tile. Their model does not know which tile is lost. A review found those rules too wide, so they were removed. [Narrow rules](#a-damaged-block-in-a-rebuilt-stream) replace them.
   Shortening the listed copy was tried and dropped: it gave up ten intact, acknowledged records that now survive
   (`MetadataRebuildTest#recordsBehindDamageThatTheCopyingFindsSurviveASecondAcceptance`). By reading, damage that is found before the listing still gives up such records, within the reported loss.
 
@@ -80,6 +80,32 @@ space, because its ID is a skipped one, and so does a stale copy of a deleted to
   [recovery log](rebuild-gives-up-undecided-stream.md) now decides that.
 - Only the replicas of a topic's streams were told of its deletion. Now every running broker is, with one message and 12 stored bytes each
   (`MetadataRebuildTest#brokerWithoutACopyRemembersTheDeletionOfATopic`).
+
+## More than 64 scope changes
+
+A record listed at most 64 scope changes, and a forgotten stream without its list was given up. One accepted loss adds a change per lost run, so a large topic passed
+that limit at its first loss. A later loss of its shard then gave up every later stream, with all copies intact. `DATA_LOST` was reported, but the records must survive
+(`MetadataRebuildTest#topicWithManyLostRunsKeepsItsLaterRecords`).
+
+Without a limit, 3,000 lost runs would add about 180 kB to every command and listed copy. `ScopeRecords` instead merges the changes that start at one position, since no block has only
+some of their masks. If more than 64 remain, a closed stream stores those of its own keys, and the rebuild takes the latest list for each key. The limit is now 4,096 merged changes, and stays 64 until an upgrade is finalized.
+
+## A damaged block in a rebuilt stream
+
+`AcceptedLossTest#rebuiltStreamWithADamagedBlockRegainsItsReplicasAfterTheNamedAcceptance` reproduces seed 43 under all checkers. The product stays as it is. Replicas hold prefixes, so
+the blocks behind the damage can be copied only once the damaged block is given up. The rebuild could do that by itself, but an acceptance must cover no damage that is found after it.
+Health names the broker, and after that command the stream has three copies and lacks only the damaged records.
+
+The checkers now know which tiles are lost, and where the storage has found damage.
+
+| Checker | Allows, after an accepted loss |
+|---|---|
+| One copy of a closed end | Only if a rebuild closes the stream, a majority holds every block before the damaged one, and no majority ever held that one |
+| A divided tile | Only around one part that is marked lost, and that starts at the stream's end or at that block. The mark was not required before. |
+| A lost tile | Never below the position that a majority held, which was not checked before |
+| A filler | Only where every tile is lost |
+
+`InvariantCheckerTest` has six violations of these rules.
 
 ## What remains
 

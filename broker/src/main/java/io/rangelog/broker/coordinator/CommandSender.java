@@ -1,6 +1,5 @@
 package io.rangelog.broker.coordinator;
 
-import io.rangelog.protocol.IntervalSet;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects;
@@ -22,6 +21,7 @@ import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
@@ -178,7 +178,11 @@ public final class CommandSender {
       int brokerId, ClosedStream stream, StreamCommand.Builder command) {
     send(
         brokerId,
-        createDescriptor(stream.streamId(), stream.topicId(), IntervalSet.copyOf(stream.runs().stream().map(Run::interval).toList()), listStarts(stream.runs()))
+        createDescriptor(
+                stream.streamId(),
+                stream.topicId(),
+                IntervalSet.copyOf(stream.runs().stream().map(Run::interval).toList()),
+                listStarts(stream.runs()))
             .setLeaderIncarnation(stream.leaderIncarnation())
             .setReplicaListVersion(stream.replicaListVersion()),
         stream.replicas(),
@@ -223,7 +227,9 @@ public final class CommandSender {
         brokerId,
         createDescriptor(
                 stream.getStreamId(),
-                stream.getTopic().getTopicId(), IntervalSet.ALL, Stream.concat(
+                stream.getTopic().getTopicId(),
+                IntervalSet.ALL,
+                Stream.concat(
                     listStarts(stream.getSealedRuns()), stream.getOwnershipStarts().stream()))
             .setLeaderIncarnation(stream.getLeaderIncarnation()),
         stream.getReplicas(),
@@ -259,7 +265,10 @@ public final class CommandSender {
   }
 
   private StreamDescriptor.Builder createDescriptor(
-      long streamId, long topicId, IntervalSet possibleKeys, Stream<IntervalMap.Entry<Long>> runStarts) {
+      long streamId,
+      long topicId,
+      IntervalSet possibleKeys,
+      Stream<IntervalMap.Entry<Long>> runStarts) {
     Topic topic = Objects.requireNonNull(metadata.findTopic(topicId));
     StreamDescriptor.Builder descriptor =
         StreamDescriptor.newBuilder()

@@ -1,8 +1,8 @@
 package io.rangelog.broker.metadata;
 
-import io.rangelog.broker.metadata.proto.TopicRecord;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.rangelog.broker.metadata.proto.ScopeChange;
+import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -102,17 +102,19 @@ public final class ProducerIdRemapping {
   }
 
   /**
-   * Takes the changes of {@code record} if they are later than this state, and drops the
-   * pending changes. {@link #startRebuildOfAllKeys} must follow.
+   * Takes the changes of {@code record} if they are later than this state, and drops the pending
+   * changes. {@link #startRebuildOfAllKeys} must follow.
    */
   void restoreChanges(TopicRecord record) {
     int recordedCount =
-        record.getScopeChangesMerged() ? record.getAppliedScopeChangeCount() : record.getScopeChangesCount();
+        record.getScopeChangesMerged()
+            ? record.getAppliedScopeChangeCount()
+            : record.getScopeChangesCount();
     changes.removeIf(change -> change.getState() == ScopeChange.State.PENDING);
     if (recordedCount > countAppliedChanges()) {
       changes.clear();
       changes.addAll(record.getScopeChangesList());
- omittedChangeCount = recordedCount - changes.size();
+      omittedChangeCount = recordedCount - changes.size();
     }
   }
 

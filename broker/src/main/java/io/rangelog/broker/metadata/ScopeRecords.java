@@ -13,8 +13,8 @@ import java.util.TreeMap;
 
 /**
  * Writes and combines the scope changes of {@link TopicRecord}s. One accepted loss adds a change
- * per lost run, and every stream command repeats a record, so the list is merged, and a long one is limited to
- * the keys of the stream.
+ * per lost run, and every stream command repeats a record, so the list is merged, and a long one is
+ * limited to the keys of the stream.
  */
 public final class ScopeRecords {
   private static final int MAX_COMPLETE_CHANGE_COUNT = 64;

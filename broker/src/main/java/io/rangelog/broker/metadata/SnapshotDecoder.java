@@ -145,7 +145,7 @@ public final class SnapshotDecoder {
     topic.acknowledgedOperationId = encoded.getAcknowledgedOperationId();
     topic.lossEpoch = encoded.getLossEpoch();
     topic.producerScopes.changes.addAll(encoded.getScopeChangesList());
- topic.producerScopes.omittedChangeCount = encoded.getOmittedScopeChangeCount();
+    topic.producerScopes.omittedChangeCount = encoded.getOmittedScopeChangeCount();
     for (IntervalPosition floor : encoded.getFloorsList()) {
       topic.floors.put(HashInterval.fromProto(floor.getInterval()), floor.getPosition());
     }

@@ -130,7 +130,8 @@ public final class SnapshotEncoder {
             .setAcknowledgedOperationId(topic.acknowledgedOperationId)
             .addAllExpiryBounds(PositionMaps.encodePositions(topic.expiryBounds))
             .setLossEpoch(topic.lossEpoch)
-            .addAllScopeChanges(topic.producerScopes.changes).setOmittedScopeChangeCount(topic.producerScopes.omittedChangeCount)
+            .addAllScopeChanges(topic.producerScopes.changes)
+            .setOmittedScopeChangeCount(topic.producerScopes.omittedChangeCount)
             .build());
   }
 

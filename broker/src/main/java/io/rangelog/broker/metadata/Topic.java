@@ -1,21 +1,20 @@
 package io.rangelog.broker.metadata;
 
-import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.version.FeatureVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.metadata.proto.RecoveryLog;
-import io.rangelog.broker.metadata.proto.ScopeChange;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.cursor.TopicHistory;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -125,7 +124,6 @@ public final class Topic {
         .setRecoveryLog(recoveryLog)
         .setHistory(
             history.cuts().size() <= MAX_RECORDED_CUT_COUNT ? history.toBytes() : ByteString.EMPTY)
-        
         .build();
   }
 

@@ -1,7 +1,5 @@
 package io.rangelog.broker.metadata;
 
-import io.rangelog.protocol.version.FeatureVersion;
-import io.rangelog.protocol.IntervalSet;
 import static io.rangelog.broker.metadata.MetadataFixture.TOPIC_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -9,6 +7,8 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -84,7 +84,8 @@ class RebuildChangesTest {
             .setRestoreTopic(
                 Change.RestoreTopic.newBuilder()
                     .setTopicId(TOPIC_ID)
-                    .setTopic(fixture.getTopic().createRecord(FeatureVersion.V0_3, IntervalSet.ALL))));
+                    .setTopic(
+                        fixture.getTopic().createRecord(FeatureVersion.V0_3, IntervalSet.ALL))));
   }
 
   private static Change.AdoptStream.Builder createAdoption(

@@ -1,6 +1,7 @@
 package io.rangelog.simulator.checker;
 
 import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
@@ -16,7 +17,7 @@ import java.util.Set;
 final class DiskChecker implements ClusterListener {
   private final ClusterModel model;
 
-  /** Their other replicas were declared lost, and repair has not completed a second copy yet. */
+  /** A declared loss has left one copy of each, and repair has not completed a second yet. */
   private final Set<StreamModel> singleCopyStreams = new HashSet<>();
 
   DiskChecker(ClusterModel model) {
@@ -108,6 +109,12 @@ final class DiskChecker implements ClusterListener {
     if (holderCount >= stream.getMajoritySize()) {
       singleCopyStreams.remove(stream);
     } else if (undeclaredCount < stream.getMajoritySize()) {
+      singleCopyStreams.add(stream);
+    } else if (model.getHistory().isLossAccepted()
+        && model.isReconciling(ShardIds.getShard(stream.getStreamId()))
+        && stream.isCopyingBlockedByDamage()) {
+      // A rebuild keeps the blocks behind the damaged one, since a lost disk may have held them
+      // too.
       singleCopyStreams.add(stream);
     }
     if (holderCount < (singleCopyStreams.contains(stream) ? 1 : stream.getMajoritySize())) {

@@ -89,6 +89,7 @@ final class SealChecker implements ClusterListener {
   public void onStreamChange(StreamModel stream, TopicView.Stream previous) {
     checkSealedEnds(stream, previous);
     checkLostParts(stream, previous);
+    checkNewLostTiles(stream, previous);
     for (Acknowledgement acknowledgement : getAcknowledgements(stream)) {
       if (!acknowledgement.occurrence().isValid()) {
         throw new Violation(
@@ -107,15 +108,37 @@ final class SealChecker implements ClusterListener {
     }
   }
 
-  /** An accepted loss divides a tile at its stream's end, and keeps the bounds of the whole. */
-  private boolean isUnchanged(Tile tile, Set<Tile> currentTiles, long streamEndPosition) {
-    long streamId = tile.streamId();
+  /**
+   * An accepted loss may divide {@code tile} into one lost part and the intact parts around it. The
+   * lost part is all above the stream's end, or starts where damage blocks the copying.
+   */
+  private boolean isUnchanged(Tile tile, Set<Tile> currentTiles, StreamModel stream) {
     return currentTiles.contains(tile)
         || (model.getHistory().isLossAccepted()
-            && currentTiles.contains(
-                new Tile(streamId, tile.interval(), tile.startPosition(), streamEndPosition))
-            && currentTiles.contains(
-                new Tile(streamId, tile.interval(), streamEndPosition, tile.endPosition())));
+            && !tile.lost()
+            && currentTiles.stream()
+                .filter(part -> part.lost() && part.interval().equals(tile.interval()))
+                .anyMatch(
+                    part ->
+                        mayBeLost(tile, part, stream)
+                            && containsPart(
+                                currentTiles, tile, tile.startPosition(), part.startPosition())
+                            && containsPart(
+                                currentTiles, tile, part.endPosition(), tile.endPosition())));
+  }
+
+  private static boolean mayBeLost(Tile whole, Tile part, StreamModel stream) {
+    return (part.startPosition() == Math.max(whole.startPosition(), stream.getEndPosition())
+            && part.endPosition() == whole.endPosition())
+        || (stream.isCopyingBlockedByDamage()
+            && part.startPosition()
+                == Math.max(whole.startPosition(), stream.computeMajorityPosition()));
+  }
+
+  private static boolean containsPart(
+      Set<Tile> tiles, Tile whole, long startPosition, long endPosition) {
+    return startPosition == endPosition
+        || tiles.contains(new Tile(whole.streamId(), whole.interval(), startPosition, endPosition));
   }
 
   private void checkSealedEnds(StreamModel stream, TopicView.Stream previous) {
@@ -123,8 +146,7 @@ final class SealChecker implements ClusterListener {
     List<Tile> sealedTiles = previous.tiles().stream().filter(Tile::isSealed).toList();
     Set<Tile> currentTiles = new HashSet<>(current.tiles());
     boolean changed =
-        !sealedTiles.stream()
-                .allMatch(tile -> isUnchanged(tile, currentTiles, current.endPosition()))
+        !sealedTiles.stream().allMatch(tile -> isUnchanged(tile, currentTiles, stream))
             || (previous.endPosition() != Tile.OPEN_END
                 && previous.endPosition() != current.endPosition());
     if (changed) {
@@ -148,6 +170,17 @@ final class SealChecker implements ClusterListener {
             tile,
             stream.getEndPosition(),
             reached.getEntries(tile.interval()));
+      }
+    }
+  }
+
+  private static void checkNewLostTiles(StreamModel stream, TopicView.Stream previous) {
+    for (Tile tile : stream.getMetadata().tiles()) {
+      if (tile.lost()
+          && !previous.tiles().contains(tile)
+          && tile.startPosition()
+              < Math.min(stream.computeMajorityPosition(), stream.getEndPosition())) {
+        throw new Violation(Property.I4, "%s gives up a block that a majority held", tile);
       }
     }
   }

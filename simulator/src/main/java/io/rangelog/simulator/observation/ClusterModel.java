@@ -205,7 +205,10 @@ public final class ClusterModel implements StorageObserver {
             .hashBytesToLong(encoded.getArray(), encoded.getOffset(), encoded.getSizeBytes());
     Map.Entry<Long, BlockModel> known =
         stream.getBlocksByLastPosition().higherEntry(encoded.getPreviousPosition());
-    if (fillersAllowed && encoded.getRecordCount() == 0 && encoded.readMarkers().isEmpty()) {
+    if (encoded.getRecordCount() == 0
+        && encoded.readMarkers().isEmpty()
+        && (fillersAllowed
+            || stream.isGivenUp(encoded.getPreviousPosition(), encoded.getLastPosition()))) {
       stream.getCopy(brokerId).appendedPosition = encoded.getLastPosition();
       return;
     }
@@ -258,6 +261,13 @@ public final class ClusterModel implements StorageObserver {
   }
 
   @Override
+  public void recordDamagedBlock(int brokerId, long streamId, long position) {
+    if (!isUnobservedStream(streamId)) {
+      getStream(streamId).getCopy(brokerId).damagedAfterPosition = position;
+    }
+  }
+
+  @Override
   public void recordBlockRepair(int brokerId) {
     publish(listener -> listener.onBlockRepair(brokerId));
   }
@@ -292,7 +302,7 @@ public final class ClusterModel implements StorageObserver {
     return reconcilingByShard.getOrDefault(shard, false);
   }
 
-  void setReconciling(int shard, boolean reconciling) {
+  public void setReconciling(int shard, boolean reconciling) {
     reconcilingByShard.put(shard, reconciling);
   }
 

@@ -166,7 +166,15 @@ public final class ObservedStorage implements Storage {
 
   @Override
   public void verify(long streamId, BlockBoundary start, Consumer<Verification> callback) {
-    delegate.verify(streamId, start, callback);
+    delegate.verify(
+        streamId,
+        start,
+        result -> {
+          if (result.next() == Verification.Next.DAMAGED_BLOCK) {
+            observer.recordDamagedBlock(brokerId, streamId, result.end().position());
+          }
+          callback.accept(result);
+        });
   }
 
   @Override

@@ -74,8 +74,9 @@ public final class ShardObserver {
     private void recordCommand(byte[] command) {
       if (appliedCount == committedCommands.size()) {
         committedCommands.add(command.clone());
-        model.setReconciling(shard, reconciling.getAsBoolean());
+        // The command that ends a reconciliation also has its rebuild.
         model.updateShard(shard, topics.get());
+        model.setReconciling(shard, reconciling.getAsBoolean());
       } else if (!Arrays.equals(committedCommands.get(appliedCount), command)) {
         throw new Violation(
             Property.REPLICA_AGREEMENT,

@@ -21,6 +21,9 @@ public interface StorageObserver {
 
   default void recordMetadata(int brokerId, long streamId, byte[] metadata) {}
 
+  /** Takes a verification that found the block after {@code position} damaged. */
+  default void recordDamagedBlock(int brokerId, long streamId, long position) {}
+
   default void recordBlockRepair(int brokerId) {}
 
   /** Returns the log that the broker uses in place of {@code log}. */

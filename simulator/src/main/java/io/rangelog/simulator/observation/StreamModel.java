@@ -32,6 +32,9 @@ public final class StreamModel {
 
     /** Whether a restart has found the copy damaged. */
     boolean damaged;
+
+    /** The position before the block that a verification last found damaged, or -1. */
+    long damagedAfterPosition = -1;
   }
 
   private final long topicId;
@@ -167,6 +170,39 @@ public final class StreamModel {
   /** Like {@link #countCompleteReplicas}, and counts those that lost the end only with a disk. */
   public long countCompleteOrLostReplicas() {
     return metadata.brokerIds().stream().filter(this::isCompleteOrLost).count();
+  }
+
+  /**
+   * Returns whether no majority can copy the closed end: it holds every block before one that no
+   * majority ever held, and which the storage of each holder of that end has found damaged.
+   */
+  public boolean isCopyingBlockedByDamage() {
+    long position = computeMajorityPosition();
+    List<Copy> listed = metadata.brokerIds().stream().map(this::getCopy).toList();
+    return position < getEndPosition()
+        && listed.stream()
+                .filter(copy -> Math.max(copy.durablePosition, copy.lostPosition) >= position)
+                .count()
+            >= getMajoritySize()
+        && listed.stream()
+            .filter(copy -> Math.max(copy.durablePosition, copy.lostPosition) > position)
+            .allMatch(copy -> copy.damagedAfterPosition == position);
+  }
+
+  /**
+   * Returns whether a filler may replace the blocks in (afterPosition, throughPosition]. Some tile
+   * must overlap them, and each such tile must be lost.
+   */
+  boolean isGivenUp(long afterPosition, long throughPosition) {
+    List<Tile> tiles =
+        metadata.tiles().stream()
+            .filter(
+                tile ->
+                    tile.startPosition() < throughPosition && tile.endPosition() > afterPosition)
+            .toList();
+    return throughPosition <= getEndPosition()
+        && !tiles.isEmpty()
+        && tiles.stream().allMatch(Tile::lost);
   }
 
   public int getMajoritySize() {

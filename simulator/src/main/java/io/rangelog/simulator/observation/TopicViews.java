@@ -59,7 +59,9 @@ final class TopicViews {
   private static List<Tile> copyRuns(List<Run> runs) {
     List<Tile> tiles = new ArrayList<>();
     for (Run run : runs) {
-      tiles.add(new Tile(run.streamId(), run.interval(), run.startPosition(), run.endPosition()));
+      tiles.add(
+          new Tile(
+              run.streamId(), run.interval(), run.startPosition(), run.endPosition(), run.lost()));
     }
     return tiles;
   }

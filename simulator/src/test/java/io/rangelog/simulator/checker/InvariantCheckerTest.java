@@ -428,6 +428,75 @@ class InvariantCheckerTest {
     assertViolation(Property.I4, () -> divideSealedTileAt(10));
   }
 
+  @Test
+  void acceptsAFillerForTheDamagedBlockOfARebuiltStream() {
+    closeAboveMajority(/* damagedAfterPosition= */ 20, /* reconciling= */ true);
+    divideClosedTile(20, 30, /* lost= */ true);
+    appendFiller(20, 30);
+    assertThat(model.getStream(1).getMaxAppendedPosition(1)).isEqualTo(30);
+  }
+
+  @Test
+  void detectsASingleCopyWhoseIntactBlocksAMajorityLacks() {
+    assertViolation(Property.P1, () -> closeAboveMajority(30, /* reconciling= */ true));
+  }
+
+  @Test
+  void detectsASingleCopyWhoseDamagedBlockAMajorityHolds() {
+    assertViolation(Property.P1, () -> closeAboveMajority(10, /* reconciling= */ true));
+  }
+
+  @Test
+  void detectsADamagedSingleCopyWithoutARebuild() {
+    assertViolation(Property.P1, () -> closeAboveMajority(20, /* reconciling= */ false));
+  }
+
+  @Test
+  void detectsADividedTileWithoutALostPart() {
+    closeAboveMajority(20, /* reconciling= */ true);
+    assertViolation(Property.I4, () -> divideClosedTile(20, 30, /* lost= */ false));
+  }
+
+  @Test
+  void detectsALostPartWithACommittedBlock() {
+    closeAboveMajority(20, /* reconciling= */ true);
+    assertViolation(Property.I4, () -> divideClosedTile(10, 30, /* lost= */ true));
+  }
+
+  @Test
+  void detectsAFillerThatExceedsTheLostPart() {
+    closeAboveMajority(20, /* reconciling= */ true);
+    divideClosedTile(20, 30, /* lost= */ true);
+    assertViolation(Property.REPLICA_AGREEMENT, () -> appendFiller(20, 40));
+  }
+
+  /** Closes stream 1 at 40 after an accepted loss. Only broker 0 has its blocks above 20. */
+  private void closeAboveMajority(long damagedAfterPosition, boolean reconciling) {
+    for (long position = 10; position <= 40; position += 10) {
+      storeRecord(sendRecord(), 1, position, position <= 20 ? 2 : 1);
+    }
+    history.addDeclarationRequest("broker3", /* acceptDataLoss= */ true);
+    model.recordDamagedBlock(0, 1, damagedAfterPosition);
+    model.setReconciling(0, reconciling);
+    recoverAt(40);
+  }
+
+  private void divideClosedTile(long startPosition, long endPosition, boolean lost) {
+    TopicView.Stream successor = createStream(2, 40, OPEN, OPEN);
+    List<Tile> tiles =
+        List.of(
+            new Tile(1, HashInterval.ALL, 0, startPosition),
+            new Tile(1, HashInterval.ALL, startPosition, endPosition, lost),
+            new Tile(1, HashInterval.ALL, endPosition, 40));
+    commitStreams(new TopicView.Stream(1, successor.replicas(), List.of(), 40, tiles), successor);
+  }
+
+  private void appendFiller(long afterPosition, long lastPosition) {
+    model.recordAppend(
+        1,
+        Block.createFiller(1, afterPosition, lastPosition, lastPosition, Block.MIN_FILLER_BYTES));
+  }
+
   /** Delivers stream 1 through 20, seals it at 30, and accepts the loss above {@code position}. */
   private void divideSealedTileAt(long position) {
     SentRecord first = storeRecord(sendRecord(), 1, 10, 3);
@@ -440,7 +509,7 @@ class InvariantCheckerTest {
     List<Tile> tiles =
         List.of(
             new Tile(1, HashInterval.ALL, 0, position),
-            new Tile(1, HashInterval.ALL, position, 30));
+            new Tile(1, HashInterval.ALL, position, 30, /* lost= */ true));
     commitStreams(
         new TopicView.Stream(1, sealed.replicas(), List.of(), position, tiles), successor);
   }

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -69,6 +73,61 @@ class AcceptedLossTest {
     run.waitUntil("a read to the end", consumer::isAtEnd);
     assertThat(consumer.getRecords()).containsExactly(surviving, delayed, lost);
     assertThat(consumer.getLossNoticeCount()).isOne();
+  }
+
+  /** The rebuild cannot know that the destroyed follower had not acknowledged the last blocks. */
+  @SeededTest
+  void rebuiltStreamWithADamagedBlockRegainsItsReplicasAfterTheNamedAcceptance(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(11).start();
+    List<Integer> memberIds = run.getShardMemberIds();
+    List<Integer> replicaIds =
+        IntStream.range(0, 11).boxed().filter(id -> !memberIds.contains(id)).limit(3).toList();
+    int firstStreamHolderId =
+        run.getReplicaIds(Keys.UPPER).stream()
+            .filter(id -> !id.equals(replicaIds.getLast()))
+            .findFirst()
+            .orElseThrow();
+    List<Integer> destroyedIds =
+        Stream.concat(
+                memberIds.stream().filter(id -> id != firstStreamHolderId).limit(3),
+                Stream.of(replicaIds.getLast()))
+            .toList();
+    StreamModel stream = run.handOff(Keys.UPPER, replicaIds);
+    TestProducer producer = run.startProducer("producer");
+    producer.sendAndWait(Keys.UPPER);
+    run.runFor(Duration.ofSeconds(3));
+    destroyedIds.forEach(id -> run.getBroker(id).destroy());
+    BrokerHost holder = run.getBroker(replicaIds.getFirst());
+    BrokerHost lagging = run.getBroker(replicaIds.get(1));
+    lagging.losePower();
+    for (int index = 0; index < 20; index++) {
+      producer.send(Keys.UPPER);
+      run.runFor(Duration.ofMillis(5));
+    }
+    producer.getHost().getProcess().crash();
+    run.runFor(DiskFiles.CHECKPOINT_DELAY);
+    holder.crash();
+    String fileName = DiskFiles.findDataFile(holder, stream);
+    holder
+        .getDisk()
+        .flipBurst(fileName, holder.getDisk().getFileSizeBytes(fileName) / 2 * Byte.SIZE);
+    holder.start();
+    lagging.start();
+    run.runFor(MAX_RESUMPTION_DELAY);
+
+    destroyedIds.forEach(id -> run.declareLost(id, true));
+    run.runFor(WAIT_DURATION);
+
+    assertThat(stream.countCompleteReplicas()).isOne();
+    assertThat(run.listAwaitedBrokerIds()).contains(holder.getBrokerId());
+
+    run.declareLost(holder.getBrokerId(), true);
+    run.waitForRepair();
+
+    assertThat(run.finishWithErrors())
+        .startsWith(producer.getRecords().getFirst())
+        .endsWith(producer.getRecords().getLast())
+        .hasSizeLessThan(producer.getRecords().size());
   }
 
   /** Returns a record that was sent during the wait. */

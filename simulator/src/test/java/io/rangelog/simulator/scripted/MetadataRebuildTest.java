@@ -1,7 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,8 +33,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -422,32 +422,38 @@ class MetadataRebuildTest {
   @SeededTest
   void topicWithManyLostRunsKeepsItsLaterRecords(long seed) {
     startCluster(seed);
-    
+
     // One broker per rack, so that no repair copies their streams elsewhere.
     Set<String> racks = new HashSet<>();
     List<Integer> lostIds = new ArrayList<>();
     List<Integer> survivorIds = new ArrayList<>();
     Stream.concat(firstIds.stream(), secondIds.stream())
         .forEach(id -> (racks.add(scenario.getRack(id)) ? lostIds : survivorIds).add(id));
-    createTopic(survivorIds); sendRecord(0, Keys.UPPER); int lostRunCount = 70;
+    createTopic(survivorIds);
+    sendRecord(0, Keys.UPPER);
+    int lostRunCount = 70;
     for (int sequence = 1; sequence <= lostRunCount; sequence++) {
       Collections.rotate(lostIds, 1);
       handOff(Keys.UPPER, lostIds);
       sendRecord(sequence, Keys.UPPER);
     }
-    handOff(Keys.UPPER, survivorIds); destroyBrokers(lostIds, List.of()); sendRecord(100, Keys.UPPER);
+    handOff(Keys.UPPER, survivorIds);
+    destroyBrokers(lostIds, List.of());
+    sendRecord(100, Keys.UPPER);
     awaitResult(admin.forceOperationsAsync(TOPIC_NAME, ForceOperations.Kind.SPLIT, 1));
-    handOff(Keys.UPPER, survivorIds.reversed()); sendRecord(101, Keys.UPPER);
+    handOff(Keys.UPPER, survivorIds.reversed());
+    sendRecord(101, Keys.UPPER);
     sendRecord(102, Keys.LOWER);
-memberIds = awaitResult(admin.getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList(); if (seed % 2 == 0) {
+    memberIds = awaitResult(admin.getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
+    if (seed % 2 == 0) {
       // Only closed streams survive.
       handOff(Keys.UPPER, memberIds.subList(0, 3));
       handOff(Keys.LOWER, memberIds.subList(0, 3));
     }
 
-destroyBrokers(memberIds, List.of());
+    destroyBrokers(memberIds, List.of());
 
-assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST, 100, 101, DATA_LOST);
+    assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST, 100, 101, DATA_LOST);
     assertThat(readSequences(Keys.LOWER)).endsWith(102, DATA_LOST);
     assertThat(Stream.of(0, 100, 101).map(sequence -> sendRecord(sequence, Keys.UPPER)))
         .containsOnly(SendResult.DUPLICATE);
@@ -748,8 +754,8 @@ assertThat(readSequences(Keys.UPPER)).endsWith(0, DATA_LOST, 100, 101, DATA_LOST
     IntStream.range(0, BROKER_COUNT).forEach(_ -> cluster.addBroker());
     runForSeconds(2);
     startClient();
- 
- memberIds = awaitResult(admin.getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
+
+    memberIds = awaitResult(admin.getClusterStatusAsync()).getShards(0).getMemberBrokerIdsList();
     List<Integer> otherIds =
         IntStream.range(0, BROKER_COUNT).boxed().filter(id -> !memberIds.contains(id)).toList();
     firstIds = otherIds.subList(0, 3);

@@ -1,8 +1,8 @@
 package io.rangelog.broker.coordinator.loss;
 
-import io.rangelog.broker.metadata.ScopeRecords;
 import io.rangelog.broker.metadata.RecoveryLogs;
 import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.ScopeRecords;
 import io.rangelog.broker.metadata.proto.RecoveryLog;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.broker.proto.StreamDescriptor;

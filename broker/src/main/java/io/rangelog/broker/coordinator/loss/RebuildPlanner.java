@@ -1,7 +1,5 @@
 package io.rangelog.broker.coordinator.loss;
 
-import io.rangelog.protocol.IntervalSet;
-import io.rangelog.broker.metadata.ScopeRecords;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.coordinator.BrokerTracker;
@@ -12,6 +10,7 @@ import io.rangelog.broker.metadata.ExpiryBounds;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.ScopeRecords;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
@@ -24,6 +23,7 @@ import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -180,7 +180,9 @@ public final class RebuildPlanner {
   private TopicRecord selectRecord(long topicId) {
     List<TopicRecord> records =
         Stream.of(
-                Stream.ofNullable(metadata.findTopic(topicId)).map(topic -> topic.createRecord(metadata.getFeatureVersion(), IntervalSet.ALL)),
+                Stream.ofNullable(metadata.findTopic(topicId))
+                    .map(
+                        topic -> topic.createRecord(metadata.getFeatureVersion(), IntervalSet.ALL)),
                 closedRecordsByTopicId.getOrDefault(topicId, List.of()).stream(),
                 getStreams(topicId).values().stream()
                     .flatMap(StreamEvidence::listDescriptors)
@@ -188,14 +190,13 @@ public final class RebuildPlanner {
                     .map(StreamDescriptor::getTopic))
             .flatMap(Function.identity())
             .toList();
-    TopicRecord.Builder record = selectLatest(records, Comparator.comparingLong(TopicRecord::getSettingsVersion))
-        .toBuilder()
-        .setHistory(
-            selectLatest(records, Comparator.comparingInt(each -> each.getHistory().size()))
-                .getHistory())
-        ;
- ScopeRecords.combineChanges(records, record);
- return record.build();
+    TopicRecord.Builder record =
+        selectLatest(records, Comparator.comparingLong(TopicRecord::getSettingsVersion)).toBuilder()
+            .setHistory(
+                selectLatest(records, Comparator.comparingInt(each -> each.getHistory().size()))
+                    .getHistory());
+    ScopeRecords.combineChanges(records, record);
+    return record.build();
   }
 
   private static TopicRecord selectLatest(
