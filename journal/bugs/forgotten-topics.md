@@ -58,7 +58,9 @@ abandoned, and its runs could cut those of the present one.
 - If only the copying after the listing finds the damage, the stream is still closed at that end, and stays on one disk until a second acceptance. The invariant checkers rejected that in one ordinary run. That was seed 43, in a schedule that has shifted since. Commit 433a8b21 let them allow
   a damaged sole copy, a tile that is divided in three, and a filler for exactly one tile. Their model does not know which tile is lost. A review found those rules too wide, so they were removed. [Narrow rules](#a-damaged-block-in-a-rebuilt-stream) replace them.
   Shortening the listed copy was tried and dropped: it gave up ten intact, acknowledged records that now survive
-  (`MetadataRebuildTest#recordsBehindDamageThatTheCopyingFindsSurviveASecondAcceptance`). By reading, damage that is found before the listing still gives up such records, within the reported loss.
+  (`MetadataRebuildTest#recordsBehindDamageThatTheCopyingFindsSurviveASecondAcceptance`). A reading of the code suggested that damage which is found before the listing still gives up such records. That was wrong:
+  a copy is shortened only if no intact block follows the damage. Of 36 combinations, half of which `DamagedOpenStreamTest` keeps, 32 lost only the damaged blocks. In the other four, the shard was destroyed
+  and a state log of the holder was damaged too. The whole stream was then reported lost, because the unreadable block may hold a marker. No record was skipped before an acceptance, or without `DATA_LOST`.
 
 ## Tests
 
