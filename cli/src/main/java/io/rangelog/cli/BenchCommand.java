@@ -1,5 +1,6 @@
 package io.rangelog.cli;
 
+import io.rangelog.bench.measure.ClosedLoopMeter;
 import io.rangelog.bench.BenchRunner;
 import io.rangelog.bench.http.HttpThroughput;
 import io.rangelog.bench.measure.IterationRate;
@@ -113,6 +114,39 @@ final class BenchCommand {
                 rate.recordsPerThreadCpuSecond(),
                 rate.recordCount(),
                 rate.checksum()));
+      }
+    }
+  }
+
+  @Command(
+      name = "closed-loop",
+      description = "Times one producer that waits for acknowledgements, and checks its records.")
+  void measureClosedLoop(
+      @Parameters(paramLabel = "TOPIC", description = "A topic without another producer.")
+          String topic,
+      @Option(
+              names = "--in-flight",
+              split = ",",
+              paramLabel = "N",
+              defaultValue = "1,64,1024",
+              description = "The counts of unacknowledged sends to measure (default: 1,64,1024).")
+          List<Integer> inFlightCounts,
+      @Option(
+              names = "--duration",
+              paramLabel = "DURATION",
+              defaultValue = "5s",
+              description = "How long to send with each count (default: 5s).")
+          Duration duration,
+      @Mixin ClientOptions options)
+      throws IOException {
+    try (RangelogClient client = options.connectClient()) {
+      ClosedLoopMeter meter = new ClosedLoopMeter(client, topic);
+      for (int count : inFlightCounts) {
+        streams.printLine(count + " in flight: " + meter.measureRate(count, duration) + " records/s");
+      }
+      if (!meter.verifyRecords()) {
+        throw new CommandException(
+            "PROMISE_VIOLATED", "the new records of " + topic + " differ from the sent ones");
       }
     }
   }
