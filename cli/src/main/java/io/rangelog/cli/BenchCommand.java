@@ -1,8 +1,8 @@
 package io.rangelog.cli;
 
-import io.rangelog.bench.measure.ClosedLoopMeter;
 import io.rangelog.bench.BenchRunner;
 import io.rangelog.bench.http.HttpThroughput;
+import io.rangelog.bench.measure.ClosedLoopMeter;
 import io.rangelog.bench.measure.IterationRate;
 import io.rangelog.bench.plot.ReportPlot;
 import io.rangelog.bench.scenario.Scenario;
@@ -142,7 +142,8 @@ final class BenchCommand {
     try (RangelogClient client = options.connectClient()) {
       ClosedLoopMeter meter = new ClosedLoopMeter(client, topic);
       for (int count : inFlightCounts) {
-        streams.printLine(count + " in flight: " + meter.measureRate(count, duration) + " records/s");
+        streams.printLine(
+            count + " in flight: " + meter.measureRate(count, duration) + " records/s");
       }
       if (!meter.verifyRecords()) {
         throw new CommandException(

@@ -24,6 +24,10 @@ import java.util.regex.Pattern;
  *     closes the connection (default 750 ms)
  * @param minFlushInterval the minimum time between produce requests to a broker. An idle client
  *     sends at once, and a busy one batches for this long (default 500 microseconds)
+ * @param alwaysLinger whether records for directly connected brokers always wait for a commit cycle
+ *     of 5 ms, which saves up to 40% of the brokers' CPU time. It is off by default, because it
+ *     slows a producer that waits for acknowledgements, and a client above 10,000 records/s lingers
+ *     by itself. Turn it on in all of many slower clients (journal/commit-cycle.md).
  * @param security TLS trust and the token (default: plaintext, without a token)
  * @param clusterId the only cluster that the client uses, as {@code cluster status} shows it; empty
  *     (the default) for the first cluster that answers
@@ -40,6 +44,7 @@ public record ClientConfig(
     Duration requestTimeout,
     Duration silenceTimeout,
     Duration minFlushInterval,
+    boolean alwaysLinger,
     ClientSecurity security,
     String clusterId,
     LongSupplier maxTimeNanos) {
@@ -107,6 +112,7 @@ public record ClientConfig(
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration silenceTimeout = Duration.ofMillis(750);
     private Duration minFlushInterval = Duration.ofNanos(500_000);
+    private boolean alwaysLinger;
     private ClientSecurity security = ClientSecurity.PLAINTEXT;
     private String clusterId = "";
     private LongSupplier maxTimeNanos = () -> Long.MAX_VALUE;
@@ -155,6 +161,11 @@ public record ClientConfig(
       return this;
     }
 
+    public Builder setAlwaysLinger(boolean alwaysLinger) {
+      this.alwaysLinger = alwaysLinger;
+      return this;
+    }
+
     public Builder setSecurity(ClientSecurity security) {
       this.security = security;
       return this;
@@ -181,6 +192,7 @@ public record ClientConfig(
           requestTimeout,
           silenceTimeout,
           minFlushInterval,
+          alwaysLinger,
           security,
           clusterId,
           maxTimeNanos);

@@ -218,12 +218,16 @@ public final class Sender implements Ticker.Listener {
           Math.max(
               context.config().minFlushInterval().toNanos(),
               connections.getMinFlushIntervalNanos() / POLLS_PER_LINK_FLUSH);
-      long lingerNanos = lingerPolicy.getLingerNanos();
+      long lingerNanos = selectLingerNanos();
       if (lingerNanos > intervalNanos) {
         intervalNanos = Linger.computeDelayNanos(loop.getWallClockNanos(), lingerNanos);
       }
       loop.schedule(intervalNanos, this::pollBuffer);
     }
+  }
+
+  private long selectLingerNanos() {
+    return context.config().alwaysLinger() ? Linger.MAX_NANOS : lingerPolicy.getLingerNanos();
   }
 
   private void dispatchBufferedRecords() {
@@ -330,7 +334,7 @@ public final class Sender implements Ticker.Listener {
 
     @Override
     public long getLingerNanos() {
-      return lingerPolicy.getLingerNanos();
+      return selectLingerNanos();
     }
 
     @Override

@@ -168,6 +168,11 @@ public record SimulationScenario(
     return seed >= FIRST_TOKEN_SEED && seed < FIRST_LOSS_SEED && seed % 3 == 0;
   }
 
+  /** Returns whether all clients wait for the commit cycle, as they do at far higher rates. */
+  public boolean hasLingeringClients() {
+    return seed % 4 == 1;
+  }
+
   public boolean expiresNamedProducers() {
     return dataPlane.producerIdleTimeoutNanos() == SHORT_IDLE_TIMEOUT_NANOS;
   }

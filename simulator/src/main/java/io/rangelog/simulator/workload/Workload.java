@@ -54,7 +54,12 @@ public final class Workload {
     this.scenario = scenario;
     history.setMaxSpanCount(scenario.dataPlane().maxSpanCount());
     List<String> seeds = scenario.getSeedAddresses();
-    this.probeHost = createHost(scheduler, network, PROBE_HOST, ClientConfig.createBuilder(seeds));
+    this.probeHost =
+        createHost(
+            scheduler,
+            network,
+            PROBE_HOST,
+            ClientConfig.createBuilder(seeds).setAlwaysLinger(scenario.hasLingeringClients()));
     for (int index = 0; index < scenario.clientCount(); index++) {
       clientHosts.add(
           createHost(scheduler, network, "client" + index, drawConfig(random, scenario)));
@@ -325,6 +330,7 @@ public final class Workload {
         .setSendTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 60_000)))
         .setRequestTimeout(Duration.ofNanos(Draws.drawNanos(random, 2_000, 30_000)))
         .setSilenceTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 3_000)))
-        .setMinFlushInterval(Duration.ofNanos(Draws.drawLogUniform(random, 1_000, 10_000_000)));
+        .setMinFlushInterval(Duration.ofNanos(Draws.drawLogUniform(random, 1_000, 10_000_000)))
+        .setAlwaysLinger(scenario.hasLingeringClients());
   }
 }
