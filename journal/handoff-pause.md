@@ -101,3 +101,23 @@ in the last one the consumer did not read from the killed broker.
 **Still open.** The target of 500 ms is missed. Survivors could announce a recovered interval on their
 produce connections, which would free producers at about 250 ms. A consumer that reads everything from
 the dead broker has no such connection, and depends on the reset or on its silence timeout.
+
+## A saturated source
+
+On 90 brokers with 500,000 producer IDs, a few percent of the keys fell 30 s behind ([run](ninety-brokers.md#release-030)). Ten data threads were still 40 to 60% busy after the load had ended, with few packets.
+The table above had stopped at a round trip of 20 ms. Keys leave a broker when it is saturated, however, and its loop is then 100 to 500 ms late. A copy of 15 MB took 240 such round trips.
+
+`LargeTableCopyTest` copies 500,000 rows, of which 50,000 change per second, in virtual time. Each cell has the seconds of the Prepare, the seconds for which the Open pauses the keys, and the megabytes sent.
+The coordinator drops a Prepare after 10 s, which this test leaves out.
+
+| Variant | Round trip of 20 ms | 100 ms | 300 ms |
+|---|---|---|---|
+| Before | 4.5; 0.1; 19 | 28; 1.2; 36 | 101; 60; 171 |
+| Only a longer wait before another source is asked (500 ms) | | 28; 1.2; 36 | 101; 60; 110 |
+| Only pages that grow with the round trip, up to 1 MiB | | 2.2; 0.2; 17 | 8.7; 0.6; 70 |
+| Both | 1.6; 0.1; 16 | 2.2; 0.2; 17 | 8.7; 0.6; 46 |
+
+With a wait of 500 ms, the handshake still caused a second copy at 300 ms, so a Prepare waits for 1 s. Several pages in flight were rejected on paper, because each request needs the row at which the previous page ended.
+
+An import now looks up 32 rows at once, as a block does. On a busy machine, that took 240 to 350 ns per row instead of 840 to 1,170 (eight copies each). Followers therefore copy 10 MB/s instead of 5.
+The cost is that a page of 1 MiB holds the target's loop for about 10 ms. Below a round trip of 13 ms, pages keep their size.

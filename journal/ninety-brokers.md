@@ -87,3 +87,24 @@ faster too. The complete runs therefore do not show the gain that the phases wit
 - **The second cut came 18 s late**, so its figures are from the report's windows, not from its named periods.
 - **Sharing the network was a mistake.** Other tests added and removed machines meanwhile. One removal coincided with the loss of
   links that spoiled the second headline run. The budget then ended before the runs with TLS, many topics and one consumer per client.
+
+## Release 0.3.0
+
+The questions were those of [two thousand clients](many-clients.md#the-runs-on-90-brokers) and of [a failover's time](failover-timelines.md). The conditions were as above: 90 brokers of 2 cores with a 1 GiB heap,
+60 generators of 4 cores, 220 B records, five readers per record, 2 ms added to each fsync, and no TLS. Each row is one run without a violation, at 1.5 M records/s.
+
+**The first set of machines was noisy.** The host withheld 0.12 cores from the median broker, and 0.7 to 1.1 from the worst. Even the model of the packets alone missed 100 ms there.
+
+| Run | p50 / p99 / maximum, ms | Range handoffs |
+|---|---|---|
+| Packet model, 300 clients | 31 / 152 | |
+| Packet model, 2,000 clients, with intervals of 30, 10, 8 and 16 ms | 54 / 210 | |
+| `d3357f26`, `fast-surge.json` with 2,000 clients and 500,000 IDs | 111 / 367 / 1,491 | 10,340 |
+| `884e00cf`, the same | 135 / **12,780** / 31,719 | 33,221 |
+| `884e00cf`, `peak-rack-repair.json`, before the cut | 58 / 328 / 1,982 | 138,002 in the whole run |
+| The cut | 94 / 9,175 / 12,124 | |
+| On two racks | 130 / 6,095 / 23,593 | |
+| During the repair | 109 / 15,401 / 29,491 | |
+
+That was a regression, which neither one machine nor the simulator had shown. The generators were not the cause: their scheduling delay had a p99 of 19 ms, and clients stayed on their forwarders, with 0.075 writes per record.
+Brokers changed their leader weights 152 times, against 34 in `d3357f26`. Each change moved keys, and each move [copied a producer table](handoff-pause.md#a-saturated-source), which made more brokers look slow.

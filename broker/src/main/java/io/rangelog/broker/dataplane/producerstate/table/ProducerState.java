@@ -51,6 +51,9 @@ public final class ProducerState {
    */
   private static final int SEAL_PAGE_SIZE_FACTOR = 4;
 
+  /** Bounds the duration of the export and the import of a page that a peer has sized. */
+  public static final int MAX_PAGE_SIZE_FACTOR = 16;
+
   /** A quarter of the shortest time for which an automatic producer is kept. */
   static final long MAX_CLIENT_CLOCK_LAG_SECONDS = 30;
 
@@ -375,7 +378,9 @@ public final class ProducerState {
             ? request
             : request.toBuilder().clearAfterVersion().clearNextRow().build();
     WireWriter entries = new WireWriter();
-    int maxBytes = sealWaiting ? SEAL_PAGE_SIZE_FACTOR * pageBytes : pageBytes;
+    int minFactor = sealWaiting ? SEAL_PAGE_SIZE_FACTOR : 1;
+    int maxBytes =
+        pageBytes * Math.clamp(request.getPageSizeFactor(), minFactor, MAX_PAGE_SIZE_FACTOR);
     ProducerTable.ScanPosition next =
         table.writeEntries(scan, entries, maxBytes, loop.getMonotonicNanos());
     ProducerStatePage.Builder page =

@@ -336,40 +336,52 @@ public final class ProducerTable {
    */
   void readEntries(
       WireReader reader, int formatVersion, @Nullable WireWriter changedEntries, long nowNanos) {
+    List<PageEntry> entries = new ArrayList<>(PREFETCHED_ROW_COUNT);
+    List<ProducerSummary> summaries = new ArrayList<>(PREFETCHED_ROW_COUNT);
     while (reader.hasRemaining()) {
-      ProducerId producerId = ProducerId.read(reader);
-      long staleFloor = reader.readVarint();
-      long lastActiveNanos = nowNanos - TimeUnit.SECONDS.toNanos(reader.readVarint());
-      SpanSet spans = SpanSet.read(reader);
-      long sendSeconds = producerId.isAutomatic() ? reader.readVarint() : 0;
-      SequenceWatermarks watermarks =
-          formatVersion > 1 && !producerId.isAutomatic()
-              ? SequenceWatermarks.read(reader)
-              : SequenceWatermarks.NONE;
-      long lowestUnresolvedSequence = formatVersion > 2 ? reader.readVarint() : Long.MAX_VALUE;
-      if (producerId.isAutomatic() && sendSeconds < sendTimeFloorSeconds) {
-        continue;
+      entries.clear();
+      summaries.clear();
+      while (reader.hasRemaining() && entries.size() < PREFETCHED_ROW_COUNT) {
+        PageEntry entry = PageEntry.read(reader, formatVersion);
+        entries.add(entry);
+        summaries.add(entry.summary());
       }
-      long previousVersion = version;
-      int row = findOrAddRow(producerId, lastActiveNanos);
-      boolean changed =
-          producerId.isAutomatic()
-              ? raiseSendTime(row, sendSeconds)
-              : mergeWatermarks(row, watermarks, Math.max(staleFloor, spans.getEnd()));
-      // The later entry of a log, or the broker with the later activity, knows what is unresolved.
-      if (changedEntries != null && lastActiveNanos - getLastActiveNanos(row) < 0) {
-        lowestUnresolvedSequence =
-            sequenceSets.getLowestUnresolvedSequence(row, lowestUnresolvedSequence);
+      int[] foundRows = rows.findRows(summaries);
+      for (int i = 0; i < foundRows.length; i++) {
+        importEntry(entries.get(i), foundRows[i], changedEntries, nowNanos);
       }
-      changed |= sequenceSets.mergeSequences(row, spans, staleFloor, lowestUnresolvedSequence);
-      if (changed) {
-        markChanged(row, lastActiveNanos);
-      }
-      if (version != previousVersion && changedEntries != null) {
-        writeEntry(row, sequenceSets.loadSequences(row), spans, changedEntries, nowNanos);
-      }
-      budget.getSpanBudget().enforceHardLimit(nowNanos);
     }
+  }
+
+  private void importEntry(
+      PageEntry entry, int foundRow, @Nullable WireWriter changedEntries, long nowNanos) {
+    ProducerId producerId = entry.summary().producerId();
+    if (producerId.isAutomatic() && entry.sendSeconds() < sendTimeFloorSeconds) {
+      return;
+    }
+    SpanSet spans = entry.summary().sequences();
+    long staleFloor = entry.staleFloor();
+    long lastActiveNanos = nowNanos - TimeUnit.SECONDS.toNanos(entry.idleSeconds());
+    long previousVersion = version;
+    int row = foundRow != NO_ROW ? foundRow : findOrAddRow(producerId, lastActiveNanos);
+    boolean changed =
+        producerId.isAutomatic()
+            ? raiseSendTime(row, entry.sendSeconds())
+            : mergeWatermarks(row, entry.watermarks(), Math.max(staleFloor, spans.getEnd()));
+    long lowestUnresolvedSequence = entry.summary().lowestUnresolvedSequence();
+    // The later entry of a log, or the broker with the later activity, knows what is unresolved.
+    if (changedEntries != null && lastActiveNanos - getLastActiveNanos(row) < 0) {
+      lowestUnresolvedSequence =
+          sequenceSets.getLowestUnresolvedSequence(row, lowestUnresolvedSequence);
+    }
+    changed |= sequenceSets.mergeSequences(row, spans, staleFloor, lowestUnresolvedSequence);
+    if (changed) {
+      markChanged(row, lastActiveNanos);
+    }
+    if (version != previousVersion && changedEntries != null) {
+      writeEntry(row, sequenceSets.loadSequences(row), spans, changedEntries, nowNanos);
+    }
+    budget.getSpanBudget().enforceHardLimit(nowNanos);
   }
 
   /**

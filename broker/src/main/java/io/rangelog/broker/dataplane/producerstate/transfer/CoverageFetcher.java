@@ -10,6 +10,7 @@ import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
@@ -36,6 +37,10 @@ public final class CoverageFetcher {
   private static final long MIN_RETRY_DELAY_NANOS = 25_000_000;
   private static final long MAX_RETRY_DELAY_NANOS = 400_000_000;
   private static final long COPY_NANOS_PER_PRODUCER = 1_000;
+
+  // How late a page may be before another source is asked. No key waits for a Prepare.
+  private static final long MAX_OPEN_PAGE_DELAY_NANOS = 200_000_000;
+  private static final long MAX_PREPARE_PAGE_DELAY_NANOS = 1_000_000_000;
 
   /** Lets a Prepare finish even if the source's rows change faster than they are copied. */
   private static final int MAX_CATCH_UP_SCAN_COUNT = 3;
@@ -236,6 +241,8 @@ public final class CoverageFetcher {
 
     void scheduleRetry(long delayNanos) {
       long pageCount = countPages();
+      long maxPageDelayNanos =
+          operation.hasOpen() ? MAX_OPEN_PAGE_DELAY_NANOS : MAX_PREPARE_PAGE_DELAY_NANOS;
       context
           .loop()
           .schedule(
@@ -249,7 +256,8 @@ public final class CoverageFetcher {
                 // A long copy that is making progress is not started again from another source.
                 // Under load a page may take longer than a retry, and each source costs a copy.
                 if (awaitedScanner == null
-                    || (countPages() == pageCount && !awaitedScanner.isPageExpected())) {
+                    || (countPages() == pageCount
+                        && !awaitedScanner.isPageExpected(maxPageDelayNanos))) {
                   pullFromNextSource();
                 }
                 scheduleRetry(Math.min(delayNanos * 3 / 2, MAX_RETRY_DELAY_NANOS));
@@ -347,6 +355,9 @@ public final class CoverageFetcher {
       }
       TransferRequest.Builder request = TransferRequest.newBuilder();
       request.setFetchProducerState(scan.toBuilder().setTopicId(topicId));
+      if (!context.features().isEnabled(FeatureVersion.V0_3)) {
+        request.getFetchProducerStateBuilder().clearPageSizeFactor();
+      }
       transferClient.send(broker, request, callback);
     }
   }

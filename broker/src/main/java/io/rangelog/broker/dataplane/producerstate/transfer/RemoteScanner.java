@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * the page count of their scan. A failure drops them, and the next call resumes the scan.
  */
 public final class RemoteScanner {
-  private static final long PAGE_TIMEOUT_NANOS = 200_000_000;
-
   /** Requests pages from one broker. */
   public interface PageClient {
     /** Calls {@code callback} once, never inline; after a failure, with an empty response. */
@@ -33,6 +31,7 @@ public final class RemoteScanner {
   private final List<IntConsumer> nextScanCallbacks = new ArrayList<>();
   private boolean requesting;
   private long requestNanos;
+  private long lastPageNanos;
   private int scanPageCount;
   private long totalPageCount;
 
@@ -68,8 +67,9 @@ public final class RemoteScanner {
     return totalPageCount;
   }
 
-  boolean isPageExpected() {
-    return requesting && loop.getMonotonicNanos() - requestNanos < PAGE_TIMEOUT_NANOS;
+  /** Returns whether the requested page has taken at most {@code delayNanos} more than the last. */
+  boolean isPageExpected(long delayNanos) {
+    return requesting && loop.getMonotonicNanos() - requestNanos < lastPageNanos + delayNanos;
   }
 
   private void requestPage() {
@@ -78,6 +78,7 @@ public final class RemoteScanner {
     }
     if (!cursor.isScanInProgress()) {
       scanPageCount = 0;
+      lastPageNanos = 0;
       currentScanCallbacks.addAll(nextScanCallbacks);
       nextScanCallbacks.clear();
       if (fullScanner != null) {
@@ -96,6 +97,7 @@ public final class RemoteScanner {
       nextScanCallbacks.clear();
       return;
     }
+    lastPageNanos = loop.getMonotonicNanos() - requestNanos;
     ProducerStatePage page = cursor.acceptPage(response.getPage());
     try {
       writer.importPage(page);

@@ -18,10 +18,10 @@ class PacedPageClientTest {
   private int receivedPageCount;
 
   @Test
-  void followerCopiesFiveMegabytesPerSecond() {
+  void followerCopiesTenMegabytesPerSecond() {
     copyForOneSecond(/* isLeaderWaiting= */ false);
 
-    assertThat(receivedPageCount * PAGE_BYTES).isBetween(4_500_000, 5_100_000);
+    assertThat(receivedPageCount * PAGE_BYTES).isBetween(9_000_000, 10_100_000);
   }
 
   @Test
