@@ -117,21 +117,21 @@ final class ChunkReader {
   }
 
   /**
-   * Returns an uncached chunk of the records that a flush adds, or null if they are not in memory
-   * or exceed a chunk.
+   * Returns an uncached chunk of {@code newBlocks} or, if there are none, of the tail cache's blocks
+   * after {@code afterPosition}. Returns null if the tail cache lacks them.
    */
   @Nullable Chunk createTailChunk(
-      long streamId, NewBlocks newBlocks, long afterPosition, long throughPosition) {
-    if (newBlocks.matchesPositions(afterPosition, throughPosition)) {
-      return new Chunk(newBlocks.blocks(), afterPosition, throughPosition, loop);
+      long streamId, List<Block> newBlocks, long afterPosition, long throughPosition) {
+    if (!newBlocks.isEmpty()) {
+      return new Chunk(newBlocks, afterPosition, newBlocks.getLast().getLastPosition(), loop);
     }
     BlockSource.Result result =
         localSource.readTailCache(
             new BlockSource.Request(
                 streamId, IntervalSet.ALL, afterPosition, throughPosition, chunkBytes));
-    return result == null || result.throughPosition() < throughPosition
+    return result == null || result.throughPosition() <= afterPosition
         ? null
-        : new Chunk(result.blocks(), afterPosition, throughPosition, loop);
+        : new Chunk(result.blocks(), afterPosition, result.throughPosition(), loop);
   }
 
   /** Returns null unless the records are in memory. {@link #releaseChunk} must follow. */

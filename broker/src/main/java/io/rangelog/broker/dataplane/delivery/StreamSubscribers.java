@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.delivery;
 
+import java.util.Objects;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
@@ -48,10 +49,9 @@ final class StreamSubscribers {
   /** The subscriptions that the current flush has not reached yet. */
   private final Queue<Subscription> unflushedSubscriptions = new ArrayDeque<>();
 
-  /** The readable position before the current flush, and the blocks after it. */
-  private long tailPosition;
+  /** Null between flushes. */
+  private @Nullable TailChunks tailChunks;
 
-  private NewBlocks tailBlocks = NewBlocks.NONE;
   private boolean serviceRequested;
   private boolean mergeRequested;
   private long unusedNanos;
@@ -99,7 +99,7 @@ final class StreamSubscribers {
 
   /** The view takes effect in the next {@link #startFlush}. */
   void setView(StreamView newView, NewBlocks addedBlocks) {
-    newBlocks = newBlocks.appendBlocks(addedBlocks, reader.getChunkBytes());
+    newBlocks = newBlocks.appendBlocks(addedBlocks, (long) TailChunks.MAX_CHUNK_COUNT * reader.getChunkBytes());
     latestView = newView;
     requestService();
   }
@@ -109,21 +109,16 @@ final class StreamSubscribers {
     if (latestView.complete() != view.complete()) {
       subscriptions.forEach(subscription -> subscription.checkedOwnership = null);
     }
-    tailPosition = view.readablePosition();
-    tailBlocks = newBlocks;
+    tailChunks = new TailChunks(reader, streamId, newBlocks, view.readablePosition(), latestView.readablePosition());
     newBlocks = NewBlocks.NONE;
     view = latestView;
     serviceRequested = false;
     unflushedSubscriptions.addAll(subscriptions);
   }
 
-  /**
-   * Sends each tailing subscription at most one frame of records. Returns false if the task's time
-   * has ended first.
-   */
+  /** Serves the tailing subscriptions. Returns false if the task's time has ended first. */
   boolean continueFlush() {
-    Chunk chunk = null;
-    boolean hasReadTail = false;
+    TailChunks chunks = Objects.requireNonNull(tailChunks);
     Map<Selection, Selection> selections = new HashMap<>();
     for (int count = 0; !unflushedSubscriptions.isEmpty(); count++) {
       if (count % CLOCK_READ_INTERVAL == 0
@@ -131,29 +126,22 @@ final class StreamSubscribers {
         break;
       }
       Subscription subscription = unflushedSubscriptions.remove();
-      if (!subscription.isIdle() || !prepareRead(subscription, /* hasTurn= */ false)) {
-        continue;
+      while (subscription.isIdle() && prepareRead(subscription, /* hasTurn= */ false)) {
+        Chunk chunk =
+            subscription.consumer.hasWindow() ? chunks.findChunk(subscription.position) : null;
+        if (chunk == null) {
+          subscription.requestTurn();
+        } else {
+          subscription.internSelection(selections);
+          sendChunk(subscription, chunk, /* isTail= */ true);
+        }
       }
-      boolean isTailing =
-          subscription.position >= tailPosition && subscription.consumer.hasWindow();
-      if (isTailing && !hasReadTail) {
-        hasReadTail = true;
-        chunk = reader.createTailChunk(streamId, tailBlocks, tailPosition, view.readablePosition());
-      }
-      if (isTailing && chunk != null) {
-        subscription.internSelection(selections);
-        sendChunk(subscription, chunk, /* isTail= */ true);
-      } else {
-        subscription.requestTurn();
-      }
-    }
-    if (chunk != null) {
-      chunk.release();
     }
     if (!unflushedSubscriptions.isEmpty()) {
       return false;
     }
-    tailBlocks = NewBlocks.NONE;
+    chunks.releaseChunks();
+    tailChunks = null;
     if (mergeRequested) {
       mergeSubscriptions();
     }
@@ -239,6 +227,7 @@ final class StreamSubscribers {
     }
     subscription.hasUnsentAdvance = true;
     advanceSubscription(subscription, maxPosition);
+    requestTurnIfBehind(subscription);
     return false;
   }
 
@@ -282,8 +271,9 @@ final class StreamSubscribers {
     DeliveryEncoder.Part part =
         new DeliveryEncoder.Part(
             chunk, subscription.position, Math.min(readablePosition, chunk.getThroughPosition()));
-    subscription.isLagging = part.throughPosition() < readablePosition;
-    long throughPosition = subscription.isLagging ? part.throughPosition() : maxPosition;
+    boolean hasMoreRecords = part.throughPosition() < readablePosition;
+    subscription.isLagging = hasMoreRecords && !isTail;
+    long throughPosition = hasMoreRecords ? part.throughPosition() : maxPosition;
     Selection selection = subscription.getSelection();
     DeliveryFrame frame =
         throughPosition == part.throughPosition()
@@ -306,6 +296,9 @@ final class StreamSubscribers {
           maxPosition);
     }
     advanceSubscription(subscription, throughPosition);
+    if (!isTail) {
+      requestTurnIfBehind(subscription);
+    }
   }
 
   private void advanceSubscription(Subscription subscription, long position) {
@@ -320,7 +313,10 @@ final class StreamSubscribers {
     if (!subscription.isOwned()) {
       checkOwnership(subscription, /* hasTurn= */ false);
     }
-    if (subscription.isIdle() && getMaxPosition(subscription) > position) {
+  }
+
+  private void requestTurnIfBehind(Subscription subscription) {
+    if (subscription.isIdle() && getMaxPosition(subscription) > subscription.position) {
       subscription.requestTurn();
     }
   }
