@@ -78,12 +78,9 @@ public final class IntervalSet implements Iterable<HashInterval> {
   }
 
   public boolean contains(long hash) {
-    for (HashInterval interval : intervals) {
-      if (interval.contains(hash)) {
-        return true;
-      }
-    }
-    return false;
+    int count =
+        SortedLists.countAtMost(intervals, each -> each.first() ^ Long.MIN_VALUE, hash ^ Long.MIN_VALUE);
+    return count > 0 && intervals.get(count - 1).contains(hash);
   }
 
   public boolean containsAll(IntervalSet other) {

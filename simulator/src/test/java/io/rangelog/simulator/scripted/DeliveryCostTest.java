@@ -41,12 +41,15 @@ class DeliveryCostTest {
     run.finish();
   }
 
-  /** Sixteen consumers share a socket, and a flush to 400 takes more than one task. */
+  /**
+   * Sixteen consumers share a socket, and a flush to 400 takes more than one task. In the last row,
+   * several chunks are committed between two flushes.
+   */
   @ParameterizedTest
-  @CsvSource({"16, 60000, 4", "400, 500000, 1"})
+  @CsvSource({"16, 60000, 4, 10, 1048576", "400, 500000, 1, 10, 1048576", "200, 600, 30, 1, 1024"})
   void largeFlushSendsNoLiveConsumerToTheChunkCache(
-      int consumerCount, int valueBytes, int recordCount) {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(1 << 20).start();
+      int consumerCount, int valueBytes, int recordCount, int intervalMillis, int chunkBytes) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(chunkBytes).start();
     ClientHost host = run.createClient(config -> config.setRack(run.getScenario().getRack(0)));
     run.getNetwork().setIncomingBandwidth(host.getHost(), consumerCount * 2_000_000L);
     List<TestConsumer> consumers =
@@ -67,7 +70,7 @@ class DeliveryCostTest {
     producer.setValueBytes(valueBytes);
     for (int index = 0; index < recordCount; index++) {
       producer.send(Keys.LOWER);
-      run.runFor(Duration.ofMillis(10));
+      run.runFor(Duration.ofMillis(intervalMillis));
     }
     producer.waitForSends();
     waitForRecord(run, consumers, producer.getRecords().getLast());

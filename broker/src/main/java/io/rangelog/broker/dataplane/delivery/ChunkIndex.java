@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.delivery;
 
+import java.util.function.Supplier;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.runtime.EventLoop;
@@ -91,16 +92,44 @@ final class ChunkIndex {
 
   /** Returns the indexes of the records whose key hashes lie in {@code intervals}. */
   BitSet findRecords(IntervalSet intervals) {
-    long candidateCount = 0;
-    for (HashInterval interval : intervals) {
-      candidateCount += findEndRow(interval) - findStartRow(interval);
-    }
-    if (candidateCount <= recordCount / 2) {
+    if (countCandidates(intervals) <= recordCount / 2) {
       return collectRecords(intervals);
     }
     BitSet records = collectRecords(intervals.getComplement());
     records.flip(0, recordCount);
     return records;
+  }
+
+  /**
+   * Returns the indexes of {@code matches} whose key hashes lie in {@code intervals}, in time
+   * proportional to the smaller of the two sets. Intervals without records need no matches.
+   */
+  BitSet findRecords(IntervalSet intervals, Supplier<BitSet> matches) {
+    long candidateCount = countCandidates(intervals);
+    if (candidateCount == 0) {
+      return new BitSet();
+    }
+    BitSet records = new BitSet(recordCount);
+    records.or(matches.get());
+    if (candidateCount <= records.cardinality()) {
+      records.and(collectRecords(intervals));
+      return records;
+    }
+    for (int i = records.nextSetBit(0); i >= 0; i = records.nextSetBit(i + 1)) {
+      if (!intervals.contains(getValue(HASHES, i))) {
+        records.clear(i);
+      }
+    }
+    return records;
+  }
+
+  /** Returns an upper bound on the count of records in {@code intervals}. */
+  private long countCandidates(IntervalSet intervals) {
+    long candidateCount = 0;
+    for (HashInterval interval : intervals) {
+      candidateCount += findEndRow(interval) - findStartRow(interval);
+    }
+    return candidateCount;
   }
 
   private BitSet collectRecords(IntervalSet intervals) {
@@ -133,8 +162,12 @@ final class ChunkIndex {
   }
 
   private int countAtMost(int column, long value) {
-    int low = 0;
+    // Most searches end at a bound of the chunk, and each step may miss the CPU's caches.
+    if (recordCount == 0 || value < getValue(column, 0)) {
+      return 0;
+    }
     int high = recordCount;
+    int low = getValue(column, high - 1) <= value ? high : 0;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (getValue(column, middle) <= value) {

@@ -22,6 +22,12 @@ final class DeliveryEncoder {
   /** Only a chunk with an unusually large block exceeds this. */
   private static final int MAX_SCRATCH_BYTES = 1 << 20;
 
+  /**
+   * A connection copies a heap body behind its other frames. Up to this size, that costs less than a
+   * pooled buffer and a further part in the write.
+   */
+  private static final int MAX_HEAP_BODY_BYTES = 8 << 10;
+
   /** The records of {@code chunk} in (afterPosition, throughPosition]. */
   record Part(Chunk chunk, long afterPosition, long throughPosition) {}
 
@@ -66,7 +72,7 @@ final class DeliveryEncoder {
       return encodeFirstPosition(selection.intervals(), parts, recordsByChunk, throughPosition);
     }
     DeliveryFrame frame =
-        encodeRecords(selection.intervals(), parts, recordsByChunk, throughPosition);
+        encodeRecords(selection, parts, recordsByChunk, throughPosition);
     return selection.compressed() ? compressFrame(frame) : frame;
   }
 
@@ -77,18 +83,18 @@ final class DeliveryEncoder {
           IntervalSet.copyOf(
               intervals.getIntervals().stream().map(Delivery::widenToPrefix).toList());
     }
-    BitSet records = chunk.getIndex().findRecords(intervals);
-    if (!selection.filter().matchesAll() && !records.isEmpty()) {
-      records.and(chunk.findMatches(selection.filter(), this::getScratchArray));
-    }
-    return records;
+    ChunkIndex index = chunk.getIndex();
+    return selection.filter().matchesAll()
+        ? index.findRecords(intervals)
+        : index.findRecords(intervals, () -> chunk.findMatches(selection.filter(), this::getScratchArray));
   }
 
   private DeliveryFrame encodeRecords(
-      IntervalSet intervals,
+      Selection selection,
       List<Part> parts,
       Map<Chunk, BitSet> recordsByChunk,
       long throughPosition) {
+    IntervalSet intervals = selection.intervals();
     if (parts.size() == 1 && isWholeChunk(parts.getFirst(), recordsByChunk, throughPosition)) {
       Chunk chunk = parts.getFirst().chunk();
       chunk.getSlices().retain();
@@ -112,7 +118,8 @@ final class DeliveryEncoder {
                     - index.getStartOffset(from));
           });
     }
-    SharedBuffer body = loop.allocateBuffer(sizeBytes.get());
+    // The cache may keep the frame of a compressing subscriber, and its heap budget is small.
+    SharedBuffer body = sizeBytes.get() <= MAX_HEAP_BODY_BYTES && !selection.compressed() ? new SharedBuffer(ByteBuffer.allocate(sizeBytes.get())) : loop.allocateBuffer(sizeBytes.get());
     ByteBuffer target = body.createView();
     for (Part part : parts) {
       ChunkIndex index = part.chunk().getIndex();

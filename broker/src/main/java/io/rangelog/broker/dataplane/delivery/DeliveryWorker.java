@@ -46,6 +46,7 @@ final class DeliveryWorker {
   // The state of a flush, which may take several tasks.
   private @Nullable StreamSubscribers flushingStream;
   private int unflushedStreamCount;
+  private long longestDelayNanos;
 
   DeliveryWorker(
       DataPlaneConfig config,
@@ -161,17 +162,20 @@ final class DeliveryWorker {
     if (!isContinued) {
       // A stream that asks again waits for the next flush.
       unflushedStreamCount = waitingStreams.size();
+      longestDelayNanos = 0;
     }
     int streamCount = unflushedStreamCount;
-    if (!flushStreams()) {
+    boolean isComplete = flushStreams();
+    longestDelayNanos = Math.max(longestDelayNanos, flushDelay.computeNanos(meter, streamCount, catchUpScheduler.hasSustainedBacklog()));
+    if (!isComplete) {
       // Unlike a queued task, a timer runs only after the sockets of this pass are written.
       scheduleFlush(0);
       return;
     }
     long delayNanos =
         isContinued && catchUpScheduler.hasBacklog()
-            ? FlushDelay.MAX_EXTENDED_NANOS
-            : flushDelay.computeNanos(meter, streamCount, catchUpScheduler.hasSustainedBacklog());
+            ? Math.max(longestDelayNanos, FlushDelay.MAX_EXTENDED_NANOS)
+            : longestDelayNanos;
     if (delayNanos >= MIN_FLUSH_DELAY_NANOS || !waitingStreams.isEmpty()) {
       scheduleFlush(delayNanos);
     }
