@@ -117,13 +117,14 @@ final class ChunkReader {
   }
 
   /**
-   * Returns an uncached chunk of {@code newBlocks} or, if there are none, of the tail cache's blocks
-   * after {@code afterPosition}. Returns null if the tail cache lacks them.
+   * Returns an uncached chunk of the first records in (afterPosition, throughPosition], or null if
+   * they are not in memory.
    */
   @Nullable Chunk createTailChunk(
-      long streamId, List<Block> newBlocks, long afterPosition, long throughPosition) {
-    if (!newBlocks.isEmpty()) {
-      return new Chunk(newBlocks, afterPosition, newBlocks.getLast().getLastPosition(), loop);
+      long streamId, NewBlocks newBlocks, long afterPosition, long throughPosition) {
+    List<Block> blocks = newBlocks.findBlocks(afterPosition, chunkBytes);
+    if (!blocks.isEmpty()) {
+      return new Chunk(blocks, afterPosition, Math.min(blocks.getLast().getLastPosition(), throughPosition), loop);
     }
     BlockSource.Result result =
         localSource.readTailCache(

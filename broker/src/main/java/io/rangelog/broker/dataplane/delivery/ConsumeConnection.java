@@ -138,6 +138,10 @@ final class ConsumeConnection implements ConnectionHandler {
     return new Selection(intervals, filter, positionsOnly, acceptsCompression);
   }
 
+  boolean hasFilter() {
+    return !filter.matchesAll();
+  }
+
   boolean isPositionsOnly() {
     return positionsOnly;
   }

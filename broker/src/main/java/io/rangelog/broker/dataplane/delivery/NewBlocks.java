@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.delivery;
 
+import io.rangelog.protocol.SortedLists;
 import io.rangelog.protocol.Block;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,10 +36,20 @@ record NewBlocks(List<Block> blocks, long sizeBytes) {
     return new NewBlocks(joined, sizeBytes + later.sizeBytes);
   }
 
-  /** Returns whether these are exactly the blocks in (afterPosition, throughPosition]. */
-  boolean matchesPositions(long afterPosition, long throughPosition) {
-    return !blocks.isEmpty()
-        && blocks.getFirst().getPreviousPosition() == afterPosition
-        && blocks.getLast().getLastPosition() == throughPosition;
+  /**
+   * Returns the blocks that follow {@code afterPosition} until they reach {@code targetBytes}, or
+   * none if no block begins there.
+   */
+  List<Block> findBlocks(long afterPosition, long targetBytes) {
+    int fromIndex = SortedLists.countAtMost(blocks, Block::getLastPosition, afterPosition);
+    if (fromIndex == blocks.size() || blocks.get(fromIndex).getPreviousPosition() != afterPosition) {
+      return List.of();
+    }
+    int toIndex = fromIndex;
+    long foundBytes = 0;
+    while (toIndex < blocks.size() && foundBytes < targetBytes) {
+      foundBytes += blocks.get(toIndex++).getSizeBytes();
+    }
+    return blocks.subList(fromIndex, toIndex);
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the subscriptions of one delivery loop to one stream. A flush sends the new records to the
  * <i>tailing</i> subscriptions, which have all earlier ones. Every other subscription queues at its
- * socket, and gets one chunk per turn until it is tailing.
+ * socket, and gets one chunk per turn until it is tailing. Subscriptions with filters share their turns.
  */
 final class StreamSubscribers {
   /** A flush that takes longer continues in the next pass of the loop. */
@@ -32,6 +32,14 @@ final class StreamSubscribers {
 
   /** A flush reads the clock once per this many subscriptions. */
   private static final int CLOCK_READ_INTERVAL = 16;
+
+  /** A busy stream commits several chunks during a long pause. Further ones are sent in turns. */
+  private static final int MAX_FLUSH_CHUNK_COUNT = 16;
+
+  /** A filter passes few records of a chunk, so its write must cover more chunks than a flush. */
+  private static final int MAX_SHARED_TURN_CHUNK_COUNT = 8;
+
+  private static final long MAX_SHARED_TURN_NANOS = 10_000_000;
 
   private record MergeKey(ConsumeConnection consumer, long position) {}
 
@@ -50,7 +58,7 @@ final class StreamSubscribers {
   private final Queue<Subscription> unflushedSubscriptions = new ArrayDeque<>();
 
   /** Null between flushes. */
-  private @Nullable TailChunks tailChunks;
+  private @Nullable ChunkSequence tailChunks;
 
   private boolean serviceRequested;
   private boolean mergeRequested;
@@ -99,7 +107,7 @@ final class StreamSubscribers {
 
   /** The view takes effect in the next {@link #startFlush}. */
   void setView(StreamView newView, NewBlocks addedBlocks) {
-    newBlocks = newBlocks.appendBlocks(addedBlocks, (long) TailChunks.MAX_CHUNK_COUNT * reader.getChunkBytes());
+    newBlocks = newBlocks.appendBlocks(addedBlocks, (long) MAX_FLUSH_CHUNK_COUNT * reader.getChunkBytes());
     latestView = newView;
     requestService();
   }
@@ -109,7 +117,9 @@ final class StreamSubscribers {
     if (latestView.complete() != view.complete()) {
       subscriptions.forEach(subscription -> subscription.checkedOwnership = null);
     }
-    tailChunks = new TailChunks(reader, streamId, newBlocks, view.readablePosition(), latestView.readablePosition());
+    NewBlocks blocks = newBlocks;
+    tailChunks = new ChunkSequence(view.readablePosition(), MAX_FLUSH_CHUNK_COUNT,
+        position -> reader.createTailChunk(streamId, blocks, position, view.readablePosition()));
     newBlocks = NewBlocks.NONE;
     view = latestView;
     serviceRequested = false;
@@ -118,7 +128,7 @@ final class StreamSubscribers {
 
   /** Serves the tailing subscriptions. Returns false if the task's time has ended first. */
   boolean continueFlush() {
-    TailChunks chunks = Objects.requireNonNull(tailChunks);
+    ChunkSequence chunks = Objects.requireNonNull(tailChunks);
     Map<Selection, Selection> selections = new HashMap<>();
     for (int count = 0; !unflushedSubscriptions.isEmpty(); count++) {
       if (count % CLOCK_READ_INTERVAL == 0
@@ -126,21 +136,15 @@ final class StreamSubscribers {
         break;
       }
       Subscription subscription = unflushedSubscriptions.remove();
-      while (subscription.isIdle() && prepareRead(subscription, /* hasTurn= */ false)) {
-        Chunk chunk =
-            subscription.consumer.hasWindow() ? chunks.findChunk(subscription.position) : null;
-        if (chunk == null) {
-          subscription.requestTurn();
-        } else {
-          subscription.internSelection(selections);
-          sendChunk(subscription, chunk, /* isTail= */ true);
-        }
+      if (subscription.isIdle()) {
+        subscription.internSelection(selections);
+        sendChunks(subscription, chunks, /* isTail= */ true);
       }
     }
     if (!unflushedSubscriptions.isEmpty()) {
       return false;
     }
-    chunks.releaseChunks();
+    chunks.releaseChunks(Chunk::release);
     tailChunks = null;
     if (mergeRequested) {
       mergeSubscriptions();
@@ -157,13 +161,66 @@ final class StreamSubscribers {
     if (!prepareRead(subscription, /* hasTurn= */ true)) {
       return;
     }
+    if (sharesTurns(subscription)) {
+      serveSharedTurn(subscription);
+      return;
+    }
     Chunk chunk = reader.acquireChunk(createRequest(subscription));
     if (chunk == null) {
       readChunk(subscription);
     } else {
       reader.addHit(subscription.position);
       sendChunk(subscription, chunk, /* isTail= */ false);
+      requestTurnIfBehind(subscription);
       reader.releaseChunk(chunk);
+    }
+  }
+
+  /** A remote source has other chunks for each set of intervals. */
+  private boolean sharesTurns(Subscription subscription) {
+    return subscription.consumer.hasFilter()
+        && !subscription.consumer.isPositionsOnly()
+        && view.remoteSource() == null;
+  }
+
+  /** Also serves the other queued subscriptions that need the chunks of {@code first}. */
+  private void serveSharedTurn(Subscription first) {
+    ChunkSequence chunks =
+        new ChunkSequence(
+            first.position,
+            MAX_SHARED_TURN_CHUNK_COUNT,
+            position -> reader.acquireChunk(new ChunkReader.Request(streamId, view, IntervalSet.ALL, position)));
+    if (chunks.findChunk(first.position) == null) {
+      readChunk(first);
+      return;
+    }
+    reader.addHit(first.position);
+    List<Subscription> others = subscriptions.stream().filter(each -> each.isQueued).toList();
+    sendChunks(first, chunks, /* isTail= */ false);
+    for (Subscription other : others) {
+      if (!other.removed && chunks.hasChunk(other.position) && sharesTurns(other) && other.consumer.hasCatchUpWindow()) {
+        if (meter.estimateDurationNanos() >= MAX_SHARED_TURN_NANOS) {
+          break;
+        }
+        other.consumer.cancelTurn(other);
+        other.isQueued = false;
+        sendChunks(other, chunks, /* isTail= */ false);
+      }
+    }
+    chunks.releaseChunks(reader::releaseChunk);
+  }
+
+  /** Queues the subscription if its window or {@code chunks} end before its records. */
+  private void sendChunks(Subscription subscription, ChunkSequence chunks, boolean isTail) {
+    ConsumeConnection consumer = subscription.consumer;
+    while (subscription.isIdle() && prepareRead(subscription, /* hasTurn= */ false)) {
+      boolean hasWindow = isTail ? consumer.hasWindow() : consumer.hasCatchUpWindow();
+      Chunk chunk = hasWindow ? chunks.findChunk(subscription.position) : null;
+      if (chunk == null) {
+        subscription.requestTurn();
+      } else {
+        sendChunk(subscription, chunk, isTail);
+      }
     }
   }
 
@@ -243,10 +300,11 @@ final class StreamSubscribers {
           }
           if (chunk == null) {
             redirectUnavailable(subscription);
-          } else if (!sendsAtOnce && !subscription.consumer.hasCatchUpWindow()) {
+          } else if (!sendsAtOnce && (sharesTurns(subscription) || !subscription.consumer.hasCatchUpWindow())) {
             subscription.requestTurn();
           } else if (prepareRead(subscription, /* hasTurn= */ false)) {
             sendChunk(subscription, chunk, /* isTail= */ false);
+            requestTurnIfBehind(subscription);
           }
         };
     reader.readChunks(
@@ -296,9 +354,6 @@ final class StreamSubscribers {
           maxPosition);
     }
     advanceSubscription(subscription, throughPosition);
-    if (!isTail) {
-      requestTurnIfBehind(subscription);
-    }
   }
 
   private void advanceSubscription(Subscription subscription, long position) {
