@@ -79,7 +79,8 @@ public final class IntervalSet implements Iterable<HashInterval> {
 
   public boolean contains(long hash) {
     int count =
-        SortedLists.countAtMost(intervals, each -> each.first() ^ Long.MIN_VALUE, hash ^ Long.MIN_VALUE);
+        SortedLists.countAtMost(
+            intervals, each -> each.first() ^ Long.MIN_VALUE, hash ^ Long.MIN_VALUE);
     return count > 0 && intervals.get(count - 1).contains(hash);
   }
 

@@ -1,6 +1,5 @@
 package io.rangelog.broker.dataplane.delivery;
 
-import java.util.function.Supplier;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.runtime.EventLoop;
@@ -9,6 +8,7 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Supplier;
 
 /**
  * Locates the records of a {@link Chunk}, which are numbered in position order. Finding those of a

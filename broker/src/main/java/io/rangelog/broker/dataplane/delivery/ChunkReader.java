@@ -124,7 +124,11 @@ final class ChunkReader {
       long streamId, NewBlocks newBlocks, long afterPosition, long throughPosition) {
     List<Block> blocks = newBlocks.findBlocks(afterPosition, chunkBytes);
     if (!blocks.isEmpty()) {
-      return new Chunk(blocks, afterPosition, Math.min(blocks.getLast().getLastPosition(), throughPosition), loop);
+      return new Chunk(
+          blocks,
+          afterPosition,
+          Math.min(blocks.getLast().getLastPosition(), throughPosition),
+          loop);
     }
     BlockSource.Result result =
         localSource.readTailCache(

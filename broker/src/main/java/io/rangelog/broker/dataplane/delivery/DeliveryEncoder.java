@@ -23,8 +23,8 @@ final class DeliveryEncoder {
   private static final int MAX_SCRATCH_BYTES = 1 << 20;
 
   /**
-   * A connection copies a heap body behind its other frames. Up to this size, that costs less than a
-   * pooled buffer and a further part in the write.
+   * A connection copies a heap body behind its other frames. Up to this size, that costs less than
+   * a pooled buffer and a further part in the write.
    */
   private static final int MAX_HEAP_BODY_BYTES = 8 << 10;
 
@@ -71,8 +71,7 @@ final class DeliveryEncoder {
     if (selection.positionsOnly()) {
       return encodeFirstPosition(selection.intervals(), parts, recordsByChunk, throughPosition);
     }
-    DeliveryFrame frame =
-        encodeRecords(selection, parts, recordsByChunk, throughPosition);
+    DeliveryFrame frame = encodeRecords(selection, parts, recordsByChunk, throughPosition);
     return selection.compressed() ? compressFrame(frame) : frame;
   }
 
@@ -86,7 +85,8 @@ final class DeliveryEncoder {
     ChunkIndex index = chunk.getIndex();
     return selection.filter().matchesAll()
         ? index.findRecords(intervals)
-        : index.findRecords(intervals, () -> chunk.findMatches(selection.filter(), this::getScratchArray));
+        : index.findRecords(
+            intervals, () -> chunk.findMatches(selection.filter(), this::getScratchArray));
   }
 
   private DeliveryFrame encodeRecords(
@@ -119,7 +119,10 @@ final class DeliveryEncoder {
           });
     }
     // The cache may keep the frame of a compressing subscriber, and its heap budget is small.
-    SharedBuffer body = sizeBytes.get() <= MAX_HEAP_BODY_BYTES && !selection.compressed() ? new SharedBuffer(ByteBuffer.allocate(sizeBytes.get())) : loop.allocateBuffer(sizeBytes.get());
+    SharedBuffer body =
+        sizeBytes.get() <= MAX_HEAP_BODY_BYTES && !selection.compressed()
+            ? new SharedBuffer(ByteBuffer.allocate(sizeBytes.get()))
+            : loop.allocateBuffer(sizeBytes.get());
     ByteBuffer target = body.createView();
     for (Part part : parts) {
       ChunkIndex index = part.chunk().getIndex();

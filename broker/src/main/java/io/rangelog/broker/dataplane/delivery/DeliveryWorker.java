@@ -166,7 +166,10 @@ final class DeliveryWorker {
     }
     int streamCount = unflushedStreamCount;
     boolean isComplete = flushStreams();
-    longestDelayNanos = Math.max(longestDelayNanos, flushDelay.computeNanos(meter, streamCount, catchUpScheduler.hasSustainedBacklog()));
+    longestDelayNanos =
+        Math.max(
+            longestDelayNanos,
+            flushDelay.computeNanos(meter, streamCount, catchUpScheduler.hasSustainedBacklog()));
     if (!isComplete) {
       // Unlike a queued task, a timer runs only after the sockets of this pass are written.
       scheduleFlush(0);

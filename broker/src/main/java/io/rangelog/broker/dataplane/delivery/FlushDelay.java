@@ -12,7 +12,16 @@ final class FlushDelay {
   /** About three times the cost of one socket write, which caps their share of the loop. */
   private static final long NANOS_PER_WRITE = 50_000;
 
-  /** The same for each further session of a socket. */
+  /**
+   * A write also costs a packet and a wake-up of its receiver, which the loop's busy time does not
+   * show. This limits a loop with many sockets to about 5,000 writes/s (journal/many-clients.md).
+   */
+  private static final long RECEIVER_NANOS_PER_WRITE = 250_000;
+
+  /** Up to this many sockets, the loop's own cost gives a similar limit. */
+  private static final int FEW_SOCKETS_COUNT = 32;
+
+  /** As {@link #NANOS_PER_WRITE}, for each further session of a socket. */
   private static final long NANOS_PER_SESSION = 10_000;
 
   /** About four times the cost of delivering one byte. */
@@ -65,8 +74,9 @@ final class FlushDelay {
         hasBacklog
             ? Math.max(usualNanos, writeNanos) * MAX_FACTOR
             : Math.max(usualNanos, (long) (writeNanos * writeCostFactor));
+    long receiverNanos = (socketCount - FEW_SOCKETS_COUNT) * RECEIVER_NANOS_PER_WRITE;
     return Math.max(
-        Math.min(extendedNanos, MAX_EXTENDED_NANOS),
+        Math.min(Math.max(extendedNanos, receiverNanos), MAX_EXTENDED_NANOS),
         policy.getIntervalNanos(Math.max(0, socketCount - UNPACED_WRITE_COUNT)));
   }
 }

@@ -1,7 +1,7 @@
 package io.rangelog.broker.dataplane.delivery;
 
-import io.rangelog.protocol.SortedLists;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.SortedLists;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,7 +42,8 @@ record NewBlocks(List<Block> blocks, long sizeBytes) {
    */
   List<Block> findBlocks(long afterPosition, long targetBytes) {
     int fromIndex = SortedLists.countAtMost(blocks, Block::getLastPosition, afterPosition);
-    if (fromIndex == blocks.size() || blocks.get(fromIndex).getPreviousPosition() != afterPosition) {
+    if (fromIndex == blocks.size()
+        || blocks.get(fromIndex).getPreviousPosition() != afterPosition) {
       return List.of();
     }
     int toIndex = fromIndex;

@@ -1,6 +1,5 @@
 package io.rangelog.broker.dataplane.delivery;
 
-import java.util.Objects;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the subscriptions of one delivery loop to one stream. A flush sends the new records to the
  * <i>tailing</i> subscriptions, which have all earlier ones. Every other subscription queues at its
- * socket, and gets one chunk per turn until it is tailing. Subscriptions with filters share their turns.
+ * socket, and gets one chunk per turn until it is tailing. Subscriptions with filters share their
+ * turns.
  */
 final class StreamSubscribers {
   /** A flush that takes longer continues in the next pass of the loop. */
@@ -107,7 +108,8 @@ final class StreamSubscribers {
 
   /** The view takes effect in the next {@link #startFlush}. */
   void setView(StreamView newView, NewBlocks addedBlocks) {
-    newBlocks = newBlocks.appendBlocks(addedBlocks, (long) MAX_FLUSH_CHUNK_COUNT * reader.getChunkBytes());
+    newBlocks =
+        newBlocks.appendBlocks(addedBlocks, (long) MAX_FLUSH_CHUNK_COUNT * reader.getChunkBytes());
     latestView = newView;
     requestService();
   }
@@ -118,8 +120,12 @@ final class StreamSubscribers {
       subscriptions.forEach(subscription -> subscription.checkedOwnership = null);
     }
     NewBlocks blocks = newBlocks;
-    tailChunks = new ChunkSequence(view.readablePosition(), MAX_FLUSH_CHUNK_COUNT,
-        position -> reader.createTailChunk(streamId, blocks, position, view.readablePosition()));
+    tailChunks =
+        new ChunkSequence(
+            view.readablePosition(),
+            MAX_FLUSH_CHUNK_COUNT,
+            position ->
+                reader.createTailChunk(streamId, blocks, position, view.readablePosition()));
     newBlocks = NewBlocks.NONE;
     view = latestView;
     serviceRequested = false;
@@ -189,7 +195,9 @@ final class StreamSubscribers {
         new ChunkSequence(
             first.position,
             MAX_SHARED_TURN_CHUNK_COUNT,
-            position -> reader.acquireChunk(new ChunkReader.Request(streamId, view, IntervalSet.ALL, position)));
+            position ->
+                reader.acquireChunk(
+                    new ChunkReader.Request(streamId, view, IntervalSet.ALL, position)));
     if (chunks.findChunk(first.position) == null) {
       readChunk(first);
       return;
@@ -198,7 +206,10 @@ final class StreamSubscribers {
     List<Subscription> others = subscriptions.stream().filter(each -> each.isQueued).toList();
     sendChunks(first, chunks, /* isTail= */ false);
     for (Subscription other : others) {
-      if (!other.removed && chunks.hasChunk(other.position) && sharesTurns(other) && other.consumer.hasCatchUpWindow()) {
+      if (!other.removed
+          && chunks.hasChunk(other.position)
+          && sharesTurns(other)
+          && other.consumer.hasCatchUpWindow()) {
         if (meter.estimateDurationNanos() >= MAX_SHARED_TURN_NANOS) {
           break;
         }
@@ -300,7 +311,8 @@ final class StreamSubscribers {
           }
           if (chunk == null) {
             redirectUnavailable(subscription);
-          } else if (!sendsAtOnce && (sharesTurns(subscription) || !subscription.consumer.hasCatchUpWindow())) {
+          } else if (!sendsAtOnce
+              && (sharesTurns(subscription) || !subscription.consumer.hasCatchUpWindow())) {
             subscription.requestTurn();
           } else if (prepareRead(subscription, /* hasTurn= */ false)) {
             sendChunk(subscription, chunk, /* isTail= */ false);
