@@ -121,6 +121,16 @@ class MemoryBudgetsTest {
     assertThat(RangeBudget.createWithin(memory).getMaxRangeCount()).isEqualTo(expectedBytes / 1536);
     assertThat(config.dataPlane().maxProducerCount()).isEqualTo(expectedBytes / 512);
     assertThat(config.dataPlane().maxSpanCount()).isEqualTo(expectedBytes / 256);
+    long maxTopicCount = expectedBytes / (224 << 10);
+    assertThat(admitsTopic(memory, maxTopicCount - 1)).isTrue();
+    assertThat(admitsTopic(memory, maxTopicCount)).isFalse();
+  }
+
+  private static boolean admitsTopic(MemoryBudgets memory, long existingTopicCount) {
+    RangeBudget budget = RangeBudget.createWithin(memory);
+    budget.addShard(
+        0, () -> new RangeBudget.Usage(existingTopicCount, existingTopicCount, existingTopicCount, 0));
+    return budget.findTopicShortage(/* brokerCount= */ 3).isEmpty();
   }
 
   private static List<Row> listRows(MemoryBudgets memory) {

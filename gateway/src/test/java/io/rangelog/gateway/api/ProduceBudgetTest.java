@@ -8,6 +8,7 @@ import io.rangelog.runtime.SharedHeapBudget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProduceBudgetTest {
   private static final long MEBIBYTE = 1 << 20;
@@ -54,10 +55,22 @@ class ProduceBudgetTest {
   @ParameterizedTest
   @CsvSource({"1", "80"})
   void stalledOwnerAndOtherBuffersLeaveRoomInASmallHeap(long requestMebibytes) {
-    heapBudget.setMeasurement(256 * MEBIBYTE, 96 * MEBIBYTE);
-    reserveAll("scans", requestMebibytes * MEBIBYTE);
-    heapBudget.createAccount(1).setUsedBytes(75 * MEBIBYTE);
+    fillSmallHeap(requestMebibytes * MEBIBYTE);
     assertThat(tryReserve("invoices", 4 * MEBIBYTE)).isTrue();
+  }
+
+  /** A body of 2 MiB in lines of 200 bytes reserves almost 8 MiB. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/outage-fills-shared-heap.md", withExceptions = AssertionError.class)
+  void bodyOfTwoMebibytesIsAdmittedBesideAStalledOwnerInASmallHeap() {
+    fillSmallHeap(15 * MEBIBYTE);
+    assertThat(tryReserve("invoices", 8 * MEBIBYTE)).isTrue();
+  }
+
+  private void fillSmallHeap(long stalledRequestBytes) {
+    heapBudget.setMeasurement(256 * MEBIBYTE, 96 * MEBIBYTE);
+    reserveAll("scans", stalledRequestBytes);
+    heapBudget.createAccount(1).setUsedBytes(75 * MEBIBYTE);
   }
 
   /** Sends the largest requests that are admitted until none is, and returns their bytes. */
