@@ -51,11 +51,18 @@ public class LiveClient {
     named.close();
   }
 
-  static void runConsumer(String topic, Consumer consumer) {
+  /** Continues after DATA_LOST, which every consumer gets after a restore. */
+  static void runConsumer(RangelogClient client, String topic, Consumer firstConsumer) {
+    Consumer consumer = firstConsumer;
     try {
       while (true) {
-        for (ConsumerRecord record : consumer.poll(Duration.ofSeconds(1))) {
-          logEvent("record", topic, new String(record.getValue(), UTF_8));
+        try {
+          for (ConsumerRecord record : consumer.poll(Duration.ofSeconds(1))) {
+            logEvent("record", topic, new String(record.getValue(), UTF_8));
+          }
+        } catch (DataLostException e) {
+          consumer.close();
+          consumer = client.createConsumer(topic, StartPosition.after(e.getResumeCursor()));
         }
       }
     } catch (RuntimeException e) {
@@ -72,7 +79,7 @@ public class LiveClient {
     for (String topic : arguments[3].split(",")) {
       if (roles.contains("consume")) {
         Consumer consumer = client.createConsumer(topic, StartPosition.earliest());
-        Thread.ofPlatform().start(() -> runConsumer(topic, consumer));
+        Thread.ofPlatform().start(() -> runConsumer(client, topic, consumer));
       }
       if (roles.contains("produce")) {
         Producer automatic = client.createProducer(topic);
