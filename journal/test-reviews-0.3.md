@@ -98,7 +98,7 @@ on a correct `DUPLICATE`. The record must still have expired, with no uninformed
 Nine scripts of earlier testers restore a cluster and then wait for it to serve. That now needs `cluster restore`, so their set-up times out. Two more wait for
 the health `ok` during a rack outage, which is now `degraded`, and two for `/readyz` while a shard is unavailable. A model that wrote none of the product wrote their replacements in `cases/`. They keep the original
 workloads, faults and limits, run on one shared cluster library, and declare each restore.
-All thirteen pass, and the nine in `restores/` showed their bugs at `ab1abc30`, with a launcher that ignored `cluster restore`. Nobody else has reviewed them.
+All thirteen pass, and the nine in `restores/` showed their bugs at `ab1abc30`, with a launcher that ignored `cluster restore`. [A third model](#changes-after-6dee2cb1) has reviewed them.
 These are the other differences.
 
 | Script | Difference |
@@ -139,3 +139,19 @@ A second model, which wrote none of the product, read these, through `6dee2cb1`.
 | d6bfb6fb: `DestroyedCopiesTest#acceptanceOutlasts...` calls another broker than the one that it crashes. | As strict | A call whose broker fails has an unknown outcome. The assertions are unchanged. |
 | `FinalizationTest`, `ProducerStateTest`, `ProduceBudgetTest`, `LossChecker.haveReadsCaughtUp` | As strict | They follow a faster refusal, a deleted method, a moved class and a paused reader. |
 | `DiskChecker`, `SealChecker` and `ClusterModel` allow a damaged sole copy, a divided tile and its filler after an accepted loss. This change followed `6dee2cb1`. | It was weaker, and is reverted. | The old rules rejected a correct rebuild. The new ones do not require the divided part to be lost, and any accepted loss enables them for all streams. The checks of acknowledged records are unchanged. |
+
+## Changes after `6dee2cb1`
+
+A third model, which wrote none of the product, read these. It wrote the corrections that the table names.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| ddd86abe, 36054238: `ArchitectureTest` | Stricter | It adds the layers `server` and `kafka`, and forbids cycles between parent and child packages, with one exempt dependency. The earlier rules remain. |
+| 8f3839bf: `SequenceCheckTest` no longer expects a second refusal of the later of two refused batches. | It allows more, because the behavior changed. | The old rule refused a returning producer indefinitely. Order now depends on the Kafka client, which must repeat a batch only after all earlier ones have completed. The Java client kept the order in [runs with faults](leads/untested-in-0.3.md). |
+| 6e28f7b9: `MigrationTest` | Stricter | It copies 15 times as many records, through splits and a kill, with the same assertions. It does not assert that the kill precedes the end of the copy. |
+| 8404e8bd: `test_monitoring.py` | As strict | Only its cluster has changed, which now has an archive. |
+| `restores/suspended-consumer/verify` | It was weaker, and is strict again. | Any error excused a topic's missing records, and every consumer now gets `DATA_LOST`, so no skip could fail it. Its consumers now continue after that error. In one run, they read all 6,400 new records. |
+| The other twelve `verify` scripts | As strict | Each was compared with its original. Beyond the [listed differences](#replaced-reproduction-scripts), `reboot-accepts-metadata-loss` has lost its optional broker count, and `paused-worker` and `resend-beside-idle-producer` use fewer distinct keys. |
+| `MemoryBudgetsTest` | It asserts the limit on topics again. | The last topic below the limit is admitted, and the next is refused. |
+| `ProduceBudgetTest` | It has the expected failure for a body of 2 MiB again. | Beside a stalled owner in a heap of 256 MiB, that body is still refused. |
+| cc563fe6: `DiskChecker`, `SealChecker` and `ClusterModel` know lost tiles and damaged blocks. | One narrow allowance, and otherwise stricter | A single copy needs an accepted loss, a rebuild, and verified damage in a block that no majority held, so no acknowledged record falls under it. The end of the lost part is not bounded: only `AcceptedLossTest` checks that the blocks behind the damage survive. |
