@@ -129,7 +129,8 @@ class MemoryBudgetsTest {
   private static boolean admitsTopic(MemoryBudgets memory, long existingTopicCount) {
     RangeBudget budget = RangeBudget.createWithin(memory);
     budget.addShard(
-        0, () -> new RangeBudget.Usage(existingTopicCount, existingTopicCount, existingTopicCount, 0));
+        0,
+        () -> new RangeBudget.Usage(existingTopicCount, existingTopicCount, existingTopicCount, 0));
     return budget.findTopicShortage(/* brokerCount= */ 3).isEmpty();
   }
 

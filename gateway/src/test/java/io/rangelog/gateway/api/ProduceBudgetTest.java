@@ -61,7 +61,9 @@ class ProduceBudgetTest {
 
   /** A body of 2 MiB in lines of 200 bytes reserves almost 8 MiB. */
   @Test
-  @ExpectedToFail(value = "journal/bugs/outage-fills-shared-heap.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/outage-fills-shared-heap.md",
+      withExceptions = AssertionError.class)
   void bodyOfTwoMebibytesIsAdmittedBesideAStalledOwnerInASmallHeap() {
     fillSmallHeap(15 * MEBIBYTE);
     assertThat(tryReserve("invoices", 8 * MEBIBYTE)).isTrue();
