@@ -1,10 +1,18 @@
 """Runs the TypeScript client's own tests on the shared servers."""
 
 import os
+import signal
 import subprocess
 import unittest
 
-from servers import CLIENTS_DIRECTORY, create_schema, create_temporary_directory, get_cluster
+from servers import (
+    CLIENTS_DIRECTORY,
+    create_schema,
+    create_temporary_directory,
+    get_cluster,
+    wait_until,
+)
+from test_records import KEY_COUNT, TopicTestCase, create_pairs, sort_by_key
 
 PACKAGE_DIRECTORY = CLIENTS_DIRECTORY / "typescript"
 
@@ -52,3 +60,32 @@ class TypeScriptTest(unittest.TestCase):
         self.assertEqual(
             subprocess.check_output(["node", "-e", script], cwd=directory), b"Client\n"
         )
+
+
+class TypeScriptProducerTest(TopicTestCase):
+    def test_killed_broker_loses_repeats_and_reorders_no_record(self) -> None:
+        arguments = [",".join(self.cluster.urls), self.topic, str(KEY_COUNT)]
+        producer = subprocess.Popen(
+            ["node", "dist/tests/produce-until-eof.js", *arguments],
+            cwd=PACKAGE_DIRECTORY,
+            env={**os.environ, **self.cluster.security_variables},
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+        )
+        self.addCleanup(producer.kill)
+        self.wait_for_new_record()
+
+        self.cluster.stop_broker(1, signal.SIGKILL)
+        try:
+            self.wait_for_new_record()
+        finally:
+            self.cluster.start_brokers()
+        output, _ = producer.communicate(timeout=120)
+
+        self.assertEqual(producer.returncode, 0)
+        expected = create_pairs(0, int(output))
+        self.assertTrue(sort_by_key(self.read_records()) == sort_by_key(expected))
+
+    def wait_for_new_record(self) -> None:
+        consumer = self.client.create_consumer(self.topic, start="latest")
+        wait_until("a new record is stored", lambda: consumer.poll().records)

@@ -90,15 +90,19 @@ class TransactionalWorkerTest(TopicTestCase):
     def read_output(self) -> list[tuple[Any, ...]]:
         return execute_statement(self.conninfo, "SELECT key, value FROM output ORDER BY id")
 
-    def assert_output_completes(self, worker: rangelog.TransactionalWorker[Connection]) -> None:
+    def assert_output_completes(
+        self,
+        worker: rangelog.TransactionalWorker[Connection],
+        expected: Sequence[tuple[bytes, bytes]] = PAIRS,
+    ) -> None:
         def process_batch() -> bool:
             # A slow machine can exceed a short stall timeout.
             with suppress(psycopg.errors.IdleInTransactionSessionTimeout, psycopg.OperationalError):
                 worker.commit(worker.poll(timeout=0.1), insert_records)
-            return len(self.read_output()) >= len(PAIRS)
+            return len(self.read_output()) >= len(expected)
 
         wait_until("the output has all records", process_batch)
-        self.assertEqual(sort_by_key(self.read_output()), sort_by_key(PAIRS))
+        self.assertEqual(sort_by_key(self.read_output()), sort_by_key(expected))
 
     def test_partial_failed_and_skipped_commits_resume_at_the_stored_cursor(self) -> None:
         def hide_failed_statement(
@@ -117,6 +121,33 @@ class TransactionalWorkerTest(TopicTestCase):
         self.assertFalse(worker.commit(batch, insert_records))
         self.assertEqual(self.read_output(), [record[:2] for record in batch.records[:3]])
         self.assert_output_completes(worker)
+
+    def test_skips_omit_only_their_records_after_a_failed_batch_and_a_restart(self) -> None:
+        path = f"/topics/{self.topic}"
+        key_path = f"{path}/records?key=parcel-5&appendTime=true&untilEnd=true"
+        last_record = self.cluster.send_request("GET", key_path)["records"][-1]
+        with self.join_group() as worker:
+            next(iter(worker))
+            for skip in [
+                {"key": "parcel-0", "backlog": True},
+                {"key": "parcel-5", "appendTime": last_record["appendTime"]},
+            ]:
+                self.cluster.send_request("POST", f"{path}/groups/billing/skip", skip)
+            skipped = [pair for pair in PAIRS if pair[0] == b"parcel-0"]
+            skipped.append((b"parcel-5", last_record["value"].encode()))
+
+            def commit_batch_without_skipped_records() -> bool:
+                batch = worker.poll(max_records=10)
+                if not any(record[:2] in skipped for record in batch.records):
+                    worker.commit(batch, insert_records)
+                return len(self.read_output()) >= 100
+
+            wait_until("the running worker has continued", commit_batch_without_skipped_records)
+        later_pairs = create_pairs(len(PAIRS), 20)
+        self.produce_pairs(later_pairs)
+
+        expected = [pair for pair in PAIRS if pair not in skipped] + later_pairs
+        self.assert_output_completes(self.join_group(), expected)
 
     def test_replaced_worker_writes_nothing_before_any_successor_has_claimed(self) -> None:
         worker = self.join_group(processing_timeout=1)

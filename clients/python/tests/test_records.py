@@ -12,9 +12,12 @@ from servers import get_cluster
 
 import rangelog
 
+KEY_COUNT = 17
+
 
 def create_pairs(first_index: int, count: int) -> list[tuple[bytes, bytes]]:
-    return [(b"parcel-%d" % (i % 17), b"%d" % i) for i in range(first_index, first_index + count)]
+    indexes = range(first_index, first_index + count)
+    return [(b"parcel-%d" % (index % KEY_COUNT), b"%d" % index) for index in indexes]
 
 
 def sort_by_key(records: Iterable[Any]) -> list[tuple[bytes, bytes]]:
