@@ -20,6 +20,7 @@ public final class BrokerAddressCache {
   private final List<String> bootstrapAddresses;
   private final Set<String> addresses;
   private final Map<String, Long> failureNanosByAddress = new LinkedHashMap<>();
+  private final SlowBrokers slowBrokers;
   private long suspicionCount;
 
   BrokerAddressCache(EventLoop loop, List<String> bootstrapAddresses) {
@@ -34,6 +35,11 @@ public final class BrokerAddressCache {
     this.loop = loop;
     this.bootstrapAddresses = bootstrapAddresses;
     this.addresses = addresses;
+    this.slowBrokers = new SlowBrokers(loop::getMonotonicNanos);
+  }
+
+  public SlowBrokers getSlowBrokers() {
+    return slowBrokers;
   }
 
   BrokerAddressCache createForLoop(EventLoop otherLoop) {

@@ -3,6 +3,7 @@ package io.rangelog.client.control;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.SlowBrokers;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.GroupLimits;
@@ -66,13 +67,13 @@ public final class ControlClient {
 
   private final LoopContext context;
   private final EventLoop loop;
+  private final SlowBrokers slowBrokers;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final Set<Link> links = new LinkedHashSet<>();
   private @Nullable Link currentLink;
   private String previousAddress = "";
   private long nextRequestId = 1;
   private int slowHandshakeCount;
-  private long lastHeartbeatLatencyNanos;
 
   /** The refused handshakes since a link last opened. */
   private int refusalCount;
@@ -83,6 +84,7 @@ public final class ControlClient {
   public ControlClient(LoopContext context) {
     this.context = context;
     this.loop = context.loop();
+    this.slowBrokers = context.brokers().getSlowBrokers();
   }
 
   /**
@@ -205,17 +207,32 @@ public final class ControlClient {
       link = attemptLink;
       attemptStartNanos = loop.getMonotonicNanos();
       attemptLink.sendRequest(request);
-      attemptTimer =
-          loop.schedule(
-              computeAttemptTimeoutNanos(),
-              () -> {
-                silentAttemptCount++;
-                foreignAddresses.clear();
-                lastError = "no response from " + attemptLink.address;
-                context.brokers().markSuspected(attemptLink.address);
-                attemptLink.retire();
-                startAttempt();
-              });
+      long timeoutNanos = computeAttemptTimeoutNanos();
+      long deadlineNanos = attemptStartNanos + timeoutNanos;
+      attemptTimer = loop.schedule(timeoutNanos, () -> checkAttempt(attemptLink, deadlineNanos));
+    }
+
+    private void checkAttempt(Link attemptLink, long deadlineNanos) {
+      long graceNanos = slowBrokers.computeGraceNanos(attemptLink.address, deadlineNanos);
+      if (graceNanos > 0 && links.contains(attemptLink)) {
+        attemptTimer = loop.schedule(graceNanos, () -> checkAttempt(attemptLink, deadlineNanos));
+        return;
+      }
+      silentAttemptCount++;
+      foreignAddresses.clear();
+      lastError = "no response from " + attemptLink.address;
+      // A link that this client has closed says nothing about its broker.
+      if (links.contains(attemptLink)) {
+        context.brokers().markSuspected(attemptLink.address);
+      }
+      attemptLink.retire();
+      startAttempt();
+    }
+
+    void recordResponseTime(Link source) {
+      if (!request.getGroupRequest().hasWatch()) {
+        slowBrokers.addResponse(source.address, link == source ? attemptStartNanos : startNanos);
+      }
     }
 
     /** Repeats the request with the ticket that {@code source} has delivered. */
@@ -311,13 +328,8 @@ public final class ControlClient {
       // A heartbeat needs several attempts within a session timeout.
       boolean isLookup =
           request.hasGetRoutes() || request.hasLocate() || request.getGroupRequest().hasHeartbeat();
-      // Each repeated heartbeat is another Raft entry for a coordinator that is already slow.
-      long slownessFactor =
-          request.getGroupRequest().hasHeartbeat()
-              ? 2 * lastHeartbeatLatencyNanos / LOOKUP_ATTEMPT_TIMEOUT_NANOS
-              : 0;
       return (isLookup ? LOOKUP_ATTEMPT_TIMEOUT_NANOS : ADMIN_ATTEMPT_TIMEOUT_NANOS)
-              * Math.min(3, 1 + Math.max(silentAttemptCount / 4, slownessFactor))
+              * Math.min(3, 1 + silentAttemptCount / 4)
           + (request.getGroupRequest().hasWatch() ? GroupLimits.MAX_WATCH_TIME.toNanos() : 0)
           + getNetworkDelayNanos();
     }
@@ -339,6 +351,8 @@ public final class ControlClient {
   private final class Link implements ConnectionHandler {
     private final String address;
     private final Connection connection;
+    private final long startNanos = loop.getMonotonicNanos();
+    private final long handshakeDeadlineNanos;
 
     /** They wait for the handshake, which shows the broker's version. */
     private final List<ControlRequest> unsentRequests = new ArrayList<>();
@@ -358,10 +372,9 @@ public final class ControlClient {
       this.connection = context.network().connect(loop, address, HELLO, this);
       // The timeout grows, so that an overloaded cluster does not receive ever more connections.
       long timeoutNanos = HANDSHAKE_TIMEOUT_NANOS * (1 + slowHandshakeCount / 4);
-      loop.schedule(
-          (context.network().usesTls() ? TLS_HANDSHAKE_TIMEOUT_FACTOR * timeoutNanos : timeoutNanos)
-              + getNetworkDelayNanos(),
-          this::checkHandshake);
+      int tlsFactor = context.network().usesTls() ? TLS_HANDSHAKE_TIMEOUT_FACTOR : 1;
+      handshakeDeadlineNanos = startNanos + tlsFactor * timeoutNanos + getNetworkDelayNanos();
+      loop.schedule(handshakeDeadlineNanos - startNanos, this::checkHandshake);
     }
 
     @Override
@@ -374,6 +387,7 @@ public final class ControlClient {
         slowHandshakeCount = 0;
       }
       context.brokers().markReachable(address);
+      slowBrokers.addResponse(address, startNanos);
       unsentRequests.forEach(this::sendRequest);
       unsentRequests.clear();
     }
@@ -484,6 +498,11 @@ public final class ControlClient {
       if (open || retired || closed) {
         return;
       }
+      long graceNanos = slowBrokers.computeGraceNanos(address, handshakeDeadlineNanos);
+      if (graceNanos > 0) {
+        loop.schedule(graceNanos, this::checkHandshake);
+        return;
+      }
       slowHandshakeCount = Math.min(slowHandshakeCount + 1, MAX_SLOW_HANDSHAKE_COUNT);
       retire();
       for (Call call : List.copyOf(calls.values())) {
@@ -524,15 +543,15 @@ public final class ControlClient {
       if (call == null) {
         return;
       }
+      if (!response.hasFailure()) {
+        call.recordResponseTime(this);
+      }
       if (response.hasNewTicket()) {
         call.useTicket(this, response.getNewTicket());
       } else if (!response.hasFailure()) {
         ControlResponses.checkResponse(call.request, response);
         ControlResponses.listAddresses(response).forEach(context.brokers()::addAddress);
         unavailableCount = 0;
-        if (call.request.getGroupRequest().hasHeartbeat()) {
-          lastHeartbeatLatencyNanos = loop.getMonotonicNanos() - call.startNanos;
-        }
         call.finish();
         call.onResponse.accept(response);
       } else if (call.link == this) {

@@ -141,6 +141,30 @@ class GroupSessionTest {
     assertThat(heartbeats.getMatches().size()).isBetween(8, 10);
   }
 
+  @Test
+  void joinRepeatsNoLookupAtABrokerWhoseAnswersAreLate() {
+    RangelogClient client = run.createClient(config -> config).getSession().client();
+    run.await(client.joinGroupAsync(topic, GROUP, DEFAULTS));
+    FrameRules.Rule heartbeats =
+        run.getFrameRules()
+            .record(frame -> Frames.parseRequest(frame).getGroupRequest().hasHeartbeat());
+    run.waitUntil("a heartbeat", heartbeats::hasMatched);
+    String host = heartbeats.getMatches().getFirst().getSourceHost();
+    run.getNetwork().setExtraLatency(host, 350_000_000);
+    run.runFor(Duration.ofSeconds(5));
+
+    FrameRules.Rule lookups =
+        run.getFrameRules()
+            .record(
+                frame ->
+                    frame.getSourceHost().equals(host)
+                        && Frames.parseRequest(frame).hasGetRoutes()
+                        && Frames.parseRequest(frame).hasTopicName());
+    run.await(client.joinGroupAsync(topic, GROUP, DEFAULTS));
+
+    assertThat(lookups.getMatches()).hasSize(1);
+  }
+
   private GroupDescription describeGroup() {
     return run.await(admin.describeGroupAsync(topic, GROUP));
   }
