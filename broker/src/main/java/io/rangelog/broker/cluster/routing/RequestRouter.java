@@ -21,9 +21,11 @@ import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.MemoryBudgets;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -71,11 +73,17 @@ public final class RequestRouter {
     }
   }
 
+  private record SentTerm(int group, long term) {}
+
   private final LocalBroker local;
   private final MembershipStore store;
   private final BrokerDirectory directory;
   private final LeaderTable leaders;
-  private final Map<Long, Call> callsById = new LinkedHashMap<>();
+  private final SequencedMap<Long, Call> callsById = new LinkedHashMap<>();
+
+  /** Of all pending calls, so that a tick need not visit thousands of workers' watches. */
+  private final Set<SentTerm> sentTerms = new HashSet<>();
+
   private final LookupCoalescer lookups;
   private long pendingBytes;
 
@@ -159,7 +167,21 @@ public final class RequestRouter {
 
   /** Called on each tick, and whenever a leader may have changed. */
   public void advanceCalls() {
-    List.copyOf(callsById.values()).forEach(this::advanceCall);
+    if (hasExpiredCall() || !sentTerms.stream().allMatch(this::isCurrentTerm)) {
+      sentTerms.clear();
+      List.copyOf(callsById.values()).forEach(this::advanceCall);
+    }
+  }
+
+  private boolean hasExpiredCall() {
+    return !callsById.isEmpty()
+        && local.getUptimeNanos() - callsById.firstEntry().getValue().createdNanos
+            >= RESPONSE_TIMEOUT_NANOS;
+  }
+
+  private boolean isCurrentTerm(SentTerm sentTerm) {
+    GroupLeader leader = leaders.findLeader(sentTerm.group());
+    return leader != null && leader.getTerm() == sentTerm.term();
   }
 
   private static int findShardByName(ControlRequest request, int shardCount) {
@@ -266,6 +288,7 @@ public final class RequestRouter {
     } else if (ageNanos >= LEADER_TIMEOUT_NANOS && !isAwaitingElection(call)) {
       failCall(call, describeOutage(call.message.getGroup()));
     }
+    sentTerms.add(new SentTerm(call.message.getGroup(), call.sentTerm));
   }
 
   private String describeOutage(int group) {
