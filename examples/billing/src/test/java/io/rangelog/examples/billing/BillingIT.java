@@ -6,9 +6,12 @@ import static io.rangelog.examples.testing.ExampleFixture.waitUntil;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
 import io.rangelog.examples.billing.FaultyWorker.Fault;
 import io.rangelog.examples.testing.ExampleFixture;
 import io.rangelog.examples.testing.ExampleProcess;
@@ -20,6 +23,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HexFormat;
@@ -45,6 +49,9 @@ class BillingIT {
           Map.entry("not UTF-8 \u00ff", "1"),
           Map.entry("x".repeat(65), "1"),
           Map.entry("maximum", "1"));
+
+  private static final String TOTALS_QUERY =
+      "SELECT concat_ws(' ', account, total_cents, charge_count) FROM account_totals";
 
   private ExampleFixture fixture;
   private RangelogClient client;
@@ -108,10 +115,7 @@ class BillingIT {
       waitUntilBilled(traffic);
       waitUntil("the group has no lag", () -> describeGroup().lag().duration().isZero());
 
-      assertThat(
-              queryColumn(
-                  jdbcUrl,
-                  "SELECT concat_ws(' ', account, total_cents, charge_count) FROM account_totals"))
+      assertThat(queryColumn(jdbcUrl, TOTALS_QUERY))
           .containsExactlyInAnyOrderElementsOf(expectedTotals);
       assertThat(second.readErrorOutput()).contains("Discarded an outdated batch");
       assertThat(third.readErrorOutput()).contains("Retrying after a database failure");
@@ -152,6 +156,39 @@ class BillingIT {
         "the charge is billed",
         () -> queryColumn(latinUrl, "SELECT total_cents FROM account_totals").contains("5"));
     assertThat(queryColumn(latinUrl, "SELECT reason FROM dead_letters")).hasSize(1);
+  }
+
+  @Test
+  void skipMovesTheRunningWorkerPastOneRecordThatTheDatabaseRefuses() throws Exception {
+    executeStatement(jdbcUrl, "ALTER TABLE dead_letters ADD CHECK (false)");
+    try (Producer producer = client.createProducer("charges")) {
+      List.of("1", "poison", "20").forEach(value -> sendRecord(producer, "blocked", value));
+      sendRecord(producer, "other", "300");
+      producer.flush();
+    }
+    ExampleProcess worker = fixture.startProcess(BillingWorker.class, bootstrap, jdbcUrl);
+    waitUntil("a batch fails", () -> worker.readErrorOutput().contains("database failure"));
+
+    ConsumerRecord poison = findRecord("poison");
+    client
+        .getGroupAdmin()
+        .skipRecord("charges", "billing", poison.getKey(), poison.getAppendTime());
+
+    waitUntil("the group has no lag", () -> describeGroup().lag().duration().isZero());
+    assertThat(queryColumn(jdbcUrl, TOTALS_QUERY))
+        .containsExactlyInAnyOrder("blocked 21 2", "other 300 1");
+  }
+
+  private ConsumerRecord findRecord(String value) {
+    try (Consumer consumer = client.createConsumer("charges", StartPosition.earliest())) {
+      while (true) {
+        for (ConsumerRecord record : consumer.poll(Duration.ofSeconds(1))) {
+          if (value.equals(new String(record.getValue(), ISO_8859_1))) {
+            return record;
+          }
+        }
+      }
+    }
   }
 
   private void produceBadRecords() {
