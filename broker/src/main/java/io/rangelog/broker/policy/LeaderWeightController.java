@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.broker.policy.SaturationRule.Verdict;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
@@ -105,12 +106,15 @@ public final class LeaderWeightController {
         Math.max(0, excessSeconds + (delayRatio - TOLERATED_DELAY_RATIO) * SAMPLE_SECONDS);
     // Saturated peers need even a slow broker's help.
     boolean isNeeded = increaseDelayNanos > 0 && arePeersSaturated;
-    if (saturationRule.shouldShed(load, hasBacklog, peerLoads)
+    Verdict verdict = saturationRule.addSample(load, hasBacklog && severeSeconds > 0, peerLoads);
+    if (verdict != Verdict.KEEP
         && weightPercent > 0
         && loop.getMonotonicNanos() >= nextSheddingNanos) {
+      if (verdict == Verdict.SHED_ON_TRIAL) {
       review =
           new Review(
               loop.getMonotonicNanos() + REVIEW_DELAY_NANOS, weightPercent, countSaturatedPeers());
+      }
       excessSeconds = 0;
       lowerWeight(0, percent, targetPercent);
     } else if (review != null && loop.getMonotonicNanos() >= review.dueNanos()) {

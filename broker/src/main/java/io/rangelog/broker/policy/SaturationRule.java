@@ -27,6 +27,21 @@ final class SaturationRule {
   /** A broker that leads more than this multiple of a rate may be saturated by the difference. */
   static final double MAX_BALANCED_SHARE = 1.3;
 
+  /** A broker that still leads this fraction of its earlier rate builds up no large backlog. */
+  private static final double MIN_SUSTAINED_RATE_FRACTION = 0.8;
+
+  /** Outlasts a collection, a burst of compilation or a copy of producer state. */
+  private static final int MAX_BURST_SAMPLES = 10;
+
+  /** What the broker should do with its keys. */
+  enum Verdict {
+    KEEP,
+    /** A peer leads as much without saturation. */
+    SHED,
+    /** Only a move can show whether another broker is faster. */
+    SHED_ON_TRIAL
+  }
+
   /** The led rates of the last samples without saturation. */
   private final Deque<Long> calmRates = new ArrayDeque<>();
 
@@ -34,6 +49,7 @@ final class SaturationRule {
   private LongSummaryStatistics saturatedRates = new LongSummaryStatistics();
 
   private int backlogSampleCount;
+  private int confirmedSampleCount;
   private int calmSampleCount;
   private long reducedPeerCount;
 
@@ -41,12 +57,12 @@ final class SaturationRule {
   private boolean hasLoadMoved;
 
   /**
-   * Takes one sample, and returns whether the broker should lead nothing.
+   * Takes one sample.
    *
-   * @param hasBacklog whether records wait for their admission or commit
+   * @param hasBacklog whether records wait, while the data loop queues far longer than the peers'
    * @param peers the loads of the other live brokers
    */
-  boolean shouldShed(BrokerLoad load, boolean hasBacklog, List<BrokerLoad> peers) {
+  Verdict addSample(BrokerLoad load, boolean hasBacklog, List<BrokerLoad> peers) {
     recordPeerWeights(peers);
     backlogSampleCount =
         hasBacklog && load.utilization().isSaturated() ? backlogSampleCount + 1 : 0;
@@ -54,21 +70,26 @@ final class SaturationRule {
         && backlogSampleCount == 0
         && load.utilization().percent() < MIN_PERCENT_WITHOUT_BACKLOG) {
       recordCalmSample(load);
-      return false;
+      return Verdict.KEEP;
     }
     calmSampleCount = 0;
     saturatedRates.accept(load.ledRecordsPerSecond());
     double rate = saturatedRates.getAverage() / MAX_BALANCED_SHARE;
-    boolean isUrgent = load.isLinkSaturated() || backlogSampleCount >= REQUIRED_CPU_SAMPLES;
-    // Without a peer that carries as much, only a move can show whether another broker is faster.
+    long calmRate = computeMedian(calmRates.stream());
+    boolean isConfirmed = load.isLinkSaturated() || backlogSampleCount >= REQUIRED_CPU_SAMPLES;
+    confirmedSampleCount = isConfirmed ? confirmedSampleCount + 1 : 0;
+    boolean sustainsRate =
+        calmRate > 0 && load.ledRecordsPerSecond() >= MIN_SUSTAINED_RATE_FRACTION * calmRate;
+    boolean isUrgent = isConfirmed && (!sustainsRate || confirmedSampleCount > MAX_BURST_SAMPLES);
     boolean isTrialDue =
-        (isUrgent && rate <= computeMedian(calmRates.stream()))
+        (isUrgent && rate <= calmRate)
             || saturatedRates.getCount() >= TRIAL_SAMPLES;
-    boolean sheds =
-        isInMinority(peers)
-            && ((isUrgent && rate < computePeerRate(peers)) || (isTrialDue && !hasLoadMoved));
-    hasLoadMoved |= sheds;
-    return sheds;
+    boolean hasFasterPeer = isUrgent && rate < computePeerRate(peers);
+    if (!isInMinority(peers) || !(hasFasterPeer || (isTrialDue && !hasLoadMoved))) {
+      return Verdict.KEEP;
+    }
+    hasLoadMoved = true;
+    return hasFasterPeer ? Verdict.SHED : Verdict.SHED_ON_TRIAL;
   }
 
   private void recordPeerWeights(List<BrokerLoad> peers) {
@@ -83,6 +104,7 @@ final class SaturationRule {
 
   private void recordCalmSample(BrokerLoad load) {
     saturatedRates = new LongSummaryStatistics();
+    confirmedSampleCount = 0;
     if (load.mayBeSaturated()) {
       return;
     }

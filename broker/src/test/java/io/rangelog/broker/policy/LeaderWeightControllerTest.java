@@ -20,6 +20,7 @@ class LeaderWeightControllerTest {
       new LeaderWeightController(scheduler.createProcess("broker").createLoop("control"));
   private final List<Integer> weightPercents = new ArrayList<>(List.of(100));
   private int peerPercent = PEER_PERCENT;
+  private final List<BrokerLoad> otherPeerLoads = new ArrayList<>();
   private boolean hasBacklog;
 
   @Test
@@ -126,6 +127,48 @@ class LeaderWeightControllerTest {
   }
 
   @Test
+  void burstThatLowersNoThroughputChangesNothing() {
+    runSeconds(10, _ -> createLoad(1, 1, PEER_PERCENT));
+
+    hasBacklog = true;
+    runSeconds(2, _ -> createLoad(1, 1, 100));
+
+    assertThat(weightPercents).containsExactly(100);
+  }
+
+  @Test
+  void brokerWhoseThroughputFallsGivesUpEverythingWithinTwoSeconds() {
+    runSeconds(10, _ -> createLoad(1, 1, PEER_PERCENT));
+
+    hasBacklog = true;
+    runSeconds(2, _ -> createLoad(0.7, 1, 100));
+
+    assertThat(weightPercents).containsExactly(100, 0);
+  }
+
+  @Test
+  void brokerWithTwiceTheDelayOfBusyPeersKeepsItsWeight() {
+    hasBacklog = true;
+    peerPercent = 73;
+
+    runSeconds(60, _ -> createLoad(1, 1, 84));
+
+    assertThat(weightPercents).containsExactly(100);
+  }
+
+  @Test
+  void saturationOfOnePeerDoesNotRestoreTheWeightOfASlowBroker() {
+    hasBacklog = true;
+    runSeconds(2, _ -> createLoad(1, 1, 100));
+
+    hasBacklog = false;
+    otherPeerLoads.add(createLoad(1, 1, 85));
+    runSeconds(20, _ -> createLoad(0, 0, 10));
+
+    assertThat(weightPercents).containsExactly(100, 0);
+  }
+
+  @Test
   void backlogOnAllBrokersChangesNothing() {
     hasBacklog = true;
     peerPercent = 90;
@@ -151,7 +194,9 @@ class LeaderWeightControllerTest {
   private void runSeconds(int seconds, DoubleFunction<BrokerLoad> createLoadForWeight) {
     for (int step = 0; step < 2 * seconds; step++) {
       scheduler.runFor(500_000_000);
-      controller.setPeerLoads(Collections.nCopies(9, createLoad(1, 1, peerPercent)));
+      List<BrokerLoad> peerLoads = new ArrayList<>(otherPeerLoads);
+      peerLoads.addAll(Collections.nCopies(9, createLoad(1, 1, peerPercent)));
+      controller.setPeerLoads(peerLoads);
       BrokerLoad load = createLoadForWeight.apply(weightPercents.getLast() / 100.0);
       int weightPercent =
           controller.addLeaderWeight(load, hasBacklog).utilization().leaderWeightPercent();
