@@ -85,11 +85,13 @@ public final class Autoscaler {
     }
     List<RangeLoad> ranges = planner.getPlannableRanges(topic);
     boolean isForcing = !topic.getUnfinishedForcedRequests().isEmpty();
-    boolean holdsLayout = ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
+    boolean holdsLayout =
+        ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF)
+            || topic.getUnfinishedForcedRequests().stream()
+                .anyMatch(request -> request.getOperations().getKind() != ForceOperations.Kind.SPLIT);
     // A new coordinator has seen no load yet, which does not prove that there is none.
     boolean mayShrink = nowNanos - startNanos >= scaling.peakTimeConstantNanos();
-    if (isForcing
-        || holdsLayout
+    if (holdsLayout
         || (state.slowStart != null && state.slowStart.isObsolete(services.brokers().getView()))) {
       state.slowStart = null;
       proposeMoves(topic, Priority.LAYOUT, List.of());
@@ -99,8 +101,7 @@ public final class Autoscaler {
       state.slowStart = null;
     }
     boolean mayMove =
-        !isForcing
-            && !holdsLayout
+        !holdsLayout
             && !isStepWaiting
             && (state.slowStart != null
                 || nowNanos - state.layoutNanos >= placement.layoutIntervalNanos())
@@ -117,7 +118,10 @@ public final class Autoscaler {
     Plan scalingPlan = planScaling(topic, ranges, maySplit, mayMerge);
     // Moves come first and win any overlap: only they add capacity.
     if (mayMove) {
-      submitMoves(topic, state, ranges, mayShrink, scalingPlan);
+      // A leader would look lighter without the ranges that are splitting or changing followers.
+      List<RangeLoad> layoutRanges =
+          ranges.size() == topic.getRangeCount() ? ranges : planner.getAvailableRanges(topic);
+      submitMoves(topic, state, layoutRanges, mayShrink, scalingPlan);
     }
     planner.submitPlan(topic, Plan.ofSplitsAndMerges(scalingPlan.splitsAndMerges()), 0);
     proposeMoves(topic, Priority.MERGE, holdsLayout ? List.of() : scalingPlan.moves());
@@ -168,7 +172,7 @@ public final class Autoscaler {
   }
 
   private void proposeMoves(Topic topic, Priority priority, List<Handoff> moves) {
-    scheduler.proposeHandoffs(topic, priority, RangeTransfer.groupByTarget(topic, moves));
+    scheduler.proposeHandoffs(topic, priority, RangeTransfer.groupByTarget(topic, moves, services.brokers().getView()));
   }
 
   private Plan planMoves(Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {

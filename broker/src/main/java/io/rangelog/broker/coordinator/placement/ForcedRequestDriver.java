@@ -115,7 +115,7 @@ public final class ForcedRequestDriver {
 
   private boolean hasForcedHandoff(Topic topic) {
     return !planner.isSettled(
-        topic, operation -> operation.getForcedKey() != 0 && !operation.hasSplitOrMerge());
+        topic, (_, operation) -> operation.getForcedKey() != 0 && !operation.hasSplitOrMerge());
   }
 
   public void removeFinishedRounds() {

@@ -41,7 +41,7 @@ public final class HandoffScheduler {
 
   private record Proposal(List<ProposedHandoff> handoffs, long expiryNanos) {}
 
-  private record RunningHandoff(Topic topic, List<Handoff> moves, long expiryNanos) {}
+  private record RunningHandoff(Topic topic, Priority priority, List<Handoff> moves, long expiryNanos) {}
 
   private final CoordinatorContext services;
   private final MaintenanceConfig config;
@@ -86,10 +86,12 @@ public final class HandoffScheduler {
   private boolean admitHandoffs(Priority... priorities) {
     runningHandoffs.removeIf(this::hasEnded);
     int runningLimit = computeRunningLimit();
+    // The healing after the loss of a rack takes too long for an overloaded survivor to wait.
+    long otherCount =
+        runningHandoffs.stream().filter(each -> each.priority() != Priority.LAYOUT).count();
+    admitProposals(Priority.LAYOUT, Math.min(runningLimit, otherCount + Math.ceilDiv(runningLimit, 2)));
     for (Priority priority : priorities) {
-      getProposals(priority)
-          .entrySet()
-          .removeIf(entry -> admitProposal(entry.getKey(), entry.getValue(), runningLimit));
+      admitProposals(priority, runningLimit);
     }
     return !proposals.values().stream().allMatch(Map::isEmpty);
   }
@@ -104,8 +106,14 @@ public final class HandoffScheduler {
             && copyCount < config.maxConcurrentRepairs() * getHeadroom(brokerId));
   }
 
+  private void admitProposals(Priority priority, long runningLimit) {
+    getProposals(priority)
+        .entrySet()
+        .removeIf(entry -> admitProposal(entry.getKey(), priority, entry.getValue(), runningLimit));
+  }
+
   /** Returns whether nothing of {@code proposal} remains to be started. */
-  private boolean admitProposal(long topicId, Proposal proposal, int runningLimit) {
+  private boolean admitProposal(long topicId, Priority priority, Proposal proposal, long runningLimit) {
     Topic topic = services.metadata().findTopic(topicId);
     if (topic == null || services.getElapsedNanos() >= proposal.expiryNanos()) {
       return true;
@@ -122,13 +130,13 @@ public final class HandoffScheduler {
       } else if (handoff.listReceiverIds().stream().allMatch(this::canReceive)
           && handoff.isReady(planner)) {
         handoffs.remove();
-        startHandoff(topic, handoff);
+        startHandoff(topic, priority, handoff);
       }
     }
     return proposal.handoffs().isEmpty();
   }
 
-  private void startHandoff(Topic topic, ProposedHandoff handoff) {
+  private void startHandoff(Topic topic, Priority priority, ProposedHandoff handoff) {
     for (int brokerId : handoff.listReceiverIds()) {
       double countPerInterval = config.maxReplacementsPerInterval() * getHeadroom(brokerId);
       nextStartNanosByBrokerId.put(
@@ -136,7 +144,7 @@ public final class HandoffScheduler {
           services.getElapsedNanos() + (long) (config.intervalNanos() / countPerInterval));
     }
     List<Handoff> moves = handoff.createMoves(planner);
-    runningHandoffs.add(new RunningHandoff(topic, moves, computeExpiryNanos()));
+    runningHandoffs.add(new RunningHandoff(topic, priority, moves, computeExpiryNanos()));
     planner.submitPlan(topic, Plan.ofMoves(moves), 0);
   }
 

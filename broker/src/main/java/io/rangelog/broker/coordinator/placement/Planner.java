@@ -14,6 +14,7 @@ import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.broker.policy.SplitOrMerge;
 import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.Interval;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +109,15 @@ public final class Planner {
 
   /** Returns, in hash order, the ranges on available streams that have no pending operation. */
   List<RangeLoad> getPlannableRanges(Topic topic) {
+    return getRanges(topic, topic::hasPendingOperation);
+  }
+
+  /** Returns, in hash order, the ranges on available streams. */
+  List<RangeLoad> getAvailableRanges(Topic topic) {
+    return getRanges(topic, _ -> false);
+  }
+
+  private List<RangeLoad> getRanges(Topic topic, Predicate<HashInterval> overlapsExcludedRange) {
     LoadEstimator estimator = getEstimator(topic);
     long nowNanos = services.getElapsedNanos();
     List<RangeLoad> ranges = new ArrayList<>(topic.getRangeCount());
@@ -114,10 +125,10 @@ public final class Planner {
       OpenStream owner = topic.getOwner(run.interval().first());
       if (assignments.isAvailable(owner)) {
         List<Range> runRanges = topic.getRanges(run.interval());
-        if (topic.hasPendingOperation(run.interval())) {
+        if (overlapsExcludedRange.test(run.interval())) {
           runRanges =
               runRanges.stream()
-                  .filter(each -> !topic.hasPendingOperation(each.interval()))
+                  .filter(each -> !overlapsExcludedRange.test(each.interval()))
                   .toList();
         }
         estimator.addLoads(runRanges, owner, nowNanos, ranges);
@@ -132,14 +143,20 @@ public final class Planner {
   }
 
   /**
-   * Returns whether no operation is about to change the topic's layout. Operations that are stuck
+   * Returns whether no operation is about to give keys another leader. Operations that are stuck
    * do not count, so that one unavailable range does not freeze the others.
    */
   boolean isSettled(Topic topic) {
-    return isSettled(topic, _ -> true);
+    return isSettled(topic, Planner::changesLeader);
   }
 
-  boolean isSettled(Topic topic, Predicate<PendingOperation> isCounted) {
+  private static boolean changesLeader(OpenStream stream, PendingOperation operation) {
+    return operation.hasPrepare()
+        && stream.getTopic().getOwner(operation.getInterval().getFirst()).getLeaderId()
+            != stream.getLeaderId();
+  }
+
+  boolean isSettled(Topic topic, BiPredicate<OpenStream, PendingOperation> isCounted) {
     long minStartNanos =
         services.getElapsedNanos() - services.config().seal().prepareTimeoutNanos();
     return !hasUnappliedPlan(topic)
@@ -147,7 +164,7 @@ public final class Planner {
             .noneMatch(
                 stream ->
                     stream.getOperations().stream()
-                            .filter(isCounted)
+                            .filter(operation -> isCounted.test(stream, operation))
                             .anyMatch(operation -> operation.getStartElapsedNanos() > minStartNanos)
                         && assignments.isAvailable(stream));
   }

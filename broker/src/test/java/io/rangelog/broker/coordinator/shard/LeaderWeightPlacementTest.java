@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +63,53 @@ class LeaderWeightPlacementTest {
     cluster.runForSeconds(10);
 
     assertThat(cluster.getTopic().getSealLog().getHandoffCount()).isZero();
+  }
+
+  @Test
+  void saturatedLeaderWithFarFewerKeysThanItsPeersReceivesMore() {
+    FakeCluster cluster = startLoadedCluster(30);
+    FakeBroker receiver = cluster.brokers.get(1);
+    receiver.utilization = new BrokerUtilization(60, 25);
+    IntStream.range(2, 15).forEach(id -> cluster.brokers.get(id).utilization = receiver.utilization);
+    cluster.runForSeconds(15);
+    assertThat(receiver.ledRecordsPerSecond).isLessThan(5_000);
+
+    cluster.brokers.forEach(broker -> broker.utilization = new BrokerUtilization(85, 100));
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.brokers).allMatch(broker -> broker.ledRecordsPerSecond < 13_000);
+  }
+
+  @Test
+  void continuousForcedSplitsDoNotPreventALayout() {
+    FakeCluster cluster = startLoadedCluster(30);
+    cluster.commandDelayNanos = 300_000_000;
+    FakeBroker slow = cluster.brokers.get(1);
+
+    for (int step = 0; step < 60; step++) {
+      cluster.executeRequest(cluster.createForceRequest(ForceOperations.Kind.SPLIT, 1));
+      cluster.runForSeconds(0.2);
+      slow.utilization = new BrokerUtilization(60, 50);
+    }
+
+    assertThat(slow.ledRecordsPerSecond).isBetween(4_500L, 6_000L);
+  }
+
+  @Test
+  void slowReplacementsOfFollowersDoNotPreventALayout() {
+    FakeCluster cluster = startLoadedCluster(60);
+    cluster.brokers.forEach(broker -> broker.utilization = new BrokerUtilization(60, 100));
+    cluster.commandDelayNanos = 400_000_000;
+    IntStream.range(0, 20).forEach(index -> cluster.brokers.get(3 * index).setAlive(false));
+    cluster.runForSeconds(10);
+    FakeBroker slow = cluster.brokers.get(1);
+
+    slow.utilization = new BrokerUtilization(60, 50);
+    cluster.runForSeconds(12);
+
+    assertThat(slow.ledRecordsPerSecond).isBetween(6_000L, 9_500L);
+    assertThat(cluster.getTopic().getOpenStreams())
+        .anyMatch(stream -> stream.getBrokerIds().stream().anyMatch(id -> id % 3 == 0));
   }
 
   @Test
