@@ -41,6 +41,11 @@ public record BrokerUtilization(int percent, int leaderWeightPercent) {
     return percent >= SATURATED_PERCENT;
   }
 
+  /** A broker with a reduced weight is idle only because it is slow. */
+  public boolean hasSpareCapacity() {
+    return 2 * percent <= SATURATED_PERCENT && leaderWeightPercent == 100;
+  }
+
   /** Returns the fraction of an idle broker's background work that this one can take. */
   public double getHeadroom() {
     return Math.max(MIN_HEADROOM, 1 - (double) percent / SATURATED_PERCENT);

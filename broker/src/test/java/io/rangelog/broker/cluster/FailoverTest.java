@@ -61,6 +61,23 @@ class FailoverTest {
   }
 
   @Test
+  void leadershipReturnsToThePreferredBrokerOnlyOnceItHasSpareCapacity() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.runFor(15_000);
+    TestBroker preferred = cluster.findCoordinator(0);
+    preferred.crash();
+    cluster.runFor(3_000);
+
+    preferred.load = BrokerLoad.NONE.withUtilization(new BrokerUtilization(60, 100));
+    preferred.startProcess();
+    cluster.runFor(20_000);
+    assertThat(cluster.findCoordinator(0)).isNotNull().isNotSameAs(preferred);
+
+    preferred.load = BrokerLoad.NONE;
+    cluster.waitUntil(() -> cluster.findCoordinator(0) == preferred, 10_000);
+  }
+
+  @Test
   void resumedBrokerBlamesNoPeerForItsOwnPause() {
     TestCluster cluster = TestCluster.startFounders(3);
     TestBroker coordinator = cluster.findCoordinator(0);

@@ -250,6 +250,12 @@ public final class BrokerDirectory {
         && local.getUptimeNanos() - entry.changedNanos >= durationNanos;
   }
 
+  /** Returns whether the broker can start a coordinator without delaying its records. */
+  public boolean hasSpareCapacity(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    return entry != null && entry.load.utilization().hasSpareCapacity();
+  }
+
   /** Returns whether the broker's write delay has been an outlier for some seconds. */
   public boolean hasSlowDisk(int brokerId) {
     Entry entry = entries.get(brokerId);

@@ -122,10 +122,13 @@ final class GroupReconciler {
         .orElse(false);
   }
 
+  /** A new coordinator runs uncompiled code, which stalls a busy broker until it is failed over. */
   private void transferToPreferredLeader(MemberId preferred) {
     if (preferred.brokerId() != local.getBrokerId()
         && local.getUptimeNanos() >= nextTransferNanos
         && directory.canLead(preferred.brokerId(), PREFERRED_LEADER_DELAY_NANOS)
+        && (directory.hasSpareCapacity(preferred.brokerId())
+            || !directory.canLead(local.getBrokerId(), 0))
         && node.transferLeadership(preferred)) {
       nextTransferNanos = local.getUptimeNanos() + PREFERRED_LEADER_DELAY_NANOS;
     }

@@ -287,7 +287,6 @@ final class RaftGroup<R> implements RaftHost {
 
   @Override
   public void onLeadershipStarted(long term) {
-    LOG.info("This broker serves as the leader of Raft group {}", RaftGroups.getGroupName(group));
     // First, so that a broker knows where to answer the coordinator's first commands.
     announcedVoterIds = getVoterIds(node.getStatus());
     leaders.setOwnHint(group, term, false, announcedVoterIds);
