@@ -111,9 +111,11 @@ public final class LeaderWeightController {
         && weightPercent > 0
         && loop.getMonotonicNanos() >= nextSheddingNanos) {
       if (verdict == Verdict.SHED_ON_TRIAL) {
-      review =
-          new Review(
-              loop.getMonotonicNanos() + REVIEW_DELAY_NANOS, weightPercent, countSaturatedPeers());
+        review =
+            new Review(
+                loop.getMonotonicNanos() + REVIEW_DELAY_NANOS,
+                weightPercent,
+                countSaturatedPeers());
       }
       excessSeconds = 0;
       lowerWeight(0, percent, targetPercent);

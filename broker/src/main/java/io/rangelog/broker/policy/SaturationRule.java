@@ -82,8 +82,7 @@ final class SaturationRule {
         calmRate > 0 && load.ledRecordsPerSecond() >= MIN_SUSTAINED_RATE_FRACTION * calmRate;
     boolean isUrgent = isConfirmed && (!sustainsRate || confirmedSampleCount > MAX_BURST_SAMPLES);
     boolean isTrialDue =
-        (isUrgent && rate <= calmRate)
-            || saturatedRates.getCount() >= TRIAL_SAMPLES;
+        (isUrgent && rate <= calmRate) || saturatedRates.getCount() >= TRIAL_SAMPLES;
     boolean hasFasterPeer = isUrgent && rate < computePeerRate(peers);
     if (!isInMinority(peers) || !(hasFasterPeer || (isTrialDue && !hasLoadMoved))) {
       return Verdict.KEEP;

@@ -1,7 +1,6 @@
 package io.rangelog.server.monitoring;
 
 import io.rangelog.broker.Broker;
-import io.rangelog.gateway.json.Reports;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.BrokerDelays.Cause;
 import io.rangelog.runtime.LatencyStage;
@@ -103,10 +102,16 @@ public final class DelayMonitor implements MetricSource {
     if (cause != Cause.NONE
         && (lastLogNanos == null || nowNanos - lastLogNanos >= CAUSE_LOG_INTERVAL.toNanos())) {
       lastLogNanosByCause.put(cause, nowNanos);
+      // The first use of the JSON writer would take half a second of a broker that is saturated.
       LOG.warn(
-          "Delays in the last {} s: {}",
+          "Delays in the last {} s: main cause {}; pause {} ms, CPU {} ms, disk {} ms, network {} ms; slow peers {}",
           DelayWindow.LENGTH.toSeconds(),
-          Reports.describeDelays(current));
+          cause,
+          current.getPauseMillis(),
+          current.getCpuMillis(),
+          current.getDiskMillis(),
+          current.getNetworkMillis(),
+          current.getSlowPeerIdsList());
     }
   }
 

@@ -88,7 +88,8 @@ public final class Autoscaler {
     boolean holdsLayout =
         ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF)
             || topic.getUnfinishedForcedRequests().stream()
-                .anyMatch(request -> request.getOperations().getKind() != ForceOperations.Kind.SPLIT);
+                .anyMatch(
+                    request -> request.getOperations().getKind() != ForceOperations.Kind.SPLIT);
     // A new coordinator has seen no load yet, which does not prove that there is none.
     boolean mayShrink = nowNanos - startNanos >= scaling.peakTimeConstantNanos();
     if (holdsLayout
@@ -172,7 +173,8 @@ public final class Autoscaler {
   }
 
   private void proposeMoves(Topic topic, Priority priority, List<Handoff> moves) {
-    scheduler.proposeHandoffs(topic, priority, RangeTransfer.groupByTarget(topic, moves, services.brokers().getView()));
+    scheduler.proposeHandoffs(
+        topic, priority, RangeTransfer.groupByTarget(topic, moves, services.brokers().getView()));
   }
 
   private Plan planMoves(Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {

@@ -41,7 +41,8 @@ public final class HandoffScheduler {
 
   private record Proposal(List<ProposedHandoff> handoffs, long expiryNanos) {}
 
-  private record RunningHandoff(Topic topic, Priority priority, List<Handoff> moves, long expiryNanos) {}
+  private record RunningHandoff(
+      Topic topic, Priority priority, List<Handoff> moves, long expiryNanos) {}
 
   private final CoordinatorContext services;
   private final MaintenanceConfig config;
@@ -89,7 +90,8 @@ public final class HandoffScheduler {
     // The healing after the loss of a rack takes too long for an overloaded survivor to wait.
     long otherCount =
         runningHandoffs.stream().filter(each -> each.priority() != Priority.LAYOUT).count();
-    admitProposals(Priority.LAYOUT, Math.min(runningLimit, otherCount + Math.ceilDiv(runningLimit, 2)));
+    admitProposals(
+        Priority.LAYOUT, Math.min(runningLimit, otherCount + Math.ceilDiv(runningLimit, 2)));
     for (Priority priority : priorities) {
       admitProposals(priority, runningLimit);
     }
@@ -113,7 +115,8 @@ public final class HandoffScheduler {
   }
 
   /** Returns whether nothing of {@code proposal} remains to be started. */
-  private boolean admitProposal(long topicId, Priority priority, Proposal proposal, long runningLimit) {
+  private boolean admitProposal(
+      long topicId, Priority priority, Proposal proposal, long runningLimit) {
     Topic topic = services.metadata().findTopic(topicId);
     if (topic == null || services.getElapsedNanos() >= proposal.expiryNanos()) {
       return true;

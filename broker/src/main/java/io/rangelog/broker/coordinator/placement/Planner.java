@@ -143,8 +143,8 @@ public final class Planner {
   }
 
   /**
-   * Returns whether no operation is about to give keys another leader. Operations that are stuck
-   * do not count, so that one unavailable range does not freeze the others.
+   * Returns whether no operation is about to give keys another leader. Operations that are stuck do
+   * not count, so that one unavailable range does not freeze the others.
    */
   boolean isSettled(Topic topic) {
     return isSettled(topic, Planner::changesLeader);

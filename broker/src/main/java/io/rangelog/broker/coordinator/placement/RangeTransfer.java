@@ -21,13 +21,21 @@ import java.util.function.ToDoubleFunction;
  * @param sourceShare the largest fraction of the key space that one of the sources leads
  * @param targetShare the fraction that the target leads after the transfer
  */
-record RangeTransfer(Topic topic, List<HashInterval> intervals, Handoff.Target target, double sourceShare, double targetShare)
+record RangeTransfer(
+    Topic topic,
+    List<HashInterval> intervals,
+    Handoff.Target target,
+    double sourceShare,
+    double targetShare)
     implements ProposedHandoff {
   /** A saturated leader receives keys only from one whose share exceeds its own by this factor. */
   private static final double MIN_SHARE_RATIO = 1.25;
 
-  /** The most overloaded source comes first, because a busy cluster may start only a part of a plan. */
-  static List<RangeTransfer> groupByTarget(Topic topic, List<Handoff> moves, PlacementView cluster) {
+  /**
+   * The most overloaded source comes first, because a busy cluster may start only a part of a plan.
+   */
+  static List<RangeTransfer> groupByTarget(
+      Topic topic, List<Handoff> moves, PlacementView cluster) {
     if (moves.isEmpty()) {
       return List.of();
     }
@@ -41,16 +49,26 @@ record RangeTransfer(Topic topic, List<HashInterval> intervals, Handoff.Target t
       intervalsByTarget.computeIfAbsent(move.target(), _ -> new ArrayList<>()).add(move.interval());
     }
     ToDoubleFunction<Integer> getShare = id -> sharesByLeaderId.getOrDefault(id, 0.0);
-    ToDoubleFunction<Integer> getOverload = id -> getShare.applyAsDouble(id) / cluster.getLeaderWeight(id);
+    ToDoubleFunction<Integer> getOverload =
+        id -> getShare.applyAsDouble(id) / cluster.getLeaderWeight(id);
     return intervalsByTarget.entrySet().stream()
-        .sorted(Comparator.comparingDouble(entry -> -computeSourceMaximum(topic, entry.getValue(), getOverload)))
-        .map(entry -> new RangeTransfer(topic, entry.getValue(), entry.getKey(),
-            computeSourceMaximum(topic, entry.getValue(), getShare),
-            getShare.applyAsDouble(entry.getKey().leaderId()) + computeKeyFraction(entry.getValue())))
+        .sorted(
+            Comparator.comparingDouble(
+                entry -> -computeSourceMaximum(topic, entry.getValue(), getOverload)))
+        .map(
+            entry ->
+                new RangeTransfer(
+                    topic,
+                    entry.getValue(),
+                    entry.getKey(),
+                    computeSourceMaximum(topic, entry.getValue(), getShare),
+                    getShare.applyAsDouble(entry.getKey().leaderId())
+                        + computeKeyFraction(entry.getValue())))
         .toList();
   }
 
-  private static double computeSourceMaximum(Topic topic, List<HashInterval> intervals, ToDoubleFunction<Integer> getLeaderValue) {
+  private static double computeSourceMaximum(
+      Topic topic, List<HashInterval> intervals, ToDoubleFunction<Integer> getLeaderValue) {
     return intervals.stream()
         .map(interval -> topic.getOwner(interval.first()).getLeaderId())
         .mapToDouble(getLeaderValue)
@@ -74,7 +92,7 @@ record RangeTransfer(Topic topic, List<HashInterval> intervals, Handoff.Target t
     return !cluster.isAlive(target.leaderId())
         || cluster.isVacating(target.leaderId())
         || (target instanceof Handoff.ToStream
- && sourceShare < MIN_SHARE_RATIO * targetShare
+            && sourceShare < MIN_SHARE_RATIO * targetShare
             && cluster.getLoad(target.leaderId()).utilization().isSaturated());
   }
 

@@ -70,7 +70,8 @@ class LeaderWeightPlacementTest {
     FakeCluster cluster = startLoadedCluster(30);
     FakeBroker receiver = cluster.brokers.get(1);
     receiver.utilization = new BrokerUtilization(60, 25);
-    IntStream.range(2, 15).forEach(id -> cluster.brokers.get(id).utilization = receiver.utilization);
+    IntStream.range(2, 15)
+        .forEach(id -> cluster.brokers.get(id).utilization = receiver.utilization);
     cluster.runForSeconds(15);
     assertThat(receiver.ledRecordsPerSecond).isLessThan(5_000);
 
