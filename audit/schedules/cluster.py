@@ -22,12 +22,21 @@ def log_step(message):
     print(f"{time.strftime('%T')} +{time.monotonic() - START_TIME:.1f} {message}", flush=True)
 
 
-def wait_until(description, condition, timeout_seconds=90):
+def poll_until(condition, timeout_seconds, interval_seconds=0.25):
+    """Returns the first true result of condition, or None after timeout_seconds."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := condition()):
+        if time.monotonic() >= deadline:
+            return None
+        time.sleep(interval_seconds)
+    return result
+
+
+def wait_until(description, condition, timeout_seconds=90, interval_seconds=0.2):
     """Returns the first true result of condition."""
     start_time = time.monotonic()
-    while not (result := condition()):
-        assert time.monotonic() < start_time + timeout_seconds, f"timeout: {description}"
-        time.sleep(0.2)
+    result = poll_until(condition, timeout_seconds, interval_seconds)
+    assert result, f"timeout: {description}"
     log_step(f"{description} after {time.monotonic() - start_time:.1f} s")
     return result
 
@@ -209,17 +218,15 @@ class Broker:
         with self.environment["CLOCK_OFFSET_FILE"].open("r+b") as offset_file:
             offset_file.write(struct.pack("q", int(offset_seconds * 1e9)))
 
-    def get_java_command(self, source_name):
-        """Returns the command that runs source_name with the running broker's JVM and jars."""
+    def get_jvm_command(self, heap_size, class_path=None):
+        """Returns the command that starts the running broker's JVM, by default with its jars."""
         arguments = Path(f"/proc/{self.process.pid}/cmdline").read_text().split("\0")
-        return [
-            arguments[0],
-            "-XX:+UseSerialGC",
-            "-Xmx1g",
-            "-cp",
-            arguments[arguments.index("-cp") + 1],
-            Path(__file__).with_name(source_name),
-        ]
+        class_path = class_path or arguments[arguments.index("-cp") + 1]
+        return [arguments[0], "-XX:+UseSerialGC", f"-Xmx{heap_size}", "-cp", class_path]
+
+    def get_java_command(self, source_name):
+        """Returns the command that runs source_name, a Java file of this directory."""
+        return [*self.get_jvm_command("1g"), Path(__file__).with_name(source_name)]
 
     def find_in_log(self, text):
         """Returns the path and offset of the last occurrence of text in the write-ahead log."""
@@ -295,6 +302,8 @@ def start_brokers(*brokers):
 
 
 class Cluster:
+    broker_class = Broker
+
     def __init__(self, directory):
         self.directory = directory
         self.brokers = []
@@ -317,7 +326,7 @@ class Cluster:
             else ",".join(f"{host.ip}:7400" for host in hosts[:3])
         )
         self.brokers += [
-            Broker(
+            self.broker_class(
                 self.directory / f"broker-{broker_id}", broker_id, host, seeds, self.broker_options
             )
             for broker_id, host in zip(broker_ids, hosts)

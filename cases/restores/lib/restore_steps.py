@@ -1,11 +1,11 @@
-"""The runbook's backup and restore on the brokers of fault_cluster, and long-lived Java clients."""
+"""The backup and restore of data directories, and long-lived Java clients."""
 
 import subprocess
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "known/lib"))
-from fault_cluster import *
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "lib"))
+from case_steps import *
 
 
 def create_default_topic(cluster, name):
@@ -34,9 +34,7 @@ def restore_cluster(cluster, keeps_disks=False):
 
 def create_java_command(cluster, program, class_path=None):
     """Uses the JVM of a running broker, and by default its class path."""
-    arguments = Path(f"/proc/{cluster.get_broker().process.pid}/cmdline").read_text().split("\0")
-    class_path = class_path or arguments[arguments.index("-cp") + 1]
-    return [arguments[0], "-XX:+UseSerialGC", "-Xmx400m", "-cp", class_path, program]
+    return [*cluster.get_broker().get_jvm_command("400m", class_path), program]
 
 
 class LiveClient:
