@@ -1,20 +1,32 @@
 package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.runtime.EventLoop;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the sockets that have lagging subscriptions in round-robin order. It runs one short task
+ * Serves the sockets that have lagging subscriptions. It runs one short task
  * per pass of the loop, so flushes, requests and heartbeats never wait for a backlog.
+ *
+ * <p>The order is that of fair queueing, in which each subscription advances by one chunk per
+ * round. A consumer's bytes thus follow its share of the records. A socket is served until it is
+ * full, so a narrow slice takes several rounds in one write, and then waits for the others.
  */
 final class CatchUpScheduler {
   private static final long MAX_TASK_NANOS = 1_000_000;
   private static final int MIN_SUSTAINED_TASK_COUNT = 10;
 
+  /** Bounds the rounds that a subscription takes in advance, or makes up after it was blocked. */
+  private static final int MAX_ROUND_DISTANCE = 64;
+
   private final EventLoop loop;
   private final TaskMeter meter;
-  private final TwoLevelQueue<ConsumeSocket> sockets = new TwoLevelQueue<>();
+  private final TurnQueue<ConsumeSocket> sockets = new TurnQueue<>();
   private final Runnable onTaskEnd;
   private boolean isScheduled;
+  private long urgentRoundNumber;
+  private long otherRoundNumber;
+  private long turnCount;
 
   /** The tasks that have ended with a backlog since the last one that did not. */
   private long busyTaskCount;
@@ -25,8 +37,20 @@ final class CatchUpScheduler {
     this.meter = meter;
   }
 
-  void addSocket(ConsumeSocket socket, boolean isUrgent) {
-    sockets.addItem(socket, isUrgent);
+  /** Returns the turn that follows a subscription's {@code previousTurn}. */
+  Turn createTurn(@Nullable Turn previousTurn, boolean isUrgent) {
+    long roundNumber = isUrgent ? urgentRoundNumber : otherRoundNumber;
+    if (previousTurn != null && previousTurn.isUrgent() == isUrgent) {
+      roundNumber =
+          Math.clamp(previousTurn.roundNumber(), roundNumber - MAX_ROUND_DISTANCE, roundNumber + MAX_ROUND_DISTANCE);
+    }
+    return new Turn(isUrgent, roundNumber + 1, turnCount++);
+  }
+
+  /** Replaces {@code previousTurn} if the socket still waits for that. */
+  void addSocket(ConsumeSocket socket, Turn turn, @Nullable Turn previousTurn) {
+    sockets.removeTurn(previousTurn);
+    sockets.addTurn(turn, socket);
     scheduleTask();
   }
 
@@ -55,7 +79,13 @@ final class CatchUpScheduler {
   private void serveSockets() {
     meter.startTask();
     while (hasBacklog() && hasTimeLeft()) {
-      sockets.removeNext().serveSubscriptions();
+      Map.Entry<Turn, ConsumeSocket> next = sockets.removeNext();
+      if (next.getKey().isUrgent()) {
+        urgentRoundNumber = Math.max(urgentRoundNumber, next.getKey().roundNumber());
+      } else {
+        otherRoundNumber = Math.max(otherRoundNumber, next.getKey().roundNumber());
+      }
+      next.getValue().serveSubscriptions();
     }
     isScheduled = false;
     busyTaskCount = hasBacklog() ? busyTaskCount + 1 : 0;

@@ -14,11 +14,12 @@ final class ConsumeSocket {
   private final CatchUpScheduler scheduler;
   private final TaskMeter meter;
   private final DeliveryCounters counters;
-  private final TwoLevelQueue<Subscription> subscriptions = new TwoLevelQueue<>();
+  private final TurnQueue<Subscription> subscriptions = new TurnQueue<>();
 
   /** Its queued bytes include those of all other sessions. */
   private @Nullable Connection lastSession;
 
+  private @Nullable Turn lastTurn;
   private long lastTaskNumber;
   private int sessionCount;
 
@@ -41,20 +42,23 @@ final class ConsumeSocket {
   }
 
   void addSubscription(Subscription subscription, boolean isUrgent) {
-    subscriptions.addItem(subscription, isUrgent);
+    subscriptions.removeTurn(subscription.lastTurn);
+    Turn turn = scheduler.createTurn(subscription.lastTurn, isUrgent);
+    subscription.lastTurn = turn;
+    subscriptions.addTurn(turn, subscription);
     if (!isBusy) {
-      scheduler.addSocket(this, subscription.isUrgent());
+      requestTurn();
     }
   }
 
   void removeSubscription(Subscription subscription) {
-    subscriptions.removeItem(subscription);
+    subscriptions.removeTurn(subscription.lastTurn);
   }
 
   void serveSubscriptions() {
     isBusy = true;
     while (!subscriptions.isEmpty() && !isFull()) {
-      Subscription subscription = subscriptions.removeNext();
+      Subscription subscription = subscriptions.removeNext().getValue();
       subscription.stream.serveTurn(subscription);
       if (!scheduler.hasTimeLeft()) {
         break;
@@ -86,7 +90,9 @@ final class ConsumeSocket {
   private void requestTurn() {
     isBusy = false;
     if (!subscriptions.isEmpty()) {
-      scheduler.addSocket(this, subscriptions.hasUrgentItem());
+      Turn turn = subscriptions.getFirstTurn();
+      scheduler.addSocket(this, turn, lastTurn);
+      lastTurn = turn;
     }
   }
 }

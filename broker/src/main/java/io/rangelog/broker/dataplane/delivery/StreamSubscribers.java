@@ -82,6 +82,10 @@ final class StreamSubscribers {
     return streamId;
   }
 
+  long getReadablePosition() {
+    return view.readablePosition();
+  }
+
   boolean isUnused() {
     return unusedNanos >= UNUSED_TIMEOUT_NANOS;
   }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The intervals that one consumer reads from one stream at one position. */
 final class Subscription {
-  /** A busy stream commits more than a chunk during the longest pause between two flushes. */
-  private static final int MAX_URGENT_TURN_COUNT = 4;
+  /** A live consumer that has missed some flushes is no further behind the readable position. */
+  private static final long MAX_URGENT_LAG_NANOS = 1_000_000_000;
 
   final StreamSubscribers stream;
   final ConsumeConnection consumer;
@@ -49,7 +49,8 @@ final class Subscription {
 
   boolean removed;
 
-  private int urgentTurnCount;
+  @Nullable Turn lastTurn;
+
   private @Nullable Selection selection;
   private @Nullable IntervalSet selectedIntervals;
 
@@ -92,17 +93,11 @@ final class Subscription {
     return !removed && !reading && !isQueued;
   }
 
-  /**
-   * A few turns may be all that a live consumer needs, so they bypass the lagging subscriptions.
-   */
+  /** The first turn is urgent at any position, because an idle stream's positions are old. */
   void requestTurn() {
     isQueued = true;
-    urgentTurnCount = isLagging ? Math.max(0, urgentTurnCount - 1) : MAX_URGENT_TURN_COUNT;
-    consumer.getSocket().addSubscription(this, isUrgent());
-  }
-
-  boolean isUrgent() {
-    return urgentTurnCount > 0;
+    boolean isUrgent = !isLagging || stream.getReadablePosition() - position < MAX_URGENT_LAG_NANOS;
+    consumer.getSocket().addSubscription(this, isUrgent);
   }
 
   void markRemoved() {
