@@ -12,11 +12,14 @@ final class HeapLimit {
 
   private HeapLimit() {}
 
-  /** Sets the soft limit, which the heap still exceeds when live data requires it. */
+  /**
+   * Sets the soft limit. A collection may start only just below it, so half of the initial heap is
+   * left for the allocations during that collection (journal/measuring-lag.md).
+   */
   static void applySoftLimit() {
     long initialBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
     long limitBytes =
-        Math.min(Math.max(initialBytes, MIN_SOFT_LIMIT_BYTES), Runtime.getRuntime().maxMemory());
+        Math.min(Math.max(initialBytes / 2, MIN_SOFT_LIMIT_BYTES), Runtime.getRuntime().maxMemory());
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
   }
