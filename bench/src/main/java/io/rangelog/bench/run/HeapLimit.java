@@ -19,7 +19,8 @@ final class HeapLimit {
   static void applySoftLimit() {
     long initialBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
     long limitBytes =
-        Math.min(Math.max(initialBytes / 2, MIN_SOFT_LIMIT_BYTES), Runtime.getRuntime().maxMemory());
+        Math.min(
+            Math.max(initialBytes / 2, MIN_SOFT_LIMIT_BYTES), Runtime.getRuntime().maxMemory());
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
   }

@@ -5,8 +5,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the sockets that have lagging subscriptions. It runs one short task
- * per pass of the loop, so flushes, requests and heartbeats never wait for a backlog.
+ * Serves the sockets that have lagging subscriptions. It runs one short task per pass of the loop,
+ * so flushes, requests and heartbeats never wait for a backlog.
  *
  * <p>The order is that of fair queueing, in which each subscription advances by one chunk per
  * round. A consumer's bytes thus follow its share of the records. A socket is served until it is
@@ -42,7 +42,10 @@ final class CatchUpScheduler {
     long roundNumber = isUrgent ? urgentRoundNumber : otherRoundNumber;
     if (previousTurn != null && previousTurn.isUrgent() == isUrgent) {
       roundNumber =
-          Math.clamp(previousTurn.roundNumber(), roundNumber - MAX_ROUND_DISTANCE, roundNumber + MAX_ROUND_DISTANCE);
+          Math.clamp(
+              previousTurn.roundNumber(),
+              roundNumber - MAX_ROUND_DISTANCE,
+              roundNumber + MAX_ROUND_DISTANCE);
     }
     return new Turn(isUrgent, roundNumber + 1, turnCount++);
   }
