@@ -108,3 +108,5 @@ The questions were those of [two thousand clients](many-clients.md#the-runs-on-9
 
 That was a regression, which neither one machine nor the simulator had shown. The generators were not the cause: their scheduling delay had a p99 of 19 ms, and clients stayed on their forwarders, with 0.075 writes per record.
 Brokers changed their leader weights 152 times, against 34 in `d3357f26`. Each change moved keys, and each move [copied a producer table](handoff-pause.md#a-saturated-source), which made more brokers look slow.
+
+**The next question** was whether 90 brokers of 4 cores carry `target.json`, and what limits them. A tenth of it does not fit 32 cores, and a worker's count of brokers exists only at full size.

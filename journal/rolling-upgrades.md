@@ -80,6 +80,8 @@ delivery took 200 ms with the code of 0.2.0, and 170 ms with commit 47f06cc3. Th
 A fifth run, at commit e15ad8c4 with clients of 0.2.0, stored about 2.7 million records without a violation. The load average was 100 to 150, and brokers logged pauses of up to 0.56 s. In planned steps, 17 measured records took over 1 s, and
 at most 2.87 s. All were in upgrades of whole racks again, and none in upgrades of single brokers.
 
+A sixth run, at commit 884e00cf with clients of 0.2.0, had no violation either. Planned steps delayed records by at most 0.79 s, and a partition by 1.3 s.
+
 An earlier run was void, because its workload ended before its steps. The schedule now drains a rack's brokers concurrently.
 `stale_survivor`, `two_replaced_disks` and `retries_after_losses` each passed once with some brokers on 0.2.0.
 
