@@ -110,3 +110,15 @@ That was a regression, which neither one machine nor the simulator had shown. Th
 Brokers changed their leader weights 152 times, against 34 in `d3357f26`. Each change moved keys, and each move [copied a producer table](handoff-pause.md#a-saturated-source), which made more brokers look slow.
 
 **The next question** was whether 90 brokers of 4 cores carry `target.json`, and what limits them. A tenth of it does not fit 32 cores, and a worker's count of brokers exists only at full size.
+
+That run had TLS, a 4 GiB heap and 60 generators of 8 cores. Its ten full readers were plain consumers. It had the faster table copy, the first corrections of the leader weights, and the [limit on delivery writes](many-clients.md).
+A script's time limit ended it at 94 s, because the set-up had taken 135 s. It counted no violation until then, but has no final check. Each row is one second of the ramp.
+
+| M records/s | M deliveries/s | p50 / p99, ms | Busy cores of the median broker; of which its process |
+|---|---|---|---|
+| 0.24 | 4.8 | 148 / 426 | 2.2; 1.1 |
+| 0.97 | 19 | 187 / 477 | 2.5; 1.3 |
+| 1.5 | 29 | 363 / 3,654 | |
+| 2.2, with 3.0 offered | 39 | 4,080 / 28,312, and rising | 3.0; 1.7 |
+
+**The target is missed.** The cluster no longer collapsed, and held about 2.2 M records/s. The network tunnel took 1.1 to 1.3 cores of each broker, and the host withheld over 2 cores from the worst one.
