@@ -17,6 +17,7 @@ security:
   # A secret with the key tokens.
   tokensSecret: ""
   # Runs without TLS and tokens, so that every pod can read and change everything. For trials only.
+  # See journal/switches.md.
   insecure: false
 
 # Further broker properties, such as delivery-threads: 3.

@@ -23,6 +23,8 @@ final class RestoreOptions {
       description = "Use the last restore point up to an ISO time, such as 2027-01-09T12:00:00Z.")
   private @Nullable Instant maxTime;
 
+  // It lets retention free the source's objects. It is off because a drill would then delete the
+  // history of a running source, so turn it on only once that is gone (journal/switches.md).
   @Option(
       names = "--take-ownership",
       description =
@@ -35,6 +37,8 @@ final class RestoreOptions {
       description = "The cluster to restore, if the archive has backups of several.")
   private @Nullable String sourceClusterId;
 
+  // It allows a restore after the loss of the tokens file. It is off because resends then become
+  // duplicates, so turn it on only if the namespaces cannot be recreated (journal/switches.md).
   @Option(
       names = "--ignore-namespaces",
       description =

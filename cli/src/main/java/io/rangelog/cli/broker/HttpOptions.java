@@ -51,6 +51,8 @@ final class HttpOptions {
       description = "Further host names by which HTTP requests may address this broker.")
   private List<String> allowedHosts = List.of();
 
+  // It lets web pages call the API. It is off because a page acts with its visitor's access to the
+  // broker, so turn it on only for origins that you control (journal/switches.md).
   @Option(
       names = "--http-allow-origins",
       paramLabel = "ORIGIN",

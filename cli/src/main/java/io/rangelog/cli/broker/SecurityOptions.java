@@ -44,6 +44,8 @@ final class SecurityOptions {
       description = "Hashes and rights of the client tokens. Requires TLS.")
   private @Nullable Path tokensFile;
 
+  // It spares a trial its certificates and tokens. It is off because every host can then read and
+  // change everything, so turn it on only in an isolated network (journal/switches.md).
   // Without a fallback value, the flag would invert "insecure = true" of the --config file.
   @Option(
       names = "--insecure",
