@@ -56,8 +56,10 @@ final class GrantOptions {
       description = "Only tokens of one namespace share their producer IDs (default: NAME).")
   private @Nullable String namespaceName;
 
-  // It keeps the producer IDs and groups of a token of 0.2.0. It is off because two services with one
-  // producer ID then lose records, so turn it on only to replace such a token, or before an upgrade is
+  // It keeps the producer IDs and groups of a token of 0.2.0. It is off because two services with
+  // one
+  // producer ID then lose records, so turn it on only to replace such a token, or before an upgrade
+  // is
   // finalized (journal/switches.md).
   @Option(
       names = "--no-isolation",

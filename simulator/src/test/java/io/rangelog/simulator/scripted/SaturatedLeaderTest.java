@@ -2,6 +2,7 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.simulated.SimulatedCpu;
 import io.rangelog.simulator.cluster.BrokerCosts;
@@ -91,6 +92,26 @@ class SaturatedLeaderTest {
     startLargeRecords(run.startProducer(client, "producer"));
 
     for (int second = 0; second < 20; second++) {
+      assertThat(collectLeaderIds(run, 1)).containsExactly(leaderId);
+      assertThat(listSaturatedBrokerIds(run)).isEmpty();
+    }
+  }
+
+  /** The added latency stands for the waits for a core, which the simulator does not measure. */
+  @Test
+  void waitsForACoreDoNotCountAsASaturatedLink() {
+    ScriptedRun run = startRun(3);
+    int leaderId = run.getReplicaIds(Keys.UPPER).getFirst();
+    run.getBroker(leaderId)
+        .getRunningBroker()
+        .broker()
+        .publishDelays(BrokerDelays.newBuilder().setCpuMillis(50).build());
+    run.runFor(Duration.ofSeconds(1));
+
+    run.getNetwork()
+        .setExtraLatency(Hosts.formatBrokerHost(leaderId), Duration.ofMillis(50).toNanos());
+
+    for (int second = 0; second < 8; second++) {
       assertThat(collectLeaderIds(run, 1)).containsExactly(leaderId);
       assertThat(listSaturatedBrokerIds(run)).isEmpty();
     }

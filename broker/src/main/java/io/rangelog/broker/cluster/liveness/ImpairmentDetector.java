@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +47,7 @@ public final class ImpairmentDetector {
 
   private List<BrokerInfo> targets = List.of();
   private boolean isReliable;
+  private long cpuDelayMillis;
   private long tokensMatchedNanos;
   private Impairment impairment = Impairment.NONE;
 
@@ -95,6 +97,7 @@ public final class ImpairmentDetector {
             .filter(broker -> broker.alive() && broker.getBrokerId() != local.getBrokerId())
             .toList();
     selectTargets(peers);
+    cpuDelayMillis = load.delays().getCpuMillis();
     List<BrokerChecks> peerChecks = peers.stream().map(peer -> peer.load().checks()).toList();
     setImpairment(findImpairment(load.checks(), peerChecks));
     BrokerChecks.Builder checks =
@@ -154,7 +157,10 @@ public final class ImpairmentDetector {
       if (checker != null && checker.getMinHandshakeNanos() != Long.MAX_VALUE) {
         neighbors.add(
             new LinkMonitor.Neighbor(
-                target.endpoint().getAddress(), checker.getMinHandshakeNanos()));
+                target.endpoint().getAddress(),
+                checker.getMinHandshakeNanos(),
+                TimeUnit.MILLISECONDS.toNanos(
+                    cpuDelayMillis + target.load().delays().getCpuMillis())));
       }
     }
     return neighbors;

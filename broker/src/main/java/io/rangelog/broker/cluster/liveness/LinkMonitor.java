@@ -25,6 +25,12 @@ final class LinkMonitor {
   /** One for the check's handshake, and four for TCP's slow start. */
   private static final int HANDSHAKES_PER_CHECK = 5;
 
+  /** A check waits for a core this often on each side: two handshake steps and two transfers. */
+  private static final int CPU_DELAYS_PER_CHECK = 4;
+
+  /** Three checks still end within 1.5 s. */
+  private static final long MAX_CPU_ALLOWANCE_NANOS = 300_000_000;
+
   private static final double PADDING_RATE_FACTOR = 1.5;
 
   /** Two checks that pass by chance end no verdict. */
@@ -33,8 +39,13 @@ final class LinkMonitor {
   /** A slower link fails the {@link ConnectionCheck}s of its neighbors. */
   private static final long MIN_BYTES_PER_SECOND = ConnectionCheck.REQUIRED_BYTES_PER_SECOND / 2;
 
-  /** A live peer. {@code minHandshakeNanos} measures its distance. */
-  record Neighbor(String address, long minHandshakeNanos) {}
+  /**
+   * A live peer.
+   *
+   * @param minHandshakeNanos measures its distance
+   * @param cpuDelayNanos the recent wait for a core on this broker, plus that on the peer
+   */
+  record Neighbor(String address, long minHandshakeNanos, long cpuDelayNanos) {}
 
   private record Sample(
       long timeNanos, long sentBytes, long receivedBytes, long partialFrameNanos) {}
@@ -110,7 +121,10 @@ final class LinkMonitor {
       return;
     }
     Neighbor neighbor = candidates.get(Math.floorMod(checkCount++, candidates.size()));
-    long timeoutNanos = MIN_TIMEOUT_NANOS + HANDSHAKES_PER_CHECK * neighbor.minHandshakeNanos();
+    long timeoutNanos =
+        MIN_TIMEOUT_NANOS
+            + HANDSHAKES_PER_CHECK * neighbor.minHandshakeNanos()
+            + Math.min(MAX_CPU_ALLOWANCE_NANOS, CPU_DELAYS_PER_CHECK * neighbor.cpuDelayNanos());
     deadlineNanos = local.getUptimeNanos() + timeoutNanos;
     double paddingSeconds = PADDING_RATE_FACTOR * timeoutNanos / 1e9;
     check =
