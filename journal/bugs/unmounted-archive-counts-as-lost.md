@@ -8,3 +8,12 @@ A data directory now remembers that its store has worked, and never creates its 
 the result of an upload or a verification counts only if the marker exists afterwards. A loss that a rebuild derives from a listing deletes no object.
 
 The tests are `ArchiveLossTest#restoreWaitsWhileTheArchiveIsNotMounted` and `#noStreamIsReleasedIntoAnEmptyMountPoint`.
+
+## Two later finds
+
+An independent model tester found both on real processes.
+
+- The check of the markers covered only a broker's own store, so an unmounted source of a restore counted as damage. Each request that misses an object now lists the markers of the store that it read, and then
+  reads again (`BackupTest#unmountedSourceDelaysItsConsumersAndCountsAsNoDamage`). The broker logs the failure, but health does not show it.
+- After an archive had been replaced by an empty one, new restore points referred to its lost extents, and their age looked normal. Each round now lists the series, and the backup starts again
+  if its own is missing (`BackupTest#backupStartsAgainInAnEmptiedArchive`). By reading, streams that were archived before are uploaded again only once a read or their release finds them missing. A restore before that gives `ARCHIVE_DAMAGED` for them.

@@ -281,7 +281,7 @@ public final class ArchiveStore {
       EventLoop loop, ObjectStoreQueue.Request<T> request, int attemptNumber) {
     requestCount.increment();
     return queue
-        .submit(loop, store -> request.run(uri == null ? store : storeOpener.apply(uri)))
+        .submit(loop, store -> runRequest(request, uri == null ? store : storeOpener.apply(uri)))
         .thenApply(
             result -> {
               readBytes.add(result instanceof byte[] bytes ? bytes.length : 0);
@@ -300,6 +300,17 @@ public final class ArchiveStore {
               loop.schedule(attemptNumber * RETRY_DELAY_NANOS, () -> delay.complete(true));
               return delay.thenCompose(_ -> submitRequest(loop, request, attemptNumber + 1));
             });
+  }
+
+  /** Blocks. An object counts as missing only if it is absent before and after a marker is seen. */
+  private <T> T runRequest(ObjectStoreQueue.Request<T> request, ObjectStore store)
+      throws IOException {
+    try {
+      return request.run(store);
+    } catch (MissingObjectException _) {
+      requireAnyMarker(store);
+      return request.run(store);
+    }
   }
 
   private static Throwable unwrapFailure(Throwable failure) {

@@ -18,11 +18,15 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The archived streams to which coordinators have routed consumers. Only the data loop uses this.
  */
 final class ServedStreams {
+  private static final Logger LOG = LoggerFactory.getLogger(ServedStreams.class);
+
   /** A consumer that returns later is redirected, and its next lookup repeats the command. */
   private static final long IDLE_TIMEOUT_NANOS = JobQueue.COMMAND_TIMEOUT_NANOS;
 
@@ -102,7 +106,12 @@ final class ServedStreams {
             IntervalSet.fromProto(
                 closure.getRunsList().stream().map(SealedRun::getInterval).toList()),
             failure -> {
-              hasFailed.set(true);
+              if (!hasFailed.getAndSet(true)) {
+                LOG.warn(
+                    "Archive {} cannot be read: {}",
+                    archive,
+                    ArchiveStore.describeFailure(failure));
+              }
               failureListener.accept(archive, failure);
             });
     if (command.getAction() == StreamCommand.Archive.Action.SERVE_KEYS) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
@@ -15,12 +17,15 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
 import io.rangelog.simulator.workload.ClientHost;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -113,6 +118,53 @@ class BackupTest {
 
     assertThat(listSourceKeys(cluster, request)).isEqualTo(sourceKeys);
     assertThat(cluster.getArchive().listStreamKeys()).isSubsetOf(sourceKeys);
+  }
+
+  @SeededTest
+  void unmountedSourceDelaysItsConsumersAndCountsAsNoDamage(long seed) throws IOException {
+    UncheckedCluster cluster = startClusterWithHistory(seed);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    restoreCluster(cluster, request);
+    cluster.runForSeconds(10);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    Map<String, byte[]> objectsByKey = new TreeMap<>();
+    for (String key : listSourceKeys(cluster, request)) {
+      objectsByKey.put(key, store.getObject(key));
+      store.deleteObject(key);
+    }
+    Consumer consumer =
+        cluster.await(
+            cluster
+                .createClient()
+                .createConsumerAsync(
+                    TOPIC, StartPosition.earliest(), ConsumerOptions.createDefault()));
+
+    cluster.runForSeconds(30);
+
+    assertThat(consumer.pollNow()).isEmpty();
+    assertThat(cluster.getHealth().getFindingsList())
+        .noneMatch(finding -> finding.getWait().getNeedsDataLoss());
+
+    objectsByKey.forEach(store::putObject);
+    cluster.runForSeconds(10);
+
+    assertThat(consumer.pollNow()).isNotEmpty();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void backupStartsAgainInAnEmptiedArchive(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    listKeys(cluster, "").stream()
+        .filter(key -> !key.contains("/brokers/"))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+    backUpRecord(cluster, 1);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
   }
 
   @SeededTest

@@ -35,6 +35,8 @@ public final class BackupDriver {
   /** With the coordinator's interval of a second, a round starts every 3 s. */
   private static final long MIN_ROUND_INTERVAL_NANOS = 2_500_000_000L;
 
+  private record ResumedTails(long series, TailIndex tails) {}
+
   private final CoordinatorContext services;
   private final ShardContext<?> context;
   private final Backups backups;
@@ -105,13 +107,50 @@ public final class BackupDriver {
     awaitResult(
         backups.runTask(
             services.metadata().getShard(),
-            store -> new PointLoader(store).loadLatestTails(liveSeries)),
+            store ->
+                store
+                    .listSeries()
+                    .thenCompose(published -> loadTails(store, liveSeries, published))),
         loaded -> {
-          tails = loaded;
+          publishedSeries = loaded.series();
+          tails = loaded.tails();
           tails.removeTails(
               tail ->
                   tail.getPartsList().stream()
                       .anyMatch(part -> !liveSeries.contains(part.getExtent().getSeries())));
+          startSeries();
+        });
+  }
+
+  private static CompletableFuture<ResumedTails> loadTails(
+      BackupStore store, List<Long> liveSeries, List<BackupStore.Series> published) {
+    List<Long> numbers =
+        liveSeries.stream().filter(number -> containsSeries(published, number)).toList();
+    return new PointLoader(store)
+        .loadLatestTails(numbers)
+        .thenApply(tails -> new ResumedTails(numbers.isEmpty() ? 0 : numbers.getFirst(), tails));
+  }
+
+  private static boolean containsSeries(List<BackupStore.Series> published, long number) {
+    return published.stream().anyMatch(each -> each.number() == number);
+  }
+
+  /** A store that lacks the index of the series has been replaced, and lacks its extents too. */
+  private void runUnlessStoreReplaced(Runnable action) {
+    awaitResult(
+        backups.runTask(services.metadata().getShard(), BackupStore::listSeries),
+        published -> {
+          if (publishedSeries == 0 || containsSeries(published, publishedSeries)) {
+            action.run();
+            return;
+          }
+          LOG.warn(
+              "The archive has lost the backup of shard {}, which starts again",
+              services.metadata().getShard());
+          publishedSeries = 0;
+          lastPoint = RestorePoint.getDefaultInstance();
+          tails = new TailIndex();
+          snapshotsByTopic.clear();
           startSeries();
         });
   }
@@ -147,7 +186,8 @@ public final class BackupDriver {
                     point -> {
                       if (point.isPresent()) {
                         base.completePoint(point.get(), tails);
-                        writePoint(point.get().build(), startNanos, timeNanos);
+                        runUnlessStoreReplaced(
+                            () -> writePoint(point.get().build(), startNanos, timeNanos));
                       } else if (mayRepeat) {
                         startRound(/* mayRepeat= */ false);
                       } else {
