@@ -161,7 +161,7 @@ change of its weight. A broker whose disk takes over 40 ms per write, and four t
 
 ## Saturated brokers
 
-If records wait for a broker's CPU or network link, its weight falls to 0, and its keys move within 3 s. The broker confirms that its own link
+If records wait for a broker's CPU or network link, and its throughput falls by 20%, its weight falls to 0, and its keys move within 3 s. The broker confirms that its own link
 is the limit by exchanging data with its neighbors, so a slow client moves no keys. Three rules prevent moves that cannot help:
 
 - Nothing moves while over a third of the busy brokers are saturated.
