@@ -10,6 +10,8 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
@@ -23,14 +25,17 @@ import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.storage.StorageConfig;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Runs traffic, seals and failovers through a throwaway in-memory cluster, so that the JVM has
+ * Runs traffic, a group, seals and failovers through a throwaway in-memory cluster, so that the JVM has
  * loaded, linked and compiled that code before the broker joins. A cold broker that receives its
  * share of a surge stalls long enough to be suspected (journal/jvm.md).
  */
@@ -39,6 +44,7 @@ public final class JitWarmUp {
   static final int MAX_PHASE_COUNT = 100;
 
   private static final String TOPIC = "warm-up";
+  private static final String GROUP = "warm-up";
   private static final List<String> ADDRESSES =
       IntStream.range(0, 4).mapToObj(id -> "broker" + id + ":1").toList();
   private static final int PRODUCER_COUNT = 4;
@@ -55,6 +61,7 @@ public final class JitWarmUp {
   private final SimulatedProcess[] processes = new SimulatedProcess[ADDRESSES.size()];
   private final List<Producer> producers = new ArrayList<>();
   private final List<Consumer> consumers = new ArrayList<>();
+  private final Deque<CompletableFuture<GroupConsumer>> workers = new ArrayDeque<>();
   private final byte[] value = new byte[32];
   private final RangelogClient client;
   private long sentRecordCount;
@@ -102,6 +109,7 @@ public final class JitWarmUp {
             () -> forceOperations(ForceOperations.Kind.MERGE));
     for (int phase = 0; phase < MAX_PHASE_COUNT && shouldContinue.getAsBoolean(); phase++) {
       phases.get(phase % phases.size()).run();
+      replaceWorker();
       for (int step = 0; step < STEPS_PER_PHASE; step++) {
         runStep();
       }
@@ -116,6 +124,19 @@ public final class JitWarmUp {
     }
     scheduler.runFor(STEP_NANOS);
     consumers.forEach(consumer -> deliveredRecordCount += consumer.pollNow().getRecordCount());
+    for (CompletableFuture<GroupConsumer> join : workers) {
+      if (join.state() == Future.State.SUCCESS) {
+        GroupConsumer worker = join.resultNow();
+        var _ = worker.commitAsync(worker.pollNow());
+      }
+    }
+  }
+
+  private void replaceWorker() {
+    workers.add(client.joinGroupAsync(TOPIC, GROUP, GroupOptions.createDefault()));
+    if (workers.size() > SLICE_COUNT) {
+      var _ = workers.remove().thenCompose(GroupConsumer::closeAsync);
+    }
   }
 
   private void forceOperations(ForceOperations.Kind kind) {
