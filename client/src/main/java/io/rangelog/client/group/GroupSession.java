@@ -38,6 +38,9 @@ final class GroupSession implements Ticker.Listener {
   private static final long MAX_HEARTBEAT_INTERVAL_NANOS = 1_000_000_000;
   private static final long AWAITING_HEARTBEAT_INTERVAL_NANOS = 200_000_000;
 
+  /** With slower answers, a watch saves no time, and only adds to an overload. */
+  private static final long MAX_LATENCY_WITH_WATCH_NANOS = MAX_HEARTBEAT_INTERVAL_NANOS / 2;
+
   /** Completes with whether the cluster has stored the progress of {@code workerId}. */
   private record Commit(long workerId, CompletableFuture<Boolean> future) {}
 
@@ -60,6 +63,7 @@ final class GroupSession implements Ticker.Listener {
 
   private long lastCursorSequence;
   private long nextRequestNanos;
+  private long lastLatencyNanos;
   private boolean requesting;
   private boolean closing;
 
@@ -150,7 +154,7 @@ final class GroupSession implements Ticker.Listener {
 
   @Override
   public void onTick() {
-    if (worker.isJoined()) {
+    if (worker.isJoined() && lastLatencyNanos < MAX_LATENCY_WITH_WATCH_NANOS) {
       watcher.watchGeneration(membership.getWorkerId(), membership.getGeneration());
     }
     sendNextRequest();
@@ -273,6 +277,7 @@ final class GroupSession implements Ticker.Listener {
   private void renewSession(
       GroupResponse response, Worker.ClockReading sendTime, Worker.Progress sent) {
     membership = response.getAssignment();
+    lastLatencyNanos = loop.getMonotonicNanos() - sendTime.monotonicNanos();
     if (membership.getGeneration() != sent.assignment().generation()) {
       // A reset or a restore may have lowered what an earlier heartbeat has stored.
       storedPositions = GroupId.decodePositions(membership.getCursor());

@@ -165,6 +165,21 @@ class GroupSessionTest {
     assertThat(lookups.getMatches()).hasSize(1);
   }
 
+  @Test
+  void workerSendsNoWatchWhileAnswersAreSlow() {
+    String host = new TestWorker(run, DEFAULTS).getHost().getHost();
+    run.getNetwork().setExtraLatency(host, 300_000_000);
+    run.runFor(Duration.ofSeconds(10));
+    FrameRules.Rule watches =
+        run.getFrameRules().record(frame -> Frames.parseRequest(frame).getGroupRequest().hasWatch());
+
+    run.runFor(Duration.ofSeconds(10));
+    assertThat(watches.hasMatched()).isFalse();
+
+    run.getNetwork().setExtraLatency(host, 0);
+    run.waitUntil("a watch", watches::hasMatched);
+  }
+
   private GroupDescription describeGroup() {
     return run.await(admin.describeGroupAsync(topic, GROUP));
   }
