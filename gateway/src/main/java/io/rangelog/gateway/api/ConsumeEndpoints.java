@@ -1,5 +1,7 @@
 package io.rangelog.gateway.api;
 
+import static io.rangelog.client.Futures.awaitResult;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
@@ -15,6 +17,7 @@ import io.rangelog.gateway.json.StartPositions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -78,12 +81,18 @@ final class ConsumeEndpoints {
         idleLease != null ? idleLease : consumers.openLease(session, topic, start, options);
     RecordEncoder encoder = RecordEncoder.createEncoder(request, settings);
     try {
-      if (idleLease != null) {
-        // The name may belong to another topic by now.
-        session.getClient().confirmTopic(topic, lease.consumer().getCursor());
+      // The name may belong to another topic by now.
+      CompletableFuture<Void> confirmation =
+          idleLease == null
+              ? CompletableFuture.completedFuture(null)
+              : session.getClient().confirmTopicAsync(topic, lease.consumer().getCursor());
+      // Records are encoded during the round trip, but no wait for records delays its error.
+      if (lease.consumer().getPrefetchedBytes() < settings.maxBytes()) {
+        awaitResult(confirmation);
       }
       new BatchWriter(encodingBudget, encoder, settings, request)
           .writeBatch(lease.consumer(), options.hasEnd());
+      awaitResult(confirmation);
     } catch (RuntimeException e) {
       consumers.closeLease(lease);
       throw e;

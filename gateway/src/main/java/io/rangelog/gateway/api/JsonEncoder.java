@@ -15,6 +15,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Writes records as a JSON array on one line. */
 final class JsonEncoder implements RecordEncoder {
+  /** The names and punctuation of a record without headers. */
+  private static final int RECORD_OVERHEAD_BYTES = 22;
+
   private final ByteBuf output = Unpooled.buffer();
   private final JsonGenerator generator =
       RecordJson.createGenerator(new ByteBufOutputStream(output));
@@ -29,6 +32,7 @@ final class JsonEncoder implements RecordEncoder {
 
   @Override
   public void writeRecords(Iterable<ConsumerRecord> records) {
+    RecordEncoder.reserveCapacity(output, records, RECORD_OVERHEAD_BYTES);
     records.forEach(writer::writeRecord);
   }
 

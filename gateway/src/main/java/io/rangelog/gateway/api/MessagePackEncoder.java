@@ -48,14 +48,7 @@ final class MessagePackEncoder implements RecordEncoder {
 
   @Override
   public void writeRecords(Iterable<ConsumerRecord> records) {
-    int sizeBytes = 0;
-    for (ConsumerRecord record : records) {
-      sizeBytes += RECORD_OVERHEAD_BYTES + record.getKeyLength() + record.getValueLength();
-    }
-    // The buffer would round up to a power of two, and the JVM would clear all of it.
-    if (!output.isWritable(sizeBytes)) {
-      output.capacity((output.writerIndex() + sizeBytes) / 4 * 5);
-    }
+    RecordEncoder.reserveCapacity(output, records, RECORD_OVERHEAD_BYTES);
     for (ConsumerRecord record : records) {
       output.writeByte(FIXARRAY | 4);
       writeBytes(BIN_32, record.getArray(), record.getKeyOffset(), record.getKeyLength());

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.gateway.http.Request;
@@ -13,6 +14,18 @@ sealed interface RecordEncoder permits JsonEncoder, MessagePackEncoder {
     return accepted != null && accepted.startsWith(MessagePackEncoder.CONTENT_TYPE)
         ? new MessagePackEncoder()
         : new JsonEncoder("{\"records\":", settings);
+  }
+
+  /** Makes room for the keys and values of {@code records}, and {@code overheadBytes} for each. */
+  static void reserveCapacity(ByteBuf output, Iterable<ConsumerRecord> records, int overheadBytes) {
+    int sizeBytes = 0;
+    for (ConsumerRecord record : records) {
+      sizeBytes += overheadBytes + record.getKeyLength() + record.getValueLength();
+    }
+    // The buffer would round up to a power of two, and the JVM would clear all of it.
+    if (!output.isWritable(sizeBytes)) {
+      output.capacity((output.writerIndex() + sizeBytes) / 4 * 5);
+    }
   }
 
   void writeRecords(Iterable<ConsumerRecord> records);
