@@ -7,6 +7,7 @@ const MAX_BATCH_BYTES = 1 << 20;
 const MAX_BATCH_COUNT = 64;
 // An escaped character takes up to six bytes, so a longer text could exceed the limit of a request.
 const MAX_TEXT_LENGTH = 64 << 10;
+const SENDS_PER_YIELD = 256;
 const MAX_SEQUENCE = 2n ** 63n - 2n;
 
 /** A string is stored as UTF-8. */
@@ -45,6 +46,7 @@ export class Producer {
   readonly #batches: Batch[] = [];
   #producerId: string;
   #nextSequence = 0;
+  #sendCountSinceYield = 0;
   #unreportedError: SendError | undefined;
   #isClosed = false;
 
@@ -73,6 +75,7 @@ export class Producer {
     const batch = this.#reserveSpace(Buffer.byteLength(line));
     batch.sizeBytes += batch.buffer.write(line, batch.sizeBytes);
     const lineNumber = ++batch.lineCount;
+    this.#sendCountSinceYield++;
     const result = batch.outcomes.then((outcomes): SendResult => {
       const outcome = outcomes.get(lineNumber) ?? "APPENDED";
       if (outcome instanceof SendError) {
@@ -86,6 +89,11 @@ export class Producer {
 
   /** Waits until at most 16 MiB are queued. */
   async waitForSpace(): Promise<void> {
+    // A loop that awaits only settled promises would keep the event loop from sending any request.
+    if (this.#sendCountSinceYield >= SENDS_PER_YIELD) {
+      this.#sendCountSinceYield = 0;
+      await setImmediate();
+    }
     while (this.#batches.length > MAX_BATCH_COUNT / 4) {
       await this.#batches[0]?.outcomes;
     }

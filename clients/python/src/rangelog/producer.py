@@ -4,7 +4,7 @@ import json
 import threading
 import time
 import uuid
-from base64 import b64encode
+from binascii import b2a_base64
 from collections import deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
@@ -66,7 +66,8 @@ class Producer:
         self._batches: deque[_Batch] = deque()
         self._unreported_error: SendError | None = None
         self._is_closed = False
-        self._condition = threading.Condition()
+        self._lock = threading.RLock()
+        self._condition = threading.Condition(self._lock)
         threading.Thread(target=self._send_batches, name="rangelog-producer", daemon=True).start()
 
     def send(
@@ -87,7 +88,8 @@ class Producer:
             _encode_base64(value),
             _encode_headers(headers) if headers else b"",
         )
-        with self._condition:
+        # Entering the condition would take two more Python calls per record.
+        with self._lock:
             batch = self._reserve_space(len(fields))
             if sequence is None:
                 sequence = self._next_sequence
@@ -197,7 +199,7 @@ def _create_producer_id() -> str:
 
 
 def _encode_base64(data: str | bytes) -> bytes:
-    return b64encode(data.encode() if isinstance(data, str) else data)
+    return b2a_base64(data.encode() if isinstance(data, str) else data, newline=False)
 
 
 def _encode_headers(headers: Headers) -> bytes:
