@@ -35,8 +35,8 @@ async function measureOperation(name: string, operation: () => Promise<void>): P
 }
 
 const events = Array.from({ length: recordCount }, (_, index) => createEvent(index));
-for (let run = 0; run < 3; run++) {
-  const topic = `measure-${randomUUID()}`;
+const topics = Array.from({ length: 3 }, () => `measure-${randomUUID()}`);
+for (const topic of topics) {
   const body = JSON.stringify({ name: topic, ranges: 48, autoscale: false });
   assert.ok((await fetch(`${url}/v1/topics`, { method: "POST", body })).ok);
   await measureOperation("Produce", async () => {
@@ -47,6 +47,10 @@ for (let run = 0; run < 3; run++) {
     }
     await producer.close();
   });
+}
+// Each garbage collection of the reader would otherwise mark all events.
+events.length = 0;
+for (const topic of topics) {
   await measureOperation("Consume", async () => {
     let indexSum = 0;
     for await (const batch of await client.createConsumer(topic, { stopAtEnd: true })) {
