@@ -35,9 +35,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Runs traffic, a group, seals and failovers through a throwaway in-memory cluster, so that the JVM has
- * loaded, linked and compiled that code before the broker joins. A cold broker that receives its
- * share of a surge stalls long enough to be suspected (journal/jvm.md).
+ * Runs traffic, a group, seals and failovers through a throwaway in-memory cluster, so that the JVM
+ * has loaded, linked and compiled that code before the broker joins. A cold broker that receives
+ * its share of a surge stalls long enough to be suspected (journal/jvm.md).
  */
 public final class JitWarmUp {
   /** Bounds the memory of the simulated disks. */

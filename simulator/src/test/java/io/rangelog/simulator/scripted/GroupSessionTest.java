@@ -171,7 +171,8 @@ class GroupSessionTest {
     run.getNetwork().setExtraLatency(host, 300_000_000);
     run.runFor(Duration.ofSeconds(10));
     FrameRules.Rule watches =
-        run.getFrameRules().record(frame -> Frames.parseRequest(frame).getGroupRequest().hasWatch());
+        run.getFrameRules()
+            .record(frame -> Frames.parseRequest(frame).getGroupRequest().hasWatch());
 
     run.runFor(Duration.ofSeconds(10));
     assertThat(watches.hasMatched()).isFalse();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * full, so a narrow slice takes several rounds in one write, and then waits for the others.
  */
 final class CatchUpScheduler {
-  private static final long MAX_TASK_NANOS = 1_000_000;
+  private static final long MIN_TASK_NANOS = 1_000_000;
+  private static final long MAX_TASK_NANOS = 15_000_000;
   private static final int MIN_SUSTAINED_TASK_COUNT = 10;
 
   /** Bounds the rounds that a subscription takes in advance, or makes up after it was blocked. */
@@ -24,6 +25,14 @@ final class CatchUpScheduler {
   private final TurnQueue<ConsumeSocket> sockets = new TurnQueue<>();
   private final Runnable onTaskEnd;
   private boolean isScheduled;
+  private long scheduleNanos;
+
+  /**
+   * A task may run for as long as it has waited. On a loop whose passes are slow, a fixed budget
+   * would leave the backlog a few percent of the time (journal/group-rebalancing.md).
+   */
+  private long taskBudgetNanos = MIN_TASK_NANOS;
+
   private long urgentRoundNumber;
   private long otherRoundNumber;
   private long turnCount;
@@ -67,13 +76,16 @@ final class CatchUpScheduler {
     return busyTaskCount >= MIN_SUSTAINED_TASK_COUNT;
   }
 
+  /** The writes get no larger budget, because slow ones would lengthen the next task in turn. */
   boolean hasTimeLeft() {
-    return meter.estimateDurationNanos() < MAX_TASK_NANOS;
+    return meter.estimateWriteNanos() < MIN_TASK_NANOS
+        && meter.estimateDurationNanos() < taskBudgetNanos;
   }
 
   private void scheduleTask() {
     if (!isScheduled && hasBacklog()) {
       isScheduled = true;
+      scheduleNanos = loop.getMonotonicNanos();
       // Unlike a queued task, a timer runs only after the sockets of this pass are written.
       loop.schedule(0, this::serveSockets);
     }
@@ -81,6 +93,8 @@ final class CatchUpScheduler {
 
   private void serveSockets() {
     meter.startTask();
+    taskBudgetNanos =
+        Math.clamp(loop.getMonotonicNanos() - scheduleNanos, MIN_TASK_NANOS, MAX_TASK_NANOS);
     while (hasBacklog() && hasTimeLeft()) {
       Map.Entry<Turn, ConsumeSocket> next = sockets.removeNext();
       if (next.getKey().isUrgent()) {

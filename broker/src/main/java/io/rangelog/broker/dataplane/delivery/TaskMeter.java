@@ -55,9 +55,10 @@ final class TaskMeter {
 
   /** Returns the duration of the task so far, plus that of the writes which it has caused. */
   long estimateDurationNanos() {
-    return loop.getMonotonicNanos()
-        - startNanos
-        + socketCount * NANOS_PER_WRITE
-        + sentBytes / BYTES_PER_NANO;
+    return loop.getMonotonicNanos() - startNanos + estimateWriteNanos();
+  }
+
+  long estimateWriteNanos() {
+    return socketCount * NANOS_PER_WRITE + sentBytes / BYTES_PER_NANO;
   }
 }
