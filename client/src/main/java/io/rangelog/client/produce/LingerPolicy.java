@@ -1,7 +1,10 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.Linger;
+import java.util.function.LongSupplier;
+
 /**
- * Decides whether a client follows the {@link io.rangelog.protocol.Linger} that its brokers
+ * Decides whether a client follows the {@link Linger} that its brokers
  * recommend. It does so only while that does not lower the application's send rate, which it would
  * if the application waited for acknowledgements. See journal/commit-cycle.md.
  */
@@ -21,13 +24,14 @@ final class LingerPolicy {
    * After a trial, the rate without lingering is measured again. One measurement may be too low, so
    * only repeated successes lead to long trials.
    */
-  private static final long MIN_TRIAL_NANOS = 300_000_000;
+  private static final long MIN_TRIAL_NANOS = 320_000_000;
 
-  private static final long MAX_TRIAL_NANOS = 10_000_000_000L;
+  private static final long MAX_TRIAL_NANOS = 32 * MIN_TRIAL_NANOS;
 
   /** Keeps the time that a closed loop loses in trials near 1%. */
   private static final long MAX_BACKOFF_NANOS = 1_000_000_000;
 
+  private final LongSupplier wallClock;
   private boolean lingering;
   private long recommendedNanos;
   private long recommendationTimeNanos;
@@ -35,11 +39,13 @@ final class LingerPolicy {
   private long periodRecordCount;
   private long lastDispatchNanos;
   private long trialNanos = MIN_TRIAL_NANOS;
+  private long trialEndNanos;
   private long backoffNanos;
   private long nextTrialNanos;
   private double referenceRecordsPerNano;
 
-  LingerPolicy(long nowNanos) {
+  LingerPolicy(long nowNanos, LongSupplier wallClock) {
+    this.wallClock = wallClock;
     periodStartNanos = nowNanos;
     nextTrialNanos = nowNanos;
   }
@@ -70,7 +76,7 @@ final class LingerPolicy {
         backoffNanos = Math.min(2 * backoffNanos + REFERENCE_NANOS, MAX_BACKOFF_NANOS);
         nextTrialNanos = nowNanos + backoffNanos;
         startPeriod(/* lingers= */ false, nowNanos);
-      } else if (elapsedNanos > trialNanos) {
+      } else if (nowNanos - trialEndNanos >= 0) {
         trialNanos = Math.min(2 * trialNanos, MAX_TRIAL_NANOS);
         backoffNanos /= 4;
         startPeriod(/* lingers= */ false, nowNanos);
@@ -89,5 +95,9 @@ final class LingerPolicy {
     lingering = lingers;
     periodStartNanos = nowNanos;
     periodRecordCount = 0;
+    // One client that does not linger cancels the saving of all, so their trials end together.
+    long minNanos = trialNanos / 2;
+    trialEndNanos =
+        nowNanos + minNanos + Linger.computeDelayNanos(wallClock.getAsLong() + minNanos, trialNanos);
   }
 }

@@ -64,7 +64,7 @@ public final class Sender implements Ticker.Listener {
     this.context = context;
     this.loop = context.loop();
     this.calls = calls;
-    this.lingerPolicy = new LingerPolicy(loop.getMonotonicNanos());
+    this.lingerPolicy = new LingerPolicy(loop.getMonotonicNanos(), loop::getWallClockNanos);
     this.sendTimeoutNanos = context.config().sendTimeout().toNanos();
     this.buffer =
         new SendBuffer(

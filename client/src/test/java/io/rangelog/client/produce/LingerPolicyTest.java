@@ -11,8 +11,9 @@ class LingerPolicyTest {
   private static final long SECOND = 1_000_000_000;
   private static final long FLUSH_NANOS = 500_000;
 
-  private final LingerPolicy policy = new LingerPolicy(0);
   private long nowNanos;
+  private long wallClockOffsetNanos;
+  private final LingerPolicy policy = new LingerPolicy(0, () -> nowNanos + wallClockOffsetNanos);
   private long recordCount;
   private long lingeringNanos;
 
@@ -39,6 +40,20 @@ class LingerPolicyTest {
     sendRecords(10, 100_000, 20_000);
 
     assertThat(lingeringNanos).isLessThan(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_234_567_890, 7_000_000_001L})
+  void clientsWithDifferentStartTimesStopLingeringTogether(long startWallClockNanos) {
+    wallClockOffsetNanos = startWallClockNanos;
+    sendRecords(45, 100_000, 100_000);
+
+    while (policy.getLingerNanos() > 0) {
+      nowNanos += Linger.MAX_NANOS;
+      policy.onDispatch(500, nowNanos);
+    }
+
+    assertThat((nowNanos + wallClockOffsetNanos) % 10_240_000_000L).isLessThan(Linger.MAX_NANOS);
   }
 
   @Test

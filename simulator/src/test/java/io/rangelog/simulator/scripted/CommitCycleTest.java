@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.protocol.Linger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.proto.ForceOperations;
@@ -133,6 +134,9 @@ class CommitCycleTest {
     TestProducer producer = run.startProducer("load");
     producer.startTraffic(KEYS, Duration.ofNanos(50_000));
     run.runFor(Duration.ofMillis(3500));
+    // Such trials end at multiples of 1.28 s, and the next one starts 100 ms later.
+    long wallClockNanos = SimulatedProcess.EPOCH_NANOS + run.getNowNanos();
+    run.runFor(Duration.ofNanos(Linger.computeDelayNanos(wallClockNanos - 200_000_000, 1_280_000_000)));
     return producer;
   }
 
