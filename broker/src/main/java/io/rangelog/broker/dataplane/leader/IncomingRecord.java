@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.leader;
 
+import org.jspecify.annotations.Nullable;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceStatus;
 import io.rangelog.protocol.ProducerId;
@@ -27,6 +28,11 @@ public final class IncomingRecord {
 
   /** The producer table lacks this sequence and all higher ones. */
   private long firstNewSequence = Long.MAX_VALUE;
+
+  /** Would refuse no record of the section from {@link #firstNewSequence} on. */
+  private @Nullable StreamLeader acceptingLeader;
+
+  private long acceptedSerial;
 
   long serial;
   long sequence;
@@ -67,7 +73,7 @@ public final class IncomingRecord {
    * lookups, because no block commits while one instance passes over a section.
    */
   SequenceStatus getStatus(ProducerTable table) {
-    if (sequence >= firstNewSequence) {
+    if (isKnownNew()) {
       return SequenceStatus.NOT_STORED;
     }
     SequenceStatus status = table.getStatus(getProducerId(), sequence);
@@ -75,6 +81,25 @@ public final class IncomingRecord {
       firstNewSequence = Math.max(sequence, table.getSequenceEnd(getProducerId(), Long.MAX_VALUE));
     }
     return status;
+  }
+
+  /** Lets the next record skip the checks that this one has passed, if it has a new sequence. */
+  public void markAccepted(StreamLeader leader) {
+    acceptingLeader = leader;
+    acceptedSerial = serial;
+  }
+
+  /** Returns whether {@code leader} accepts this record because it has accepted the previous one. */
+  public boolean inheritAcceptance(StreamLeader leader) {
+    if (serial != acceptedSerial + 1 || !isKnownNew() || !leader.equals(acceptingLeader)) {
+      return false;
+    }
+    acceptedSerial = serial;
+    return true;
+  }
+
+  boolean isKnownNew() {
+    return sequence >= firstNewSequence;
   }
 
   /** Returns a copy that does not keep the rest of the request in memory. */

@@ -55,6 +55,10 @@ final class ReplayWaits {
     stages.put(interval, null);
   }
 
+  boolean isEmpty() {
+    return stages.isEmpty();
+  }
+
   IntervalSet getIntervals() {
     return stages.findIntervals(_ -> true);
   }

@@ -216,7 +216,33 @@ public final class StreamLeader implements ReplicaRole {
       // Only a commit proves that the topic has not been deleted, and the record with it.
       nextBlockActions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
       requestFlush(record.lingerNanos);
-    } else if (pendingSequences.add(section, record.sequence)) {
+    } else {
+      appendUnstoredRecord(sender, record, section);
+    }
+    return true;
+  }
+
+  /**
+   * Returns whether the acceptance of {@code record} also holds for the next record of its section,
+   * whatever its key and its new sequence are.
+   */
+  public boolean acceptsNextRecord(IncomingRecord record) {
+    return record.isKnownNew()
+        && operations.getScopes().isEmpty()
+        && operations.getReplayWaits().isEmpty()
+        && !replica.getProducerState().hasLostHistory()
+        && !isRefusingRecords()
+        && !isSpanBudgetExhausted();
+  }
+
+  /** Appends a record for which {@link IncomingRecord#inheritAcceptance} was true. */
+  public void appendAcceptedRecord(RecordSender sender, IncomingRecord record) {
+    appendUnstoredRecord(sender, record, record.producer);
+  }
+
+  private void appendUnstoredRecord(
+      RecordSender sender, IncomingRecord record, ProducerSummary section) {
+    if (pendingSequences.add(section, record.sequence)) {
       if (blockBuilder.getRecordCount() == 0) {
         nextBlockStartNanos = context.loop().getMonotonicNanos();
       }
@@ -234,7 +260,6 @@ public final class StreamLeader implements ReplicaRole {
               : uncommittedBlocks.getLast().actions();
       actions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
     }
-    return true;
   }
 
   /** Commits a barrier, then passes the intervals that were open at it, and its position. */

@@ -162,6 +162,10 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     return refusals.hasRefusal(topicId, record.getProducerId(), record.getKeyHash());
   }
 
+  boolean hasUnconfirmedRefusals() {
+    return refusals.getProducerCount() > 0;
+  }
+
   /** Must precede each append, so that no rejection reports {@code record} as dropped. */
   void markAppended(IncomingRecord record) {
     appendedEndSerial = Math.max(appendedEndSerial, record.getSerial() + 1);

@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.produce;
 
+import org.jspecify.annotations.Nullable;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
@@ -63,7 +64,13 @@ final class TopicRouter implements LeaderListener {
   }
 
   void routeRecord(ProduceConnection connection, IncomingRecord record) {
-    routeRecord(connection, record, tickedNanos);
+    Route route = routes.get(record.getKeyHash());
+    if (route instanceof Open open && record.inheritAcceptance(open.leader())) {
+      connection.markAppended(record);
+      open.leader().appendAcceptedRecord(connection, record);
+    } else {
+      applyRoute(route, connection, record, tickedNanos);
+    }
   }
 
   void addReport(ProducerSummary report) {
@@ -169,8 +176,9 @@ final class TopicRouter implements LeaderListener {
     }
   }
 
-  private void routeRecord(ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
-    switch (routes.get(record.getKeyHash())) {
+  private void applyRoute(
+      @Nullable Route route, ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
+    switch (route) {
       case Open(StreamLeader leader) when !leader.isStalled() -> {
         if (leader.awaitsReplay(record)) {
           // The end of the attempt keeps its producer's later records behind it (I6).
@@ -226,8 +234,11 @@ final class TopicRouter implements LeaderListener {
         "I6",
         () -> "a record is appended after the rejection that ended its attempt");
     connection.markAppended(record);
-    if (!leader.appendRecord(connection, record)
-        && !connection.addRefusal(topicId, record, routes.getIntervalAt(keyHash))) {
+    if (leader.appendRecord(connection, record)) {
+      if (leader.acceptsNextRecord(record) && !connection.hasUnconfirmedRefusals()) {
+        record.markAccepted(leader);
+      }
+    } else if (!connection.addRefusal(topicId, record, routes.getIntervalAt(keyHash))) {
       // The end of the attempt keeps later records behind a refusal that cannot be tracked.
       rejectRoute(connection, keyHash, "");
     }
@@ -262,7 +273,7 @@ final class TopicRouter implements LeaderListener {
   private void routeHeldRecords(ProduceConnection connection, List<HeldRecord> records) {
     for (HeldRecord held : records) {
       if (!connection.isRejected(topicId, held.record().getKeyHash())) {
-        routeRecord(connection, held.record(), held.heldAtNanos());
+        applyRoute(routes.get(held.record().getKeyHash()), connection, held.record(), held.heldAtNanos());
       }
     }
   }

@@ -60,6 +60,10 @@ public final class LostHistory {
         : loss;
   }
 
+  boolean isEmpty() {
+    return losses.isEmpty();
+  }
+
   /** Returns the highest operation ID of an unrecovered loss of {@code keys}, or 0. */
   long findLastOperationId(IntervalSet keys) {
     return losses.getEntries().stream()

@@ -205,6 +205,10 @@ public final class ProducerState {
     return lostHistory.getLoss(keyHash);
   }
 
+  public boolean hasLostHistory() {
+    return !lostHistory.isEmpty();
+  }
+
   /** See {@link LostHistory#findLastOperationId}. */
   public long findLastLossOperationId(IntervalSet keys) {
     return lostHistory.findLastOperationId(keys);
