@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param producerIdCount the count of producer IDs per topic
  * @param dropsBacklog whether records that are still unsent at the end of the load are dropped
+ * @param alwaysLinger the clients' setting of that name
  */
 public record LoadSpec(
     List<RatePoint> ratePoints,
@@ -18,7 +19,8 @@ public record LoadSpec(
     int clientCount,
     int producerIdCount,
     Duration sendTimeout,
-    boolean dropsBacklog) {
+    boolean dropsBacklog,
+    boolean alwaysLinger) {
 
   public static final int MAX_PRODUCER_ID_COUNT = 1 << 22;
 
@@ -84,6 +86,7 @@ public record LoadSpec(
     @Nullable Integer producerIds;
     Duration sendTimeout = Duration.ofSeconds(60);
     boolean dropBacklog;
+    boolean alwaysLinger;
 
     LoadSpec createSpec(FieldChecker fields) {
       List<RatePoint> points = fields.requireElements("rate", rate, RatePoint.Json::createPoint);
@@ -108,7 +111,8 @@ public record LoadSpec(
               : fields.requireInteger(
                   "producerIds", producerIds, minIdCount, MAX_PRODUCER_ID_COUNT),
           fields.requirePositive("sendTimeout", sendTimeout),
-          dropBacklog);
+          dropBacklog,
+          alwaysLinger);
     }
   }
 
@@ -121,7 +125,8 @@ public record LoadSpec(
         clientCount,
         producerIdCount,
         sendTimeout,
-        dropsBacklog);
+        dropsBacklog,
+        alwaysLinger);
   }
 
   /** Returns the rate of all threads together at {@code timeNanos}, bursts included. */

@@ -42,7 +42,7 @@ class GeneratorTest {
             2,
             2,
             Duration.ofSeconds(1),
-            /* dropsBacklog= */ false);
+            /* dropsBacklog= */ false, /* alwaysLinger= */ false);
     long[] times = drawTimes(load);
 
     assertThat(times).isSorted().isEqualTo(drawTimes(load));
