@@ -28,7 +28,11 @@ public final class RangelogDriver implements SharedClusterDriver {
   /** Creates the clients. {@code topicSuffix} keeps runs on a shared cluster apart. */
   public RangelogDriver(
       ClientConfig.Builder bootstrap, Scenario scenario, GeneratorShare share, String topicSuffix) {
-    ClientConfig config = bootstrap.setSendTimeout(scenario.load().sendTimeout()).setAlwaysLinger(scenario.load().alwaysLinger()).build();
+    ClientConfig config =
+        bootstrap
+            .setSendTimeout(scenario.load().sendTimeout())
+            .setAlwaysLinger(scenario.load().alwaysLinger())
+            .build();
     this.topicSuffix = topicSuffix;
     consumerOptions =
         ConsumerOptions.createDefault().withCompression(scenario.consumers().compression());

@@ -42,7 +42,8 @@ class GeneratorTest {
             2,
             2,
             Duration.ofSeconds(1),
-            /* dropsBacklog= */ false, /* alwaysLinger= */ false);
+            /* dropsBacklog= */ false,
+            /* alwaysLinger= */ false);
     long[] times = drawTimes(load);
 
     assertThat(times).isSorted().isEqualTo(drawTimes(load));

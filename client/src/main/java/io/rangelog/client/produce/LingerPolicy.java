@@ -4,9 +4,9 @@ import io.rangelog.protocol.Linger;
 import java.util.function.LongSupplier;
 
 /**
- * Decides whether a client follows the {@link Linger} that its brokers
- * recommend. It does so only while that does not lower the application's send rate, which it would
- * if the application waited for acknowledgements. See journal/commit-cycle.md.
+ * Decides whether a client follows the {@link Linger} that its brokers recommend. It does so only
+ * while that does not lower the application's send rate, which it would if the application waited
+ * for acknowledgements. See journal/commit-cycle.md.
  */
 final class LingerPolicy {
   /** The time over which the rate without lingering is measured. */
@@ -98,6 +98,8 @@ final class LingerPolicy {
     // One client that does not linger cancels the saving of all, so their trials end together.
     long minNanos = trialNanos / 2;
     trialEndNanos =
-        nowNanos + minNanos + Linger.computeDelayNanos(wallClock.getAsLong() + minNanos, trialNanos);
+        nowNanos
+            + minNanos
+            + Linger.computeDelayNanos(wallClock.getAsLong() + minNanos, trialNanos);
   }
 }

@@ -1,8 +1,8 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.protocol.Linger;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.Linger;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerCosts;
@@ -136,7 +136,8 @@ class CommitCycleTest {
     run.runFor(Duration.ofMillis(3500));
     // Such trials end at multiples of 1.28 s, and the next one starts 100 ms later.
     long wallClockNanos = SimulatedProcess.EPOCH_NANOS + run.getNowNanos();
-    run.runFor(Duration.ofNanos(Linger.computeDelayNanos(wallClockNanos - 200_000_000, 1_280_000_000)));
+    run.runFor(
+        Duration.ofNanos(Linger.computeDelayNanos(wallClockNanos - 200_000_000, 1_280_000_000)));
     return producer;
   }
 

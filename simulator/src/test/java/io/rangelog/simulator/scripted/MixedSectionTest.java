@@ -1,10 +1,10 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.protocol.proto.ForceOperations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.proto.ForceOperations;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -25,8 +25,12 @@ class MixedSectionTest {
     List<Integer> lostIds = cluster.selectNonMemberIds();
     List<Integer> memberIds = cluster.listShardMemberIds();
     List<Integer> survivorIds = memberIds.subList(0, 3);
-    cluster.await(cluster.getAdmin().forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.SPLIT, 2));
-    cluster.handOff(OTHER_STREAM_KEY, List.of(memberIds.get(0), memberIds.get(3), memberIds.get(4)));
+    cluster.await(
+        cluster
+            .getAdmin()
+            .forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.SPLIT, 2));
+    cluster.handOff(
+        OTHER_STREAM_KEY, List.of(memberIds.get(0), memberIds.get(3), memberIds.get(4)));
     cluster.handOff(INTACT_KEY, memberIds.subList(2, 5));
     cluster.handOff(Keys.UPPER, lostIds);
     cluster.sendRecord(0, INTACT_KEY);
@@ -40,9 +44,7 @@ class MixedSectionTest {
     List<CompletableFuture<SendResult>> sends =
         IntStream.rangeClosed(2, RECORD_COUNT)
             .mapToObj(
-                sequence ->
-                    UncheckedCluster.startSend(
-                        producer, sequence, selectKey(sequence)))
+                sequence -> UncheckedCluster.startSend(producer, sequence, selectKey(sequence)))
             .toList();
 
     assertThat(sends.stream().map(cluster::await))

@@ -1,12 +1,12 @@
 package io.rangelog.broker.dataplane.leader;
 
-import org.jspecify.annotations.Nullable;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceStatus;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.RecordView;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record on its way to a block. It refers to the bytes of its request, which never change. One
@@ -89,7 +89,9 @@ public final class IncomingRecord {
     acceptedSerial = serial;
   }
 
-  /** Returns whether {@code leader} accepts this record because it has accepted the previous one. */
+  /**
+   * Returns whether {@code leader} accepts this record because it has accepted the previous one.
+   */
   public boolean inheritAcceptance(StreamLeader leader) {
     if (serial != acceptedSerial + 1 || !isKnownNew() || !leader.equals(acceptingLeader)) {
       return false;

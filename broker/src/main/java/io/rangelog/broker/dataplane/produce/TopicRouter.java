@@ -1,6 +1,5 @@
 package io.rangelog.broker.dataplane.produce;
 
-import org.jspecify.annotations.Nullable;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each record of one topic to the local leader of its key, holds it, or rejects it. */
 final class TopicRouter implements LeaderListener {
@@ -177,7 +177,10 @@ final class TopicRouter implements LeaderListener {
   }
 
   private void applyRoute(
-      @Nullable Route route, ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
+      @Nullable Route route,
+      ProduceConnection connection,
+      IncomingRecord record,
+      long heldAtNanos) {
     switch (route) {
       case Open(StreamLeader leader) when !leader.isStalled() -> {
         if (leader.awaitsReplay(record)) {
@@ -273,7 +276,8 @@ final class TopicRouter implements LeaderListener {
   private void routeHeldRecords(ProduceConnection connection, List<HeldRecord> records) {
     for (HeldRecord held : records) {
       if (!connection.isRejected(topicId, held.record().getKeyHash())) {
-        applyRoute(routes.get(held.record().getKeyHash()), connection, held.record(), held.heldAtNanos());
+        applyRoute(
+            routes.get(held.record().getKeyHash()), connection, held.record(), held.heldAtNanos());
       }
     }
   }
