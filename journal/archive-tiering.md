@@ -29,8 +29,18 @@ producer state, they rebuild a scope after a loss, and they are the evidence fro
   1.3 to 1.7 s as a JVM's first read, with about 60 requests and 0.4 MB.
 
 A key costs two requests in series per stream that has owned it, and five in two round trips per row group that has it. Thirty days at 150,000 records/s are 93,000 streams.
-With ten open at a time and 20 ms per request, a read without a start time would take about six minutes; three days take 40 s. Both are calculated. Locating
-several streams ahead would remove most of that.
+With ten open at a time and 20 ms per request, a read without a start time would take about six minutes; three days take 40 s. Both are calculated.
+
+`KeyLocator` therefore tests the Bloom filters of up to 128 streams at once when it answers a key's `Locate`, and returns the position of the first stream that may have the key. In one simulated run
+with 20 ms per request, a key had records in 3 of 720 released streams, which is 30 days of hourly rolls.
+
+| | Time | Requests | Streams that the consumer visited |
+|---|---|---|---|
+| In series | 29.8 s | 1,492 | 720 |
+| With `KeyLocator` | 0.55 s | 1,452 | 3 |
+
+The requests include those of the backup, and the time includes no CPU. A key's 9,300 streams at 150,000 records/s take 18,600 requests, and by calculation about 3.5 s, which misses the target of 1 s.
+That needs an index over many streams. The client's check of append times compares the streams of two lookups, so it now marks them, and clients of release 0.2.0 skip nothing.
 
 `bin/simulate-scale history --closed-streams 857000 --archived` is 30 days of 1.5 M records/s in one topic. It ran on a busy machine.
 
@@ -43,6 +53,7 @@ several streams ahead would remove most of that.
 
 The task after a rack loss was `DiskGenerationCheckDriver`, with 256 commands for each of 90 brokers. With a limit of 4,096 in total, it takes 20 to 54 ms on an idle
 machine, and allocates 29 MB in place of 101 MB. The snapshot takes 325 to 334 ms there, and misses the target of 200 ms. It should be encoded in steps, as it is decoded.
+Encoding parts of 1,024 streams in parallel was tried and not committed: it allocated 27.0 MB where `ScaleCostTest` allows 25.2, and its time was not measured.
 
 ## Live records and replays
 
@@ -60,6 +71,17 @@ measured for 7 to 10 s. The history had 10 M records. Runs with and without an a
 
 The second row rolls every stream each 6 s, and the first rolls none, so the run does not separate the handoffs, the uploads and the shared disk. The cores include all
 work of three brokers that had run for less than a minute, also their compilers. Amazon S3 itself has not been measured.
+
+A later attempt to separate the causes used 12 cores of a machine whose disk had other load, the default local retention, and one run of 12 s per row.
+
+| | Handoffs | Live p99 | The generator's own p99 delay |
+|---|---|---|---|
+| No archive, two runs | 22 and 44 | 5.5 and 5.8 ms | 0.2 and 0.3 ms |
+| Archive | 201 | 14.2 ms | 2.2 ms |
+| No archive, rolls each 6 s | 3,087 | 68.1 ms | 2.3 ms |
+| Archive, rolls each 6 s | 2,889 | 11.0 ms | 1.3 ms |
+
+The noise exceeds the effect, so these runs decide nothing.
 
 ## What remains
 

@@ -1,22 +1,30 @@
 package io.rangelog.broker.archive;
 
 import io.rangelog.archive.ArchiveSizes;
+import io.rangelog.broker.metadata.ArchiveGenerations;
+import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.broker.security.Grant;
 import io.rangelog.broker.security.Right;
 import io.rangelog.runtime.EventLoop;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** What the coordinators of one broker need to write and read restore points. Thread-safe. */
+/** What the coordinators of one broker need for restore points and key filters. Thread-safe. */
 public final class Backups {
   private static final long MAX_SERIES_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final long MIN_SERIES_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Leaves the other threads of the object store to uploads and reads. */
+  public static final int MAX_KEY_PROBE_COUNT = 128;
+
+  private final AtomicInteger keyProbeCount = new AtomicInteger();
   private final ArchiveStore archive;
   private final EventLoop loop;
   private final long retentionNanos;
@@ -77,5 +85,23 @@ public final class Backups {
       int shard, Function<BackupStore, CompletableFuture<T>> task) {
     return ArchiveStore.runOnLoop(
         loop, () -> task.apply(new BackupStore(archive, loop, shard, objectBytes)));
+  }
+
+  public boolean canProbeKey() {
+    return keyProbeCount.get() < MAX_KEY_PROBE_COUNT;
+  }
+
+  /** Returns whether the Bloom filters of {@code stream} exclude {@code keyHash}. */
+  public CompletableFuture<Boolean> probeKey(
+      ArchiveGenerations generations, ArchiveRef stream, long keyHash) {
+    keyProbeCount.incrementAndGet();
+    return ArchiveStore.runOnLoop(
+            loop,
+            () ->
+                archive
+                    .openStream(loop, generations, stream)
+                    .thenCompose(reader -> reader.findRowGroupsOfKey(keyHash))
+                    .thenApply(BitSet::isEmpty))
+        .whenComplete((_, _) -> keyProbeCount.decrementAndGet());
   }
 }

@@ -6,6 +6,7 @@ import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.Locations;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -70,10 +71,11 @@ final class AppendTimeCheck {
       IntervalSet intervals, long position, Consumer<IntervalMap<Long>> onLocated) {
     IntervalMap<Long> positionMap = new IntervalMap<>();
     positionMap.put(intervals, position);
+    ControlRequest.Builder request = Locator.createRequest(topicId, positionMap);
+    // The lookup of a key's records would skip the streams that have none.
+    request.getLocateBuilder().setPositionsOnly(true);
     control.sendRequest(
-        Locator.createRequest(topicId, positionMap),
-        response -> onLocated.accept(toStreamIds(response.getLocations())),
-        onFailure);
+        request, response -> onLocated.accept(toStreamIds(response.getLocations())), onFailure);
   }
 
   private static IntervalMap<Long> toStreamIds(Locations locations) {

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Runs each request on one of a bounded count of daemon threads, which end when they are idle. */
 public final class ThreadedObjectStoreQueue implements ObjectStoreQueue {
-  public static final int MAX_THREAD_COUNT = 48;
+  public static final int MAX_THREAD_COUNT = 176;
 
   private final ObjectStore store;
   private final ThreadPoolExecutor executor =

@@ -3,21 +3,29 @@ package io.rangelog.simulator.scripted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.simulator.observation.ClusterListener;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.scenario.ArchivePlan;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Uploads, releases and deletions under all checkers. */
 class ArchiveTest {
+  /** A stream then has more chunks than a flush serves from memory. */
+  private static final int SMALL_CHUNK_BYTES = 256;
+
   @SeededTest
   void releasedHistoryIsOnNoDiskAndIsReadFromAnyCursor(long seed) {
     ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
@@ -106,7 +114,7 @@ class ArchiveTest {
         startRun(
             new RunBuilder(ArchivePlan.FIRST_SEED + seed)
                 .setRollSizeBytes(256 << 10)
-                .setMaxReadBytes(1 << 10));
+                .setMaxReadBytes(SMALL_CHUNK_BYTES));
     waitForArchive(run, closeStream(run));
     run.runFor(Duration.ofSeconds(2));
     SimulatedObjectStore store = run.getArchive().getStore();
@@ -120,13 +128,53 @@ class ArchiveTest {
     assertThat(run.finish()).hasSize(200);
   }
 
+  @Test
+  void keyReadSkipsTheStreamsWhoseFiltersExcludeItsKey() {
+    int streamCount = Integer.getInteger("rangelog.streamCount", 60);
+    ScriptedRun run = new RunBuilder(ArchivePlan.FIRST_SEED + 1).setBrokerCount(3).start();
+    TestProducer producer = run.startProducer("producer");
+    StreamModel stream = run.getOwner(Keys.LOWER);
+    for (int index = 0; index < streamCount; index++) {
+      stream = run.getOwner(Keys.LOWER);
+      producer.sendAndWait(index % (streamCount / 3) == 7 ? Keys.UPPER : Keys.LOWER);
+      run.handOff(Keys.LOWER, stream.getInitialBrokerIds().reversed());
+    }
+    setLocalRetention(run, Duration.ofSeconds(5));
+    waitForRelease(run, stream);
+    long delayNanos = Duration.ofMillis(20).toNanos();
+    run.getArchive().getStore().setDelayNanos(delayNanos, delayNanos);
+    Set<Long> visitedStreamIds = new HashSet<>();
+    run.getModel()
+        .addListener(
+            new ClusterListener() {
+              @Override
+              public void onCommand(int coordinatorId, int brokerId, StreamCommand command) {
+                if (command.getArchive().getAction() == StreamCommand.Archive.Action.SERVE) {
+                  visitedStreamIds.add(command.getStream().getStreamId());
+                }
+              }
+            });
+
+    TestConsumer consumer =
+        run.startConsumer(
+            0,
+            StartPosition.earliest(),
+            ConsumerOptions.createDefault()
+                .withKey(Keys.UPPER.getBytes(UTF_8))
+                .withStopAtEnd(true));
+    run.waitUntil("the end of the key's history", consumer::isAtEnd);
+
+    assertThat(consumer.getRecords()).hasSize(3);
+    assertThat(visitedStreamIds).hasSizeBetween(3, streamCount / 10);
+  }
+
   @SeededTest
   void keyReadOfALocalCopyDoesNotWaitForAHungStore(long seed) {
     ScriptedRun run =
         startRun(
             new RunBuilder(ArchivePlan.FIRST_SEED + seed)
                 .setRollSizeBytes(256 << 10)
-                .setMaxReadBytes(1 << 10));
+                .setMaxReadBytes(SMALL_CHUNK_BYTES));
     waitForArchive(run, closeStream(run));
     long hangNanos = Duration.ofMinutes(1).toNanos();
     run.getArchive().getStore().setDelayNanos(hangNanos, hangNanos);

@@ -37,6 +37,7 @@ public final class ArchiveDriver {
   private final Optional<ObjectDeleter> deleter;
   private final Optional<BackupDriver> backup;
   private final ProducerImportDriver producerImports;
+  private final Optional<KeyLocator> keyLocator;
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
   private boolean enabled;
 
@@ -59,10 +60,11 @@ public final class ArchiveDriver {
     backup =
         Optional.ofNullable(backups).map(present -> new BackupDriver(services, context, present));
     producerImports = new ProducerImportDriver(services);
+    keyLocator = Optional.ofNullable(backups).map(present -> new KeyLocator(services, present));
   }
 
   public ArchiveRoutes createRoutes() {
-    return new ArchiveRoutes(services, verifier);
+    return new ArchiveRoutes(services, verifier, keyLocator);
   }
 
   public void onInterval() {

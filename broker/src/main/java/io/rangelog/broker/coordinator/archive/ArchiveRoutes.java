@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.HashInterval;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Chooses the brokers that serve an archived stream, and tells them to. */
@@ -19,11 +21,21 @@ public final class ArchiveRoutes {
   private final CoordinatorContext services;
   private final ArchiveBrokers brokers;
   private final ArchiveVerifier verifier;
+  private final Optional<KeyLocator> keyLocator;
 
-  ArchiveRoutes(CoordinatorContext services, ArchiveVerifier verifier) {
+  ArchiveRoutes(
+      CoordinatorContext services, ArchiveVerifier verifier, Optional<KeyLocator> keyLocator) {
+    this.keyLocator = keyLocator;
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.verifier = verifier;
+  }
+
+  /** See {@link KeyLocator#skipStreams}. */
+  public void skipStreams(Topic topic, long keyHash, long position, LongConsumer callback) {
+    keyLocator.ifPresentOrElse(
+        locator -> locator.skipStreams(topic, keyHash, position, callback),
+        () -> callback.accept(position));
   }
 
   /** Describes the damage of a stream that exists only in the archive. */

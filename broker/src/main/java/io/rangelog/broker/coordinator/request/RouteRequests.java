@@ -51,6 +51,43 @@ public final class RouteRequests {
   }
 
   public void onRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+    Topic topic = Responses.findTopic(services.metadata(), request);
+    if (topic != null && topic.getArchivedStreamCount() > 0 && isKeyRead(request.getLocate())) {
+      locateKey(topic, request, responder);
+    } else {
+      sendResponse(request, responder);
+    }
+  }
+
+  /** A client of release 0.2.0 has no history ID, and does not mark its checks of append times. */
+  private static boolean isKeyRead(Locate request) {
+    return request.hasHistoryId()
+        && !request.getPositionsOnly()
+        && request.getPositionsCount() == 1
+        && request.getPositions(0).getInterval().getFirst()
+            == request.getPositions(0).getInterval().getLast();
+  }
+
+  private void locateKey(Topic topic, ControlRequest request, Consumer<ControlResponse> responder) {
+    IntervalPosition start = request.getLocate().getPositions(0);
+    HashInterval key = HashInterval.fromProto(start.getInterval());
+    long lossEpoch = topic.getLossEpoch();
+    archiveRoutes.skipStreams(
+        topic,
+        key.first(),
+        start.getPosition(),
+        position -> {
+          ControlRequest.Builder advanced = request.toBuilder();
+          // A skipped stream may have been given up or deleted meanwhile.
+          if (topic.getLossEpoch() == lossEpoch
+              && !topic.locate(key, position).getFirst().value().expired()) {
+            advanced.getLocateBuilder().getPositionsBuilder(0).setPosition(position);
+          }
+          sendResponse(advanced.build(), responder);
+        });
+  }
+
+  private void sendResponse(ControlRequest request, Consumer<ControlResponse> responder) {
     ControlResponse response = createResponse(request);
     if ((request.hasGetRoutes() && request.hasTopicName())
         || request.getGetRoutes().getNeedsCurrentTimeline()
