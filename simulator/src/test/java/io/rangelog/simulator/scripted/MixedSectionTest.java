@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class MixedSectionTest {
   private static final int RECORD_COUNT = 20;
   private static final String OTHER_STREAM_KEY = Keys.LOWER;
-  private static final String INTACT_KEY = Keys.ALL.get(1);
+  private static final String INTACT_KEY = Keys.ALL.getLast();
 
   @Test
   void recordOfALostKeyDoesNotInheritTheChecksOfThePreviousRecord() {
@@ -25,12 +25,12 @@ class MixedSectionTest {
     List<Integer> lostIds = cluster.selectNonMemberIds();
     List<Integer> memberIds = cluster.listShardMemberIds();
     List<Integer> survivorIds = memberIds.subList(0, 3);
+    cluster.handOff(
+        OTHER_STREAM_KEY, List.of(memberIds.get(0), memberIds.get(3), memberIds.get(4)));
     cluster.await(
         cluster
             .getAdmin()
             .forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.SPLIT, 2));
-    cluster.handOff(
-        OTHER_STREAM_KEY, List.of(memberIds.get(0), memberIds.get(3), memberIds.get(4)));
     cluster.handOff(INTACT_KEY, memberIds.subList(2, 5));
     cluster.handOff(Keys.UPPER, lostIds);
     cluster.sendRecord(0, INTACT_KEY);
@@ -38,6 +38,7 @@ class MixedSectionTest {
     cluster.destroyAndAccept(lostIds);
     cluster.handOff(Keys.UPPER, survivorIds);
     cluster.handOff(INTACT_KEY, survivorIds);
+    cluster.await(cluster.getAdmin().forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.MERGE, 2));
     assertThat(cluster.sendRecord(RECORD_COUNT, Keys.UPPER)).isEqualTo(SendResult.APPENDED);
     SequencedProducer producer = cluster.createProducer(cluster.createHost());
 
