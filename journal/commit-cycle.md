@@ -21,10 +21,12 @@ A longer cycle lowers the rate of a producer that waits for its acknowledgements
 | **The client compares its send rate with and without lingering, and marks its requests** | It measures the harm itself. A closed loop loses about 1% in trials, and at most 5% can go unnoticed. |
 
 At first, one successful comparison held for 10 s. On a noisy machine, a window of 1,024 sends then reached 58,000 and 95,000 records/s, against 83,000 and 130,000 with 0.2.0.
-The probable cause was that a reference rate which was too low by chance kept the client lingering. Trials now start at 300 ms, and double with each success.
+The probable cause was that a reference rate which was too low by chance kept the client lingering. Trials now start at 320 ms, and double with each success.
+They end at multiples of their length in Unix time. Each client stops lingering for 1% of the time, so with unaligned trials, 100 clients would have cancelled the saving for 63% of it. That figure is computed, not measured.
 
 One unmarked request cuts the blocks of all streams by the [earlier rule](flush-policy.md), so a synchronous producer stays fast beside a heavy load, and cancels the saving meanwhile.
-Clients below 10,000 records/s, released clients and forwarded channels never linger. A fleet of many slow clients therefore gains nothing from this.
+Clients below 10,000 records/s, released clients and forwarded channels never linger. A fleet of many slow, direct clients can set `alwaysLinger`.
+A quarter of the seeds of the random simulation do so, because their clients never reach that rate.
 
 The interval follows the data loop's share of the broker's cores, so a broker with spare CPU time keeps its latency.
 
@@ -55,7 +57,7 @@ Two sets of three runs each were made on idle 32-core AMD EPYC virtual machines,
 
 - In set 2, two of three runs at 1.5 M/s fell behind, to 1.25 M/s and 0.09 M/s. They shared the disk with two other loads, and those of set 1 did not.
 - `throughput-one-core.json --time-scale 0.4`, alone on the machine, ended at 0.93 M/s three times. Its p99 was 16 ms at 1.07 M/s, and then a stall of about 150 ms came at the same rate in each run.
-  The cause is unknown. At that rate, a block first reaches the 128 KiB for writing through, and the disk is near its limit.
+  I suspected the threshold for writing through, but it was [the garbage collector](#what-limits-a-broker-of-one-core).
 
 | Set 2 | 0.2.0 | `47f06cc3` |
 |---|---|---|
@@ -79,9 +81,47 @@ Shares are from single profiles on an overloaded machine.
 | No boxed keys in the stream table, and a cached interval in `LastRecordTracker` | With 300 topics, appends fell from 15.2% to 12.2% of the data thread. |
 | Blocks in direct buffers | Not built. All copies together were 3% of the first profile, and every reader of a block uses its array. |
 
+## A fair comparison with 0.2.0
+
+The regressions above came from the unequal disk load. These runs alternated, and had no violation. `latency.json` ran alone on an idle 32-core machine, for 6 s after 18 s of warm-up.
+`bench closed-loop` (208 B, 48 ranges, brokers of one core) had six reserved cores of a busy machine, and shared its disk.
+
+| | 0.2.0 (`40ce475c`) | 0.3.0 |
+|---|---|---|
+| `latency.json`: broker CPU time, ns per record | 6,951, 6,951, 6,910 | 7,128, 6,899, 6,985 |
+| p50 / p99, ms | 2.3 / 28.2, 2.4 / 5.5, 2.4 / 5.6 | 2.4 / 6.4, 2.3 / 5.6, 2.4 / 5.6 |
+| Closed loop, 1,024 in flight, records/s | 146,000, 153,000, 203,000 | 156,000, 171,000, 201,000 |
+| 64 in flight | 22,600, 18,400, 21,900 | 18,200, 22,300, 22,000 |
+| 1 in flight | 826, 508, 907 | 748, 751, 563 |
+
+## What limits a broker of one core
+
+**Roofline.** A record of 48 B takes 62 B in a block. Three brokers on one disk of 570 to 700 MB/s therefore reach 1.5 to 1.9 M records/s while they write each block twice, and 3.1 to 3.8 M/s
+if they write it once. Twice Kafka's rate is 3.0 to 3.6 M/s, so it needs the whole disk.
+
+Six ramps were sampled each second, with the CPU time of each thread, page faults and written bytes. They showed three limits.
+
+1. **Young collections.** Below 1.7 M records/s, nearly every second with a p99 of 40 to 100 ms had a young collection, and most others had about 14 ms. The default soft heap limit lasts 2 s at that rate, so
+   consecutive windows exceeded the scenario's 50 ms. ZGC's worker takes only 10 ms. By the profile, the data and control loops each spend about as long again in the entry barriers of their compiled methods, while the compiler
+   takes its share of the core. With `-Xms4g -XX:+AlwaysPreTouch`, which Kafka's brokers always had, the worst second up to 1.68 M/s had a p99 of 30 ms in one run. The one-core scenarios now set that.
+   The default stays, because every idle broker would take 4 GiB, and pre-touching delays a restart.
+2. **The chunk cache.** Near 1.9 M/s, a flush exceeded one chunk, and live consumers were served as lagging ones. The growing cache then caused 90% of up to 60,000 page faults per second.
+   A flush can now have several chunks.
+3. **The change to writing through.** Near 1.7 M/s, two copies saturate the disk. Each group then opens, writes and syncs up to four files instead of one, and the brokers go from 1.5 to about 2.3 cores.
+   The change follows a stall of the disk, so it begins with a backlog and with code that is not compiled. Single seconds reached 3.0 M/s, but no ramp recovered its latency. **This is not fixed.**
+
+| Also tried | Result |
+|---|---|
+| G1 with huge pages and a young generation of 48 MiB | 13,500 ns per named record, against 14,500. One run each on a busy machine, as in the next two rows. The heap budgets depend on ZGC. |
+| ZGC with `UseTransparentHugePages`, which does not reach its heap on this kernel | 14,700 |
+| The JVM's default inlining limits | 20,200, of which the compiler took 7,600 instead of 2,600 |
+| Error messages outside `WireReader`'s methods, and a path for varints of one byte | 22.5 ns per parsed record in a loop, against 22.0. Dropped. Building a block takes another 22 ns with warm caches. |
+| `alwaysLinger` at 600,000/s, beside a default run | The data loop took 1,130, 1,120 and 1,225 ns per record, against 1,319, 1,160 and 1,215. I had expected the trials to cost far more. |
+| Checking a section's new records once | Kept. The checks were 3 to 4% of the brokers' profile. The gain is below the noise of the runs, and producers with one record per request have none. |
+
 ## What remains
 
-- Repeat the closed loop, `latency.json`, 1.5 M/s and the ramp alone on a machine, with the full warm-up. Compare one cut with two there, and find the ramp's stall.
+- Writing through could begin before the disk stalls, keep its files open, and use a longer cycle.
 - With 300 topics, a block still holds one or two records, and the profile is flat: cache misses on each stream's objects. Only blocks shared between topics remove those.
 - The leader's lookup of a named producer is 12% of the data thread. The lookups of one request could overlap.
 - The compiler, the control loop and the monitors take about 600 ns per record at 600,000/s, which is half of the target. Each packet also still wakes the data loop.

@@ -38,7 +38,10 @@ class MixedSectionTest {
     cluster.destroyAndAccept(lostIds);
     cluster.handOff(Keys.UPPER, survivorIds);
     cluster.handOff(INTACT_KEY, survivorIds);
-    cluster.await(cluster.getAdmin().forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.MERGE, 2));
+    cluster.await(
+        cluster
+            .getAdmin()
+            .forceOperationsAsync(UncheckedCluster.TOPIC, ForceOperations.Kind.MERGE, 2));
     assertThat(cluster.sendRecord(RECORD_COUNT, Keys.UPPER)).isEqualTo(SendResult.APPENDED);
     SequencedProducer producer = cluster.createProducer(cluster.createHost());
 
