@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ final class Chunk extends ReferenceCounted {
   private static final int INTERVAL_HEAP_BYTES = 48;
   private static final int MATCHES_HEAP_BYTES = 128;
 
+  private static final int HASH_HEAP_BYTES = 16;
+
+  /** Room for the chunk itself, and for about three divisions of its keys. */
+  private static final int MAX_COPY_WEIGHT_FACTOR = 5;
+
   record FrameKey(Selection selection, long afterPosition, long throughPosition) {}
 
   private final long afterPosition;
@@ -50,6 +56,9 @@ final class Chunk extends ReferenceCounted {
 
   /** Those of all records, computed for the second filter. */
   private long @Nullable [] headerSignatures;
+
+  /** The hash codes of the keys of the frames that were encoded, but not kept. */
+  private @Nullable IntHashSet copyKeyHashes;
 
   private long directBytes;
   private long heapBytes;
@@ -128,6 +137,22 @@ final class Chunk extends ReferenceCounted {
       frame.body().retain();
     }
     return frame;
+  }
+
+  /**
+   * Returns whether to keep a frame that copies some records: it was requested before, and there is
+   * room. After a handoff, all consumers read the same parts of a stream.
+   */
+  synchronized boolean admitCopy(FrameKey key) {
+    if (weightBytes >= (long) MAX_COPY_WEIGHT_FACTOR * slices.getSizeBytes()) {
+      return false;
+    }
+    if (copyKeyHashes == null) {
+      copyKeyHashes = new IntHashSet();
+    }
+    boolean isFirstRequest = copyKeyHashes.add(key.hashCode());
+    addWeight(0, isFirstRequest ? HASH_HEAP_BYTES : 0);
+    return !isFirstRequest;
   }
 
   /** The caller keeps its reference to {@code frame}. */

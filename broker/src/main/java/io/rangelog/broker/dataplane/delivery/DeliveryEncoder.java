@@ -46,7 +46,8 @@ final class DeliveryEncoder {
   /**
    * As {@link #encodeFrame}, but the chunk keeps the frame for other subscribers.
    *
-   * @param sharesCopies false spares the cache's memory a frame that only copies some records
+   * @param sharesCopies false spares the cache's memory a frame that only copies some records,
+   *     until a second subscriber requests it
    */
   DeliveryFrame encodeSharedFrame(Selection selection, Part part, boolean sharesCopies) {
     Chunk chunk = part.chunk();
@@ -55,7 +56,7 @@ final class DeliveryEncoder {
     DeliveryFrame frame = chunk.acquireFrame(key);
     if (frame == null) {
       frame = encodeFrame(selection, List.of(part), part.throughPosition());
-      if (sharesCopies || selection.compressed() || frame.body().equals(chunk.getSlices())) {
+      if (sharesCopies || selection.compressed() || frame.body().equals(chunk.getSlices()) || chunk.admitCopy(key)) {
         chunk.addFrame(key, frame);
       }
     }

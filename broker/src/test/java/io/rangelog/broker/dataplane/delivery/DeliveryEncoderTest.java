@@ -96,6 +96,30 @@ class DeliveryEncoderTest {
   }
 
   @Test
+  void cachedChunkKeepsACopyFromItsSecondRequestUpToALimit() {
+    long[] hashes = LongStream.range(0, 4000).toArray();
+    Chunk chunk = new Chunk(List.of(buildBlock(1000, hashes)), 0, 4999, loop);
+    DeliveryEncoder.Part part = new DeliveryEncoder.Part(chunk, 0, 4999);
+    List<List<DeliveryFrame>> framesBySelection = new ArrayList<>();
+
+    for (int lastHash = 2000; lastHash < 2020; lastHash++) {
+      Selection selection = ALL_RECORDS.withIntervals(IntervalSet.of(new HashInterval(0, lastHash)));
+      framesBySelection.add(
+          Stream.generate(() -> encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ false))
+              .limit(3)
+              .toList());
+    }
+
+    List<DeliveryFrame> first = framesBySelection.getFirst();
+    assertThat(first.get(1)).isNotSameAs(first.get(0)).isSameAs(first.get(2));
+    List<DeliveryFrame> last = framesBySelection.getLast();
+    assertThat(last.get(2)).isNotSameAs(last.get(1));
+    framesBySelection.stream().flatMap(List::stream).forEach(DeliveryFrame::release);
+    chunk.release();
+    assertThat(process.getAllocatedBufferCount()).isZero();
+  }
+
+  @Test
   void firstPositionRevealsNoContentAndOnlyTheHashPrefix() {
     Chunk chunk = new Chunk(List.of(buildBlock(1000, 0, 4, 5, 5, 7, -2, -1)), 0, 1006, loop);
 
