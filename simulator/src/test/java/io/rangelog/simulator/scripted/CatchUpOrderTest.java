@@ -10,6 +10,7 @@ import io.rangelog.simulated.CpuModel;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,23 +68,53 @@ class CatchUpOrderTest {
     assertThat(consumers.getLast().getRecords().size()).isGreaterThan(RECORD_COUNT / 2);
   }
 
-  /** Returns the cursor before the backlog, which is then cached and 3 s behind the tail. */
-  private Cursor sendBacklog() {
+  @Test
+  void intervalsOfOneConsumerAtDifferentPositionsMerge() {
+    int sliceCount = 16;
+    List<Cursor> slices = new ArrayList<>();
+    for (int index = 0; index < sliceCount; index++) {
+      slices.add(resolveCursor(StartPosition.latest()).split(sliceCount).get(index));
+      sendRecords(20);
+    }
+    sendBacklog();
+    List<SentRecord> backlog = producer.getRecords().stream().skip(sliceCount * 20L).toList();
+    FrameRules.Rule frames = run.getFrameRules().record(Frames.hasType(FrameType.DELIVERY));
+
+    Cursor start = slices.stream().reduce(Cursor::merge).orElseThrow();
+    List<TestConsumer> consumers = startConsumers(Stream.generate(() -> start).limit(50));
+    run.pollUntil(
+        "the backlog",
+        () ->
+            consumers.stream()
+                .allMatch(consumer -> backlog.reversed().stream().allMatch(consumer::hasReceived)));
+
+    // The backlog has about 130 chunks. Sixteen separate subscriptions take over 900 frames.
+    assertThat(frames.getMatches().size() / consumers.size()).isLessThan(400);
+    assertThat(consumers.getFirst().getRecords()).doesNotHaveDuplicates();
+  }
+
+  private void sendRecords(int recordCount) {
     producer.setValueBytes(4000);
-    for (int index = 0; index < RECORD_COUNT; index += 10) {
+    for (int index = 0; index < recordCount; index += 10) {
       IntStream.range(index, index + 10).forEach(key -> producer.send("key-" + key));
       producer.waitForSends();
     }
+  }
+
+  /** Returns the cursor before the backlog, which is then cached and 3 s behind the tail. */
+  private Cursor sendBacklog() {
+    sendRecords(RECORD_COUNT);
     run.runFor(Duration.ofSeconds(3));
     SentRecord lastRecord = producer.sendAndWait(Keys.LOWER);
     TestConsumer firstReader = run.startConsumer(0);
     run.pollUntil("the first reader", () -> firstReader.hasReceived(lastRecord));
     run.getProcess(0).getCpu().setModel(SLOW_CPU);
+    return resolveCursor(StartPosition.earliest());
+  }
+
+  private Cursor resolveCursor(StartPosition start) {
     return run.await(
-        createClient()
-            .getSession()
-            .client()
-            .resolveCursorAsync(run.getTopic().name(), StartPosition.earliest()));
+        createClient().getSession().client().resolveCursorAsync(run.getTopic().name(), start));
   }
 
   private List<TestConsumer> startConsumers(Stream<Cursor> cursors) {

@@ -20,6 +20,9 @@ final class CatchUpScheduler {
   /** Bounds the rounds that a subscription takes in advance, or makes up after it was blocked. */
   private static final int MAX_ROUND_DISTANCE = 64;
 
+  /** The rounds per chunk of a subscription that an earlier one of its consumer should reach. */
+  private static final int LATER_SIBLING_ROUND_COUNT = 32;
+
   private final EventLoop loop;
   private final TaskMeter meter;
   private final TurnQueue<ConsumeSocket> sockets = new TurnQueue<>();
@@ -46,8 +49,8 @@ final class CatchUpScheduler {
     this.meter = meter;
   }
 
-  /** Returns the turn that follows a subscription's {@code previousTurn}. */
-  Turn createTurn(@Nullable Turn previousTurn, boolean isUrgent) {
+  Turn createTurn(Subscription subscription, boolean isUrgent) {
+    Turn previousTurn = subscription.lastTurn;
     long roundNumber = isUrgent ? urgentRoundNumber : otherRoundNumber;
     if (previousTurn != null && previousTurn.isUrgent() == isUrgent) {
       roundNumber =
@@ -56,7 +59,8 @@ final class CatchUpScheduler {
               roundNumber - MAX_ROUND_DISTANCE,
               roundNumber + MAX_ROUND_DISTANCE);
     }
-    return new Turn(isUrgent, roundNumber + 1, turnCount++);
+    int roundCount = subscription.hasEarlierSibling && !isUrgent ? LATER_SIBLING_ROUND_COUNT : 1;
+    return new Turn(isUrgent, roundNumber + roundCount, turnCount++);
   }
 
   /** Replaces {@code previousTurn} if the socket still waits for that. */

@@ -43,7 +43,7 @@ final class ConsumeSocket {
 
   void addSubscription(Subscription subscription, boolean isUrgent) {
     subscriptions.removeTurn(subscription.lastTurn);
-    Turn turn = scheduler.createTurn(subscription.lastTurn, isUrgent);
+    Turn turn = scheduler.createTurn(subscription, isUrgent);
     subscription.lastTurn = turn;
     subscriptions.addTurn(turn, subscription);
     if (!isBusy) {

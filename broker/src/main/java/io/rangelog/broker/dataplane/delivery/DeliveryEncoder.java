@@ -56,7 +56,10 @@ final class DeliveryEncoder {
     DeliveryFrame frame = chunk.acquireFrame(key);
     if (frame == null) {
       frame = encodeFrame(selection, List.of(part), part.throughPosition());
-      if (sharesCopies || selection.compressed() || frame.body().equals(chunk.getSlices()) || chunk.admitCopy(key)) {
+      if (sharesCopies
+          || selection.compressed()
+          || frame.body().equals(chunk.getSlices())
+          || chunk.admitCopy(key)) {
         chunk.addFrame(key, frame);
       }
     }

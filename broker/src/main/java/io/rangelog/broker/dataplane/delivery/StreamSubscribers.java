@@ -8,6 +8,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Redirect;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -279,6 +280,7 @@ final class StreamSubscribers {
       }
     }
     mergeSubscriptions();
+    linkSiblings();
   }
 
   /** Advances the subscription as far as needs no records. Returns whether it then needs some. */
@@ -506,7 +508,7 @@ final class StreamSubscribers {
     Map<MergeKey, Subscription> targets = new HashMap<>();
     Map<Subscription, List<HashInterval>> mergedIntervals = new LinkedHashMap<>();
     for (Subscription subscription : subscriptions) {
-      if (subscription.reading || !subscription.isOwned()) {
+      if (!subscription.canMerge()) {
         continue;
       }
       Subscription target =
@@ -516,9 +518,7 @@ final class StreamSubscribers {
         mergedIntervals
             .computeIfAbsent(target, _ -> new ArrayList<>(target.intervals.getIntervals()))
             .addAll(subscription.intervals.getIntervals());
-        target.hasUnsentAdvance |= subscription.hasUnsentAdvance;
-        target.checkedOwnership = null;
-        subscription.markRemoved();
+        target.absorbSubscription(subscription);
         requestService();
       }
     }
@@ -526,6 +526,28 @@ final class StreamSubscribers {
     mergedIntervals.forEach(
         (target, intervals) -> target.intervals = IntervalSet.copyOf(intervals));
     dropRemovedSubscriptions();
+  }
+
+  /** Each handoff to this stream gives a lagging consumer a subscription at another position. */
+  private void linkSiblings() {
+    List<Subscription> siblings = new ArrayList<>();
+    for (Subscription subscription : subscriptions) {
+      subscription.laterSibling = null;
+      subscription.hasEarlierSibling = false;
+      if (subscription.isLagging
+          && subscriptionCountsByConsumer.getOrDefault(subscription.consumer, 0) > 1) {
+        siblings.add(subscription);
+      }
+    }
+    siblings.sort(Comparator.comparingLong(subscription -> subscription.position));
+    Map<ConsumeConnection, Subscription> previousByConsumer = new HashMap<>();
+    for (Subscription subscription : siblings) {
+      Subscription previous = previousByConsumer.put(subscription.consumer, subscription);
+      if (previous != null) {
+        previous.laterSibling = subscription;
+        subscription.hasEarlierSibling = true;
+      }
+    }
   }
 
   private void dropRemovedSubscriptions() {

@@ -51,6 +51,12 @@ final class Subscription {
 
   @Nullable Turn lastTurn;
 
+  /** The consumer's next subscription to this stream by position, as of the latest tick. */
+  @Nullable Subscription laterSibling;
+
+  /** It then advances more slowly, so that the earlier one reaches it and they merge. */
+  boolean hasEarlierSibling;
+
   private @Nullable Selection selection;
   private @Nullable IntervalSet selectedIntervals;
 
@@ -95,6 +101,7 @@ final class Subscription {
 
   /** The first turn is urgent at any position, because an idle stream's positions are old. */
   void requestTurn() {
+    mergeLaterSibling();
     isQueued = true;
     boolean isUrgent = !isLagging || stream.getReadablePosition() - position < MAX_URGENT_LAG_NANOS;
     consumer.getSocket().addSubscription(this, isUrgent);
@@ -109,5 +116,30 @@ final class Subscription {
 
   boolean isOwned() {
     return position < ownedThroughPosition;
+  }
+
+  boolean canMerge() {
+    return !removed && !reading && isOwned();
+  }
+
+  /** Ends {@code other} at the same position. The caller must add its intervals to this one's. */
+  void absorbSubscription(Subscription other) {
+    hasUnsentAdvance |= other.hasUnsentAdvance;
+    checkedOwnership = null;
+    other.markRemoved();
+  }
+
+  /** A lagging subscription would overtake its sibling before the next tick could merge them. */
+  private void mergeLaterSibling() {
+    Subscription other = laterSibling;
+    if (other != null
+        && other.isQueued
+        && other.position == position
+        && canMerge()
+        && other.canMerge()) {
+      intervals = intervals.union(other.intervals);
+      laterSibling = other.laterSibling;
+      absorbSubscription(other);
+    }
   }
 }

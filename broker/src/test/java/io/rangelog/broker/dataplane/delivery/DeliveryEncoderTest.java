@@ -103,9 +103,11 @@ class DeliveryEncoderTest {
     List<List<DeliveryFrame>> framesBySelection = new ArrayList<>();
 
     for (int lastHash = 2000; lastHash < 2020; lastHash++) {
-      Selection selection = ALL_RECORDS.withIntervals(IntervalSet.of(new HashInterval(0, lastHash)));
+      Selection selection =
+          ALL_RECORDS.withIntervals(IntervalSet.of(new HashInterval(0, lastHash)));
       framesBySelection.add(
-          Stream.generate(() -> encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ false))
+          Stream.generate(
+                  () -> encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ false))
               .limit(3)
               .toList());
     }
