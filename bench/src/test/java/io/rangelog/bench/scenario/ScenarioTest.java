@@ -31,7 +31,7 @@ class ScenarioTest {
   @Test
   void parsesEveryBundledScenario() throws IOException {
     try (Stream<Path> listing = Files.walk(Path.of("..", "scenarios"))) {
-      List<Path> files = listing.filter(Files::isRegularFile).toList();
+      List<Path> files = listing.filter(file -> Files.isRegularFile(file) && !file.endsWith("README.md")).toList();
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         Scenario scenario = Scenario.parse(Files.readString(file), file.toString());
