@@ -9,11 +9,14 @@ the result of an upload or a verification counts only if the marker exists after
 
 The tests are `ArchiveLossTest#restoreWaitsWhileTheArchiveIsNotMounted` and `#noStreamIsReleasedIntoAnEmptyMountPoint`.
 
-## Two later finds
+## Three later finds
 
-An independent model tester found both on real processes.
+An independent model tester found each on real processes.
 
 - The check of the markers covered only a broker's own store, so an unmounted source of a restore counted as damage. Each request that misses an object now lists the markers of the store that it read, and then
   reads again (`BackupTest#unmountedSourceDelaysItsConsumersAndCountsAsNoDamage`). The broker logs the failure, but health does not show it.
 - After an archive had been replaced by an empty one, new restore points referred to its lost extents, and their age looked normal. Each round now lists the series, and the backup starts again
-  if its own is missing (`BackupTest#backupStartsAgainInAnEmptiedArchive`). By reading, streams that were archived before are uploaded again only once a read or their release finds them missing. A restore before that gives `ARCHIVE_DAMAGED` for them.
+  if its own is missing (`BackupTest#backupStartsAgainInAnEmptiedArchive`).
+- Streams that had been archived before were then uploaded again only at their release, up to a day later. A restore meanwhile gave `ARCHIVE_DAMAGED` for them, although health had been `ok`.
+  A shard now checks all streams that have local copies, and writes its first point only when the store has them (`BackupTest#emptiedArchiveGetsTheStreamsWithLocalCopiesAgain`).
+  Writing points meanwhile was rejected on paper, because the next coordinator could not tell that the check was unfinished. The cost is that the new archive holds no backup until then, which the age shows.

@@ -31,7 +31,8 @@ class ScenarioTest {
   @Test
   void parsesEveryBundledScenario() throws IOException {
     try (Stream<Path> listing = Files.walk(Path.of("..", "scenarios"))) {
-      List<Path> files = listing.filter(file -> Files.isRegularFile(file) && !file.endsWith("README.md")).toList();
+      List<Path> files =
+          listing.filter(file -> Files.isRegularFile(file) && !file.endsWith("README.md")).toList();
       assertThat(files).isNotEmpty();
       for (Path file : files) {
         Scenario scenario = Scenario.parse(Files.readString(file), file.toString());

@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Restores from the archive. The random runs from {@code FIRST_SITE_LOSS_SEED} add load and faults.
@@ -164,6 +166,28 @@ class BackupTest {
     restoreCluster(cluster, cluster.replaceCluster(3));
 
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emptiedArchiveGetsTheStreamsWithLocalCopiesAgain(boolean restartsBrokers) {
+    UncheckedCluster cluster = startCluster(1, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    cluster.await(cluster.getAdmin().forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 2));
+    cluster.runForSeconds(20);
+    assertThat(cluster.getArchive().listStreamKeys()).isNotEmpty();
+    listKeys(cluster, "").stream()
+        .filter(key -> !key.contains("/brokers/"))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+    if (restartsBrokers) {
+      cluster.getBrokers().forEach(broker -> broker.crash());
+      cluster.getBrokers().forEach(broker -> broker.start());
+    }
+    backUpRecord(cluster, 1);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
   }
 

@@ -58,7 +58,15 @@ public final class ArchiveDriver {
         Optional.ofNullable(backups)
             .map(present -> new ObjectDeleter(services, present, this::getUnpinnedNanos));
     backup =
-        Optional.ofNullable(backups).map(present -> new BackupDriver(services, context, present));
+        Optional.ofNullable(backups)
+            .map(
+                present ->
+                    new BackupDriver(
+                        services,
+                        context,
+                        present,
+                        verifier::suspectStreamsWithCopies,
+                        verifier::hasSuspectedStreams));
     producerImports = new ProducerImportDriver(services);
     keyLocator = Optional.ofNullable(backups).map(present -> new KeyLocator(services, present));
   }

@@ -8,9 +8,11 @@ import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,12 +34,26 @@ final class ArchiveVerifier {
   private final Consumer<ClosedStream> onVerified;
   private final Map<ArchiveRef, Check> checksByArchive = new LinkedHashMap<>();
   private final Map<ArchiveRef, Damage> damageByArchive = new LinkedHashMap<>();
+  private final Set<ArchiveRef> suspectedArchives = new LinkedHashSet<>();
 
   ArchiveVerifier(CoordinatorContext services, Consumer<ClosedStream> onVerified) {
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.timeoutNanos = services.config().seal().prepareTimeoutNanos();
     this.onVerified = onVerified;
+  }
+
+  /** Has every archived stream checked that can be uploaded again from its local copies. */
+  void suspectStreamsWithCopies() {
+    services.metadata().getTopics().stream()
+        .flatMap(topic -> topic.listStreamsWithCopies().stream())
+        .filter(ClosedStream::isArchived)
+        .forEach(stream -> suspectedArchives.add(stream.getArchive()));
+  }
+
+  /** Returns whether a suspected stream has been neither verified nor uploaded again. */
+  boolean hasSuspectedStreams() {
+    return !suspectedArchives.isEmpty();
   }
 
   boolean isDamaged(ClosedStream stream) {
@@ -89,6 +105,14 @@ final class ArchiveVerifier {
     checksByArchive.forEach(
         (archive, check) -> sendCommand(findStream(archive).orElseThrow(), check));
     damageByArchive.keySet().removeIf(archive -> findStream(archive).isEmpty());
+    suspectedArchives.removeIf(
+        archive -> findStream(archive).map(ClosedStream::isReleased).orElse(true));
+    for (ArchiveRef archive : suspectedArchives) {
+      if (!damageByArchive.containsKey(archive)
+          && !requestCheck(findStream(archive).orElseThrow())) {
+        break;
+      }
+    }
     // An operator may have restored the objects.
     listDamagedStreams().forEach(this::requestCheck);
   }
@@ -109,6 +133,7 @@ final class ArchiveVerifier {
               archive, new Check(check.brokerId(), check.jobId(), services.getElapsedNanos()));
       case SUCCEEDED -> {
         damageByArchive.remove(archive);
+        suspectedArchives.remove(archive);
         onVerified.accept(stream);
       }
       case DAMAGED -> {

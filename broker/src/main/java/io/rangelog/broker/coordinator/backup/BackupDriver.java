@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -40,6 +41,8 @@ public final class BackupDriver {
   private final CoordinatorContext services;
   private final ShardContext<?> context;
   private final Backups backups;
+  private final Runnable onStoreReplaced;
+  private final BooleanSupplier mayLackStreams;
   private final ArchiveLedger ledger;
   private final Map<Topic, SnapshotIndex> snapshotsByTopic = new LinkedHashMap<>();
   private TailIndex tails = new TailIndex();
@@ -57,7 +60,18 @@ public final class BackupDriver {
   private long currentThroughNanos;
   private long lastWriteNanos;
 
-  public BackupDriver(CoordinatorContext services, ShardContext<?> context, Backups backups) {
+  /**
+   * No point is written while {@code mayLackStreams}, which {@code onStoreReplaced} makes true
+   * until the store has its streams again. A later coordinator thus also finds no published series.
+   */
+  public BackupDriver(
+      CoordinatorContext services,
+      ShardContext<?> context,
+      Backups backups,
+      Runnable onStoreReplaced,
+      BooleanSupplier mayLackStreams) {
+    this.onStoreReplaced = onStoreReplaced;
+    this.mayLackStreams = mayLackStreams;
     this.services = services;
     this.context = context;
     this.backups = backups;
@@ -118,7 +132,11 @@ public final class BackupDriver {
               tail ->
                   tail.getPartsList().stream()
                       .anyMatch(part -> !liveSeries.contains(part.getExtent().getSeries())));
-          startSeries();
+          if (publishedSeries == 0 && !liveSeries.isEmpty()) {
+            startSeriesInReplacedStore();
+          } else {
+            startSeries();
+          }
         });
   }
 
@@ -151,8 +169,13 @@ public final class BackupDriver {
           lastPoint = RestorePoint.getDefaultInstance();
           tails = new TailIndex();
           snapshotsByTopic.clear();
-          startSeries();
+          startSeriesInReplacedStore();
         });
+  }
+
+  private void startSeriesInReplacedStore() {
+    onStoreReplaced.run();
+    startSeries();
   }
 
   /** Nothing may keep an old series from its retirement, so all that lasts is written again. */
@@ -176,6 +199,10 @@ public final class BackupDriver {
 
   /** With {@code mayRepeat}, a round that gives no point is followed by another at once. */
   private void startRound(boolean mayRepeat) {
+    if (mayLackStreams.getAsBoolean()) {
+      running = false;
+      return;
+    }
     long startNanos = services.getElapsedNanos();
     long timeNanos = services.loop().getWallClockNanos();
     services
