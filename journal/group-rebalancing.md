@@ -105,8 +105,53 @@ falls behind at the start, and then gets no more per turn than a slice of an eig
 With unpinned brokers on a busy machine, `group-many-workers.json` delivered everything without an expired session, at a p99 of 1.0 s (one run). Its 19,200 slices need about 40,000 subscribed intervals by calculation, far below a broker's limit.
 On that machine, 64 workers of `group-replay.json` read 1.5, 1.4 and 1.4 times their 662 MB, in 3.5, 6.5 and 5.4 s including their joins. One worker read it 1.06 times in 2.9 s, so more workers were still slower.
 
+## A storm of control connections
+
+The following runs had three brokers of one core, and a generator on three or nine more. The cores were reserved, but the rest of the 32-core machine was busy. Each figure is one run.
+
+Counters in the client showed what the profiles had not. A response that was 500 ms late made a client suspect the broker, replace its control connections, and repeat the requests. The handshakes then timed out after 200 ms.
+
+| Rule | New control connections per second in `group-restarts.json`, from 10 to 20 s | In `group-many-workers.json` |
+|---|---|---|
+| Keep waiting on a connection that delivers late responses. It failed, because a new connection has delivered nothing. | 750 to 930 | 370 to 700 |
+| `SlowBrokers` (`db518b03`): after a late response or handshake, all connections to that broker wait for three times its latency, and at most 3 s longer | Below 4 | 90 to 350 |
+
+The second rule replaces the heartbeat's own adaptive timeout. Its cost is that a client leaves a broker up to 3 s later if that broker was slow just before it failed. By itself it raised neither scenario's deliveries.
+
+Three more changes were not measured apart:
+
+- A worker sends no watch while its heartbeats take over 500 ms. Watches were about two fifths of the requests in an overload.
+- `RequestRouter` no longer visits every pending watch at each tick, which took 9% of the control loop.
+- `JitWarmUp` runs a group.
+
+## Catch-up on a starved loop
+
+Two guesses were wrong: that short chunks had fragmented the cache, and that workers waited for disk reads. Counters showed 1,200 of a broker's 1,300 subscriptions queued with credit, and none reading.
+The delivery thread had a fifth of the core, so a pass of its loop took 20 ms. The catch-up task got 1 ms of each, by the clock, and sent about 17 frames.
+
+| Budget of a catch-up task | M deliveries/s from 10 to 50 s, of the required 1.0 |
+|---|---|
+| 1 ms | 0.33 |
+| As long as it has waited, up to 15 ms | 0.65 |
+| The same, but at most 1 ms of estimated writes (`1c744b6b`). This build also has the fair order of turns. | 0.57 |
+
+The second failed both cases of `CatchUpOrderTest`, and was never merged. Where writes are slower than their estimate, each task lengthens the next, and a live consumer waited 914 ms.
+
+## Present results
+
+| Scenario | `40ce475c` | `1c744b6b` |
+|---|---|---|
+| `group-restarts.json` | See above | 0.68 M deliveries/s. A plain consumer fell 34 s behind. The drain ended 15 s after the load; the run was stopped before its report. |
+| The same with 40 groups on 80 clients, from 30 to 60 s | Not run | Plain consumers: p99 64 ms. Groups: p99 101 ms, and a maximum of 782 ms. No violation. |
+| `group-many-workers.json` | See above | No expired session and no violation, but a p50 of 2.7 s and a p99 of 26 s |
+| A replay of 3 M records by 1, 16 and 64 workers | 3.7 s, 5.7 s, and unfinished after 38 s | 1 worker: 0.9, 1.4 and 1.3 s. 16: 1.7, 1.2 and 1.4 s. 64: 3.8, 1.3 and 2.5 s. |
+| A worker that restarts every 2 s, with a timeout of 10 s | Not run | The longest delay is 10 s. |
+
+**Only the last row meets its target.** The replays of each build shared one cluster. Those of `1c744b6b` followed a first one of 3.0 s, and all ten together read 1.0 GB from disk for 0.66 GB of records.
+With a drain timeout of 1 s, an overloaded run also reported `LOST`: the checker takes a pause of a quarter of that timeout for the end of all deliveries.
+
 ## What remains
 
-- Give a lagging subscription turns in proportion to its share of the keys.
-- Add groups to `JitWarmUp`, and repeat both scenarios alone and on warm brokers. The rise after 35 s suggests the compiler, but that was not verified.
+- A restart among 8 workers changes all 7 other slices twice, so 50 restarts per second cause about 500 moves. Lending a vacant slice to two workers for some seconds would cause far fewer.
+- After a minute of load, the compilers still took 14% of a broker's core, and the write path 22% for 5,000 records/s.
 - Heartbeats are not batched. One request per client and shard would help only clients with many workers.

@@ -44,3 +44,29 @@ Over a third is the control thread, which confirms the topic's name for each pol
 ## Compression
 
 Netty's `HttpContentCompressor` would run on the server's only event loop, and keep a deflater for each open stream. `GzipEncoder` runs on the handler's thread, with a new deflater for each chunk.
+
+## Overlapping the client and the broker
+
+Three brokers without TLS and one client shared six reserved cores of a busy 32-core AMD EPYC machine. Each figure is one pass over 1 M records of about 250 B, in 48 ranges, with no added fsync delay.
+
+| Change | Before | After |
+|---|---|---|
+| Node.js: `waitForSpace` yields to the event loop every 256 sends. A sending loop had kept the next request from being written until the queue was full. | 92, 95 and 113 k/s sent | 98, 118 and 126 k/s |
+| The same on another cluster; the old client sent half as many records | 103, 122 and 97 k/s | 106, 114 and 128 k/s |
+| Python: four calls fewer per send. CPU time with a stub transport: | 3.9, 3.7 and 3.3 µs | 3.1, 2.9 and 3.1 µs |
+| The gateway encodes records while it confirms the topic, and sizes the JSON buffer in advance (`36679174`) | Not measured apart | |
+
+The new Node.js client ran first both times, on colder brokers. The machine's noise exceeds all of these gains: half an hour earlier, the old client and gateway sent 52 to 66 k/s and read 288 to 341 k/s in Node.js.
+
+| With all changes | Records/s | Broker µs per record |
+|---|---|---|
+| Python sends | 121 k (one pass) | 10.5 |
+| Python reads MessagePack | 470, 444 and 378 k | 1.50, 1.32 and 1.69 |
+| Node.js reads MessagePack | 406, 480 and 430 k | Not measured |
+| JSON in responses of 2 MiB | | 1.86, 1.87 and 1.70 |
+| JSON in responses of 256 KiB, the default | | 4.9, 5.8 and 4.7 |
+
+Node.js read only 336 to 394 k/s while its benchmark still held the sent events, which the garbage collector had to mark.
+
+**Default JSON misses the target.** A poll costs about 2.5 ms whatever its size, and nearly half of that is the Raft round that confirms the topic. Skipping that round for a while would let elapsed time stand in for a reply.
+A larger default would multiply the memory of every HTTP consumer. Neither was built.
