@@ -156,17 +156,17 @@ relative to a broker that is not slow. The *target utilization* is the median ut
 | Its tasks wait over 8 times as long, although it leads at most 30% more than the mean. | Its weight falls to 0. It gives up all leaderships, and also stops following if its rack has other brokers. |
 | It has spare capacity again. | Its weight rises by up to 25 points every 10 s. The first step waits for about 20 s, or 2 minutes from a weight of 0. Each relapse doubles that wait, up to 15 times its initial length. |
 
-No load moves to a leader that is saturated itself, so an overload of the whole cluster causes no rebalancing. A broker logs each
+Load moves to a leader that is saturated itself only from one with 1.25 times its key space, so an overload of the whole cluster causes no rebalancing. A broker logs each
 change of its weight. A broker whose disk takes over 40 ms per write, and four times as long as the median, also gives up its streams.
 
 ## Saturated brokers
 
-If records wait for a broker's CPU or network link, and its throughput falls by 20%, its weight falls to 0, and its keys move within 3 s. The broker confirms that its own link
+If records wait for a broker's CPU or network link, and its throughput falls by 20%, its weight falls to 0, and its keys move within 3 s. Without that fall, it waits up to 5 s longer. The broker confirms that its own link
 is the limit by exchanging data with its neighbors, so a slow client moves no keys. Three rules prevent moves that cannot help:
 
 - Nothing moves while over a third of the busy brokers are saturated.
 - A broker that leads over 30% more than its peers, and than it did before, first gives autoscaling 10 s.
-- If the next leader is saturated too, it keeps the keys, and the first broker regains its weight after 8 s.
+- If no peer had shown that it can lead as much, and the next leader is saturated too, it keeps the keys, and the first broker regains its weight after 8 s.
 
 ## Impaired brokers
 
