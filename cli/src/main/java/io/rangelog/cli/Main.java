@@ -13,6 +13,7 @@ import io.rangelog.runtime.Durations;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -48,17 +49,9 @@ public final class Main {
                 + " LC_ALL=C.UTF-8, or pass a binary key with --key-base64");
       }
     }
-    return new CommandLine(new Main())
-        .addSubcommand(new DemoCommand(streams))
-        .addSubcommand(new ClusterCommand(streams))
-        .addSubcommand(new TopicCommand(streams))
-        .addSubcommand(new GroupCommand(streams))
-        .addSubcommand(new ProduceCommand(streams))
-        .addSubcommand(new ConsumeCommand(streams))
-        .addSubcommand(new CursorCommand(streams))
-        .addSubcommand(new BrokerCommand(streams))
-        .addSubcommand(new TokenCommand(streams))
-        .addSubcommand(new BenchCommand(streams))
+    CommandLine commandLine = new CommandLine(new Main());
+    selectSubcommands(streams, arguments).forEach(commandLine::addSubcommand);
+    return commandLine
         .registerConverter(Duration.class, Durations::parseDuration)
         .setExpandAtFiles(false)
         .setOut(new PrintWriter(streams.output(), true, StandardCharsets.UTF_8))
@@ -66,6 +59,17 @@ public final class Main {
         .setParameterExceptionHandler(errorReporter)
         .setExecutionExceptionHandler(errorReporter)
         .execute(arguments);
+  }
+
+  /** Returns only the invoked subcommand, if any. Reflection on all of them delays every start. */
+  private static List<Object> selectSubcommands(StandardStreams streams, String[] arguments) {
+    List<Object> subcommands = List.of(new DemoCommand(streams), new ClusterCommand(streams), new TopicCommand(streams), new GroupCommand(streams), new ProduceCommand(streams), new ConsumeCommand(streams), new CursorCommand(streams), new BrokerCommand(streams), new TokenCommand(streams), new BenchCommand(streams));
+    String name = arguments.length == 0 ? "" : arguments[0];
+    return subcommands.stream()
+        .filter(each -> each.getClass().getAnnotation(Command.class).name().equals(name))
+        .findFirst()
+        .map(List::of)
+        .orElse(subcommands);
   }
 
   static final class VersionProvider implements CommandLine.IVersionProvider {
