@@ -42,19 +42,41 @@ All brokers were later killed for 2 s. Each cell is the longest delay of one run
 **One machine reproduces neither the 5.5 s nor the repair's 5.8 s,** so the causes above are likely, and not proven.
 
 **The restart misses its target.** With 2 cores, the brokers served 5.6 to 6.4 s after the end of the outage. Elections and recoveries took another 0.3 s, and the oldest record arrived 3.4 s later.
-The [warm-up](jvm.md) takes 2.7 s of the start, and a broker loads over 9,000 classes. Not tried: skipping the warm-up while no shard has a leader, and the JDK's ahead-of-time cache.
+The [warm-up](jvm.md) takes 2.7 s of the start, and a broker loads over 9,000 classes.
 
-## Questions for 90 machines
+| Option, on 2 cores | Result | Kept |
+|---|---|---|
+| The command line builds only the invoked subcommand | Without warm-up, a broker serves after 2.5, 2.1, 2.1 and 1.9 s, against 2.9, 2.6, 2.3 and 2.0 s. | Yes |
+| The JDK's ahead-of-time cache | 5.9 and 6.1 s, against 7.0 and 5.9 s; without warm-up, 2.4 and 3.0 s, against 3.0 and 3.5 s | No: it needs a training run and 53 MB per build. |
+| A dynamic class-data archive | 6.2 and 5.8 s; without warm-up, 3.4 and 2.0 s | No |
+| No warm-up, after a kill of all four brokers for 12 s at 66,000 records/s | The longest delay was 20.2 s (one run), against 20.3 and 22.1 s. | No: the gain is within the noise. |
 
-```sh
-bin/rangelog bench run scenarios/production/peak-rack-repair.json --bootstrap broker-1:7400 \
-  --worker-index I --worker-count 60 --coordinator generator-0:7500   # cut the coordinator's rack at 90 s
-bin/rangelog bench run scenarios/production/peak.json ...             # cut all power at 70 s, for 15 s
-```
+## On 90 machines
 
-1. Does "Recovery of stream ... ended after" now stay below 300 ms? With `--set 'events=[]'`, is that also true of `d3357f26`? That would prove the forced requests to be the cause.
-2. Does the election still take 1.7 s? It took 0.5 s in every run here. The suspect is the timeout extension of starved control loops, which the gossip no longer loads. If so, let a failed link to the leader and a follower's suspicion bypass it.
-3. If recoveries stay slow, do the fence replies wait for a busy disk? Each needs an fsync behind the records' backlog.
-4. Does [repair](repair-pacing.md) keep the p99 within 1.5 times, and how long does it take?
-5. Does any healthy broker log a leader weight of 0 while it works off the cut's backlog ([rule](saturated-leaders.md))?
-6. After the power loss, how much does `--warm-up 0s` gain, and does it cause needless recoveries?
+Each cell is one run, at 1.5 M records/s on brokers of 2 cores. The two commits ran on different machines, and the later ones were less noisy: the packet model's p99 fell by about 40%.
+
+| Longest delay | `884e00cf` | `171360dd` | Target |
+|---|---|---|---|
+| Rack cut | 12.1 s | 4.4 s | 2 s |
+| Repair | 29.5 s | 1.1 s | 1 s |
+| Power loss of 15 s | Not run | 66.6 s; `d3357f26` had 34 s on other machines | 20 s |
+
+**The repair's delay was not the repair's.** At `884e00cf`, an [overloaded leader](saturated-leaders.md#the-regression-on-90-unequal-machines) had been falling behind since before it. Also, Raft members are replaced
+60 s after a failure, just when repair starts. The new member became the preferred leader, stalled, was failed over within a second, and received the leadership twice more.
+A leadership now moves for balance only to a broker with a utilization of at most 40%. Since the later run, it must also leave such a broker, or a slow one.
+
+**The cut, at `171360dd`.** The new coordinator led after about 1.0 s, with no timeout extension. Its 32 recoveries took 0.33 to 1.2 s. The median one sent its fences after 170 ms, proposed after 330 ms, and ended after 600 ms.
+Only one successor waited over 200 ms for producer state. Most keys thus flowed after 1.8 s, and the rest of the delay is probably the backlog on saturated survivors.
+The coordinator's control thread got 0.3 cores, and the compilers 0.4.
+
+**The power loss.** Brokers listened 7 to 15 s after their start, with a pre-touched heap. The topic's shard then had five leaders in 8 s: each began 91 recoveries, went silent for 0.7 to 3 s, and was deposed.
+The first one, now warm, finished them in 1.3 s when it led again. Members that elect their first leader after a restart therefore wait 3 s longer for it, during 10 s (`RestartGracePeriod`). A closed connection still
+ends the wait. That is tested only in the simulator, and can gain at most those 8 s. The backlog then drained at 3 to 4 M records/s, and the oldest records of some keys arrived 28 s after the first.
+
+**A wrong diagnosis by the product.** Nearly every broker logged one pause of about 500 ms. It was the delay monitor itself, which loaded the JSON writer for its first log line.
+
+## Not tried
+
+- A forced request walks all ranges. At five per second and 30,000 ranges, that was 43% of a coordinator's control thread in a local profile. On 90 brokers, its timers were about 220 ms late.
+- Electing the least busy voter, and holding a lookup until its stream's recovery has ended.
+- Finding why some keys drain so much later than others after an outage.

@@ -34,4 +34,4 @@ Copied bytes no longer count as replicated load in the gossip, where they had ma
 ## Cost, and what remains
 
 Under load, repair can take up to 16 times as long as on an idle cluster, where it took up to 8 times. The p99 above **misses** the target of 1.5 times.
-Each response is a single write, which took this slow disk about 8 ms at any rate. Smaller responses on slow disks were not tried. The run on 90 brokers has not been repeated ([questions](failover-timelines.md)).
+Each response is a single write, which took this slow disk about 8 ms at any rate. Smaller responses on slow disks were not tried. On 90 brokers, the p99 during repair was 224 ms, against 253 ms before the cut (`171360dd`, one run). The earlier stall may have had [another cause](failover-timelines.md#on-90-machines).

@@ -75,6 +75,9 @@ slowdowns of 1 to 3 s, and a Prepare on a new replica took 2 to 4 s at 70% of th
 | Faster cores, and a rack cut | None | 4,933 | 25 | 2.60 | 2.24 | 144 |
 | | **Both** | 2,996 | 27 | 1.98 | 2.12 | 89 |
 
+On 90 other machines, `171360dd` then had a p99 of 647 ms with 2,000 clients (one run). It includes the faster copy, but not the change to the bandwidth checks. The p99 was about 200 ms until two brokers went to 0 at utilizations
+of 63 and 83%, which only a link verdict explains. About 20 more then lowered their weights within 20 s, with 31,000 handoffs. **A cluster at a median of 70% can still cascade.**
+
 ## What remains
 
 - Above about 110 Mbit/s, the padding is at its limit, and a check fails only if its share of the link is below 170 Mbit/s. A full link of 1 Gbit/s with few connections may pass.

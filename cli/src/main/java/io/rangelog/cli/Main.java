@@ -63,7 +63,18 @@ public final class Main {
 
   /** Returns only the invoked subcommand, if any. Reflection on all of them delays every start. */
   private static List<Object> selectSubcommands(StandardStreams streams, String[] arguments) {
-    List<Object> subcommands = List.of(new DemoCommand(streams), new ClusterCommand(streams), new TopicCommand(streams), new GroupCommand(streams), new ProduceCommand(streams), new ConsumeCommand(streams), new CursorCommand(streams), new BrokerCommand(streams), new TokenCommand(streams), new BenchCommand(streams));
+    List<Object> subcommands =
+        List.of(
+            new DemoCommand(streams),
+            new ClusterCommand(streams),
+            new TopicCommand(streams),
+            new GroupCommand(streams),
+            new ProduceCommand(streams),
+            new ConsumeCommand(streams),
+            new CursorCommand(streams),
+            new BrokerCommand(streams),
+            new TokenCommand(streams),
+            new BenchCommand(streams));
     String name = arguments.length == 0 ? "" : arguments[0];
     return subcommands.stream()
         .filter(each -> each.getClass().getAnnotation(Command.class).name().equals(name))

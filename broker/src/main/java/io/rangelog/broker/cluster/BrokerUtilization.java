@@ -46,6 +46,11 @@ public record BrokerUtilization(int percent, int leaderWeightPercent) {
     return 2 * percent <= SATURATED_PERCENT && leaderWeightPercent == 100;
   }
 
+  /** Returns whether the load, and not a slow machine, leaves the broker no spare capacity. */
+  public boolean isBusy() {
+    return leaderWeightPercent == 100 && !hasSpareCapacity();
+  }
+
   /** Returns the fraction of an idle broker's background work that this one can take. */
   public double getHeadroom() {
     return Math.max(MIN_HEADROOM, 1 - (double) percent / SATURATED_PERCENT);

@@ -61,6 +61,42 @@ class FailoverTest {
   }
 
   @Test
+  void onlyTheFirstCoordinatorAfterAnOutageMayStall() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.runFor(15_000);
+    cluster.brokers.forEach(TestBroker::losePower);
+    cluster.startAll();
+
+    TestBroker first = cluster.findCoordinator(0);
+    first.process.pause();
+    cluster.runFor(2_500);
+    assertThat(cluster.findCoordinator(0)).isNull();
+    first.process.resume();
+    cluster.runFor(500);
+    assertThat(cluster.findCoordinator(0)).isSameAs(first);
+
+    cluster.runFor(20_000);
+    cluster.findCoordinator(0).process.pause();
+    cluster.waitUntil(() -> cluster.findCoordinator(0) != null, 1_500);
+  }
+
+  @Test
+  void busyCoordinatorKeepsItsLeadership() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    cluster.runFor(15_000);
+    TestBroker preferred = cluster.findCoordinator(0);
+    preferred.crash();
+    cluster.runFor(3_000);
+    TestBroker coordinator = cluster.findCoordinator(0);
+
+    coordinator.load = BrokerLoad.NONE.withUtilization(new BrokerUtilization(90, 100));
+    preferred.startProcess();
+    cluster.runFor(20_000);
+
+    assertThat(cluster.findCoordinator(0)).isSameAs(coordinator);
+  }
+
+  @Test
   void leadershipReturnsToThePreferredBrokerOnlyOnceItHasSpareCapacity() {
     TestCluster cluster = TestCluster.startFounders(3);
     cluster.runFor(15_000);

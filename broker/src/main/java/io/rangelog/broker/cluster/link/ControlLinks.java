@@ -109,6 +109,12 @@ public final class ControlLinks {
     return link != null && link.isDown();
   }
 
+  /** Returns whether a link was reset or refused, and has not been dialled again yet. */
+  public boolean isDisconnected(String address) {
+    OutboundLink link = outboundLinks.get(address);
+    return link != null && link.isDisconnected();
+  }
+
   public ConnectionHandler accept(Connection connection) {
     InboundLink link = new InboundLink(new FrameChannel(local, connection));
     inboundLinks.add(link);

@@ -69,6 +69,10 @@ final class OutboundLink implements ConnectionHandler {
     return down;
   }
 
+  boolean isDisconnected() {
+    return channel == null;
+  }
+
   long getIdleNanos() {
     return local.getUptimeNanos() - lastSendNanos;
   }

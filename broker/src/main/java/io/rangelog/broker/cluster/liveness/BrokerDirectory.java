@@ -256,6 +256,17 @@ public final class BrokerDirectory {
     return entry != null && entry.load.utilization().hasSpareCapacity();
   }
 
+  /** See {@link ControlLinks#isDisconnected}. */
+  public boolean isDisconnected(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    return entry != null && links.isDisconnected(getAddress(entry));
+  }
+
+  public boolean isBusy(int brokerId) {
+    Entry entry = entries.get(brokerId);
+    return entry != null && entry.load.utilization().isBusy();
+  }
+
   /** Returns whether the broker's write delay has been an outlier for some seconds. */
   public boolean hasSlowDisk(int brokerId) {
     Entry entry = entries.get(brokerId);

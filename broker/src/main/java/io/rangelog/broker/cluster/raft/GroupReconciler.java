@@ -127,11 +127,16 @@ final class GroupReconciler {
     if (preferred.brokerId() != local.getBrokerId()
         && local.getUptimeNanos() >= nextTransferNanos
         && directory.canLead(preferred.brokerId(), PREFERRED_LEADER_DELAY_NANOS)
-        && (directory.hasSpareCapacity(preferred.brokerId())
-            || !directory.canLead(local.getBrokerId(), 0))
+        && isTransferAffordable(preferred.brokerId())
         && node.transferLeadership(preferred)) {
       nextTransferNanos = local.getUptimeNanos() + PREFERRED_LEADER_DELAY_NANOS;
     }
+  }
+
+  /** An idle target may be unable to carry what keeps this broker busy. */
+  private boolean isTransferAffordable(int targetId) {
+    return !directory.canLead(local.getBrokerId(), 0)
+        || (directory.hasSpareCapacity(targetId) && !directory.isBusy(local.getBrokerId()));
   }
 
   private static int getBrokerId(FollowerStatus follower) {

@@ -65,6 +65,7 @@ final class RaftGroup<R> implements RaftHost {
   private final GroupService<R> service;
   private final RaftNode<R> node;
   private final CoalescedTask flushTask;
+  private final RestartGracePeriod gracePeriod;
   private @Nullable Leadership leadership;
   private List<Integer> announcedVoterIds = List.of();
   private @Nullable MemberId knownLeader;
@@ -96,6 +97,7 @@ final class RaftGroup<R> implements RaftHost {
             service,
             this);
     this.flushTask = new CoalescedTask(local.getLoop(), node::flush);
+    this.gracePeriod = new RestartGracePeriod(local.getLoop(), node.getStatus().term());
   }
 
   RaftNode<R> getNode() {
@@ -107,6 +109,13 @@ final class RaftGroup<R> implements RaftHost {
       leadership.reconciler().onStateVersion(message.getSender().getBrokerId(), senderStateVersion);
     }
     node.receive(message);
+  }
+
+  void onPeerDown(int brokerId) {
+    // The link to a stalled leader goes down too, but stays connected.
+    if (gracePeriod.getExtensionNanos() == 0 || environment.directory().isDisconnected(brokerId)) {
+      node.onPeerDown(brokerId);
+    }
   }
 
   void tickNode() {
@@ -165,7 +174,8 @@ final class RaftGroup<R> implements RaftHost {
 
   @Override
   public long getTimeoutExtensionNanos() {
-    return environment.local().getLoop().getTimeoutExtensionNanos();
+    return Math.max(
+        gracePeriod.getExtensionNanos(), environment.local().getLoop().getTimeoutExtensionNanos());
   }
 
   @Override
@@ -310,6 +320,7 @@ final class RaftGroup<R> implements RaftHost {
   @Override
   public void onStatusChanged(RaftStatus status) {
     removed = status.removed();
+    gracePeriod.onStatusChanged(status);
     if (knownLeader != null && !knownLeader.equals(status.leader()) && !removed) {
       environment.directory().onLeaderLost(knownLeader.brokerId());
     }

@@ -136,7 +136,7 @@ public final class RaftGroups {
   }
 
   public void onPeerDown(int brokerId) {
-    groups.values().forEach(member -> member.getNode().onPeerDown(brokerId));
+    groups.values().forEach(member -> member.onPeerDown(brokerId));
   }
 
   public void onBrokersChanged() {
