@@ -155,3 +155,7 @@ A third model, which wrote none of the product, read these. It wrote the correct
 | `MemoryBudgetsTest` | It asserts the limit on topics again. | The last topic below the limit is admitted, and the next is refused. |
 | `ProduceBudgetTest` | It has the expected failure for a body of 2 MiB again. | Beside a stalled owner in a heap of 256 MiB, that body is still refused. |
 | cc563fe6: `DiskChecker`, `SealChecker` and `ClusterModel` know lost tiles and damaged blocks. | One narrow allowance, and otherwise stricter | A single copy needs an accepted loss, a rebuild, and verified damage in a block that no majority held, so no acknowledged record falls under it. The end of the lost part is not bounded: only `AcceptedLossTest` checks that the blocks behind the damage survive. |
+| 448a0fc8: the cases use the audit's harness. | As strict | Their verdicts, workloads and the timeouts of their checked requests are unchanged. |
+| a531a3c9: `FlushDelayTest`; c0c4fb97: `PacedPageClientTest` | As strict, for a changed behavior | They pin the new pauses and the new rate with the same tolerances. A loop with 200 cheap sockets now pauses for 40 ms instead of 10 ms. |
+| e7f00ba4: `Workload` draws clients that always linger. | As strict | No checker has changed. The seeds with that draw run other schedules than before. |
+| `DeliveryCostTest`, `LeaderWeightControllerTest`, `RebuildChangesTest`, `BillingIT`, and the tests of the Python and TypeScript clients | As strict | They only have new cases or signatures. |
