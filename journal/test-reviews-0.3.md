@@ -159,3 +159,6 @@ A third model, which wrote none of the product, read these. It wrote the correct
 | a531a3c9: `FlushDelayTest`; c0c4fb97: `PacedPageClientTest` | As strict, for a changed behavior | They pin the new pauses and the new rate with the same tolerances. A loop with 200 cheap sockets now pauses for 40 ms instead of 10 ms. |
 | e7f00ba4: `Workload` draws clients that always linger. | As strict | No checker has changed. The seeds with that draw run other schedules than before. |
 | `DeliveryCostTest`, `LeaderWeightControllerTest`, `RebuildChangesTest`, `BillingIT`, and the tests of the Python and TypeScript clients | As strict | They only have new cases or signatures. |
+| 40e22071: two key reads of `ArchiveTest` use smaller chunks. | As strict | A flush of several chunks would otherwise serve their stream from memory. The assertions are unchanged. |
+| e5180639: `CommitCycleTest` waits for the start of a linger trial. | Slightly narrower | The limits are unchanged. Its measurements now begin in a chosen phase, after the 100 ms in which no client lingers. |
+| e7680fa9: `ScenarioTest` | As strict | It omits only the directory's README. |

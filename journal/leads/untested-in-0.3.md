@@ -10,15 +10,15 @@ The data directories were on tmpfs. For a power loss, a preloaded library undid 
 
 | Subject | Runs | Result |
 |---|---|---|
-| Two producers of 2,000 to 13,000 records/s each, with concurrent resends from other clients. Live, lagging, rewinding and filtered consumers, time windows, key reads, and groups with skips. Some runs added power losses, an archive, clock steps, expiry, 17,000 splits, a Kafka producer or brokers of 0.2.0. | RUN_COUNT, of 2 to 3 minutes on 3 to 9 brokers | No gap, repeat or reordering |
+| Two producers of 2,000 to 13,000 records/s each, with concurrent resends from other clients. Live, lagging, rewinding and filtered consumers, time windows, key reads, and groups with skips. Some runs added power losses, an archive, clock steps, expiry, 17,000 splits, a Kafka producer or brokers of 0.2.0. | 15, of 2 to 3 minutes on 3 to 9 brokers | No gap, repeat or reordering |
 | The Flink source, with 13 task failures and 10 restarts from savepoints at random parallelism | 1 | Exact state, and no late record |
 | Named IDs that come and go, with the limits lowered to 4,000 or 30,000 spans, and once to 600 IDs | 3 | Nothing was lost or stored twice. Gapless producers also got `RESOURCE_EXHAUSTED`. |
-| Chains of site losses, with tokens of two namespaces, clocks that differ by up to 10 days between sites, `--at`, faults during the restore, and 465,000 IDs in a heap of 256 MiB | 16 restores in 5 chains | Exact after the resends, and one `DATA_LOST` per consumer and restore |
+| Chains of site losses, with tokens of two namespaces, clocks that differ by up to 10 days between sites, `--at`, faults during the restore, and 465,000 IDs in a heap of 256 MiB | 19 restores in 6 chains | Exact after the resends, and one `DATA_LOST` per consumer and restore |
 | `--at` with one clock an hour ahead, in both clusters | 1 | Exact. The guess that a restore uses the coordinator's own clock was wrong: its loop returns the median. |
 | An old data directory on its previous host, beside the only broker that lacks a record | 2 | The keys wait, and the moved directory is accepted afterwards. |
 | A wiped broker at a new address, directly after a kill or a pause of the old one | 3 replacements | It joins, and a resumed old process exits. |
 | An archive of 8 M empty records, or of records of 1 MiB, in a heap of 512 MiB | 1 | Exact |
-| An unmounted or replaced archive | 2 for each find | [Three wrong answers](../bugs/unmounted-archive-counts-as-lost.md) |
+| An unmounted or replaced archive | 2 for each find | [Three wrong answers](../bugs/unmounted-archive-counts-as-lost.md). The same scripts pass after their fixes. |
 
 ## The soak
 
@@ -41,4 +41,5 @@ The collector lets the heap grow to its soft limit, and direct buffers grew by 4
 - `cluster restore` keeps the first reply of each `ProcessProbe`. A broker that restarts during the command may make it time out.
 - The Kafka listener keeps the order only if a client repeats a batch after all earlier ones have completed. Only the Java client ran under these faults.
 - Flink's unaligned checkpoints may reorder a key's records at a change of parallelism.
+- In one run at 22,000 records/s, live consumers were still 8 to 13 s behind for up to 10 s after two outages had ended for producers. Many other consumers were replaying, and the cause was not isolated.
 - These combinations did not run: S3 instead of a directory; a site loss after an accepted loss; the Flink source across a restore; forwarders with TLS; `group skip` with clients of 0.2.0.
