@@ -301,7 +301,7 @@ final class DataNode {
 
   private void onTick() {
     leaderServices.links().onTick();
-    commitCycle.onTick(delivery.isSaturated());
+    commitCycle.onTick(delivery.isSaturated(), delivery.getFlushDelayNanos());
     replicas.onTick();
     produceService.onTick();
     producerStates.onTick();

@@ -40,7 +40,7 @@ public final class CommitCycle {
     this.sampledUsage = loop.getUsage();
   }
 
-  public void onTick(boolean isDeliverySaturated) {
+  public void onTick(boolean isDeliverySaturated, long deliveryDelayNanos) {
     deliverySaturated = isDeliverySaturated;
     LoopUsage usage = loop.getUsage();
     LoopUsage recentUsage = usage.subtract(sampledUsage);
@@ -51,7 +51,8 @@ public final class CommitCycle {
     double maxBusyFraction =
         Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION)
             / (deliverySaturated ? SATURATION_DIVISOR : 1);
-    if (recentUsage.getBusyFraction() > maxBusyFraction) {
+    // Records that wait this long for their delivery gain little from more frequent commits.
+    if (recentUsage.getBusyFraction() > maxBusyFraction || deliveryDelayNanos >= 2 * Linger.MAX_NANOS) {
       lingerNanos = Math.clamp(2 * lingerNanos, Linger.MIN_NANOS, Linger.MAX_NANOS);
     } else if (recentUsage.getBusyFraction() < maxBusyFraction / 2) {
       lingerNanos = Linger.limitNanos(lingerNanos / 2);

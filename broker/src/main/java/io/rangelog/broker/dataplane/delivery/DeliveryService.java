@@ -108,6 +108,11 @@ public final class DeliveryService {
         counters.cacheMissCount.sum());
   }
 
+  /** Returns the shortest current pause of any loop. Any thread may call this. */
+  public long getFlushDelayNanos() {
+    return workers.stream().mapToLong(DeliveryWorker::getFlushDelayNanos).min().orElse(0);
+  }
+
   /** Returns how long the oldest unfinished disk read has run. Any thread may call this. */
   public long getReadDelayNanos() {
     return workers.stream().mapToLong(DeliveryWorker::getReadDelayNanos).max().orElse(0);

@@ -40,6 +40,7 @@ final class DeliveryWorker {
   private final SaturationMonitor saturation;
   private volatile boolean mayRedirect;
   private volatile long subscribedIntervalCount;
+  private volatile long lastDelayNanos;
   private boolean ticking;
   private boolean applyingUpdates;
 
@@ -90,6 +91,11 @@ final class DeliveryWorker {
 
   long getReadDelayNanos() {
     return reader.getReadDelayNanos();
+  }
+
+  /** Returns the pause after the latest flush. Any thread may call this. */
+  long getFlushDelayNanos() {
+    return lastDelayNanos;
   }
 
   SaturationMonitor getSaturation() {
@@ -179,6 +185,7 @@ final class DeliveryWorker {
         isContinued && catchUpScheduler.hasBacklog()
             ? Math.max(longestDelayNanos, FlushDelay.MAX_EXTENDED_NANOS)
             : longestDelayNanos;
+    lastDelayNanos = delayNanos;
     if (delayNanos >= MIN_FLUSH_DELAY_NANOS || !waitingStreams.isEmpty()) {
       scheduleFlush(delayNanos);
     }
