@@ -1,5 +1,8 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.history.ReadFilter;
+import io.rangelog.simulated.CpuModel;
+import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -76,6 +79,39 @@ class DeliveryCostTest {
     waitForRecord(run, consumers, producer.getRecords().getLast());
 
     assertThat(delivery.getStatistics().cacheHitCount()).isEqualTo(before.cacheHitCount());
+  }
+
+  @Test
+  void laggingConsumersWithFiltersShareTheirTurns() {
+    ScriptedRun run =
+        new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(2048).setChunkCacheBytes(64 << 20).start();
+    ReadFilter filter = ReadFilter.ONE_VALUE;
+    ConsumerOptions options = ConsumerOptions.createDefault().withFilter(filter.toHeaderFilter());
+    TestProducer producer = run.startProducer("producer");
+    producer.enableHeaders();
+    producer.setValueBytes(1000);
+    IntStream.range(0, 200).forEach(index -> producer.sendAndWait("key-" + index));
+    List<SentRecord> expectedRecords =
+        producer.getRecords().stream().filter(filter::matchesRecord).toList();
+    ClientHost host = run.createClient(config -> config.setRack(run.getScenario().getRack(0)));
+    FrameRules.Rule credits = run.getFrameRules().hold(Frames.hasType(FrameType.CREDIT));
+    List<TestConsumer> consumers =
+        Stream.generate(() -> new TestConsumer(run, host, StartPosition.earliest(), options)).limit(32).toList();
+    // The credits then arrive during the same pass of the broker's loop.
+    run.getProcess(0).getCpu().setModel(new CpuModel(4, 2_000_000, 0, 0, 0, _ -> 0, _ -> 0));
+
+    credits.release();
+    run.pollUntil(
+        "the backlog",
+        () -> consumers.stream().allMatch(each -> each.getRecords().size() >= expectedRecords.size()));
+
+    assertThat(expectedRecords).hasSize(10);
+    consumers.forEach(
+        each -> assertThat(each.getRecords()).containsExactlyInAnyOrderElementsOf(expectedRecords));
+    // With separate turns, each consumer looks each chunk up.
+    DeliveryStatistics statistics =
+        requireNonNull(run.getBroker(0).getRunningBroker()).broker().getDelivery().getStatistics();
+    assertThat(statistics.cacheHitCount()).isLessThan(8 * statistics.cacheMissCount());
   }
 
   private static void waitForRecord(

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.history.ReadFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
@@ -46,6 +47,7 @@ final class TestConsumer {
         run.getModel()
             .getHistory()
             .createRead(topic, host.getHost(), new Read.Earliest(), run.getNowNanos());
+    read.setFilter(ReadFilter.fromConditions(options.filter().formatConditions()));
     this.consumer =
         run.await(host.getSession().client().createConsumerAsync(topic.name(), start, options));
     read.markResolved(run.getNowNanos());

@@ -25,6 +25,7 @@ final class TestProducer {
   private final WorkloadSender sender;
   private final List<SentRecord> records = new ArrayList<>();
   private int valueBytes = DEFAULT_VALUE_BYTES;
+  private boolean sendsHeaders;
   private EventLoop.@Nullable Timer trafficTimer;
 
   TestProducer(ScriptedRun run, ClientHost host, String producerId) {
@@ -38,7 +39,7 @@ final class TestProducer {
     this.sender =
         new WorkloadSender(
             session,
-            record -> producer.trySend(record.getId(), record.encodeKey(), record.encodeValue()));
+            record -> producer.trySend(record.getId(), record.encodeKey(), record.encodeValue(), sendsHeaders ? record.attachHeaders() : List.of()));
   }
 
   /** Returns a producer ID that states the present time as that of its first use. */
@@ -66,6 +67,10 @@ final class TestProducer {
 
   void setValueBytes(int valueBytes) {
     this.valueBytes = valueBytes;
+  }
+
+  void enableHeaders() {
+    sendsHeaders = true;
   }
 
   SentRecord send(String key) {
