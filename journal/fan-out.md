@@ -69,3 +69,24 @@ The higher `TCP_NOTSENT_LOWAT` gains 5% of the brokers' cores. It was not kept, 
 
 7 M deliveries/s per core leave 4.3 cores. Ingest, control and the compiler take 2.0, and [bare writes](chunk-cache.md#roofline) of the bytes 2.5. The limit under BBR is therefore 6.7 M,
 unless ingest gets cheaper. [Performance](runs/one-machine.md#fan-out-and-lag) has the result.
+
+## Cheaper ingest
+
+Commits came every millisecond, although their records then waited up to 12 ms for a flush. A broker whose delivery loops all pause for 10 ms now recommends the longest [linger](commit-cycle.md).
+Clients follow that only while it does not lower their rate. Each variant ran once, with 200 services on three brokers of 2 cores; lingering there began at a pause of 5 ms.
+
+| Variant | M deliveries/s per core | Cores of data loops and commits | p50, ms |
+|---|---|---|---|
+| None, as the first and the last run | 3.13; 3.00 | 1.20; 1.17 | 12; 15 |
+| **Lingering** | 3.41 | 0.76 | 18 |
+| A longest pause of 24 ms instead of 12 | 3.08 | 1.17 | 18 |
+| `TCP_NOTSENT_LOWAT` of 4 MiB; again not kept | 3.33 | 1.10 | 17 |
+
+The whole scenario then ran at `--time-scale 0.4`, alternately on a 32-core virtual machine. The host was contended during the first pair.
+
+| Build | M deliveries/s per core | p50, ms | p99, ms | p99 of acknowledgements, ms |
+|---|---|---|---|---|
+| `40ce475c` | 3.72, 4.13, 4.03 | 16, 10, 10 | 47, 23, 35 | 16, 8, 9 |
+| With lingering, and all other changes since | 4.20, 4.78, 5.12 | 17, 15, 15 | 51, 29, 28 | 16, 14, 14 |
+
+The median gains 19%, for 5 ms of median latency. **7 M is still missed.** Most of the rest is the kernel's copy of 6.6 GB/s.

@@ -66,9 +66,38 @@ Neither was kept.
 | `07f2689b`; the host withheld about 3 cores | It fell behind from about 100,000 records/s and 1.8 M deliveries/s, and was 65 s behind at the end. | 10.8; 3.6; 6.7 |
 | `07f2689b` with a tenth of the groups too | p50 / p99 of 45 / 145 ms at the peak, with a scheduling delay of 81 ms at the p99; no violation | 5.3; 5.2; 8.6 |
 
-The second run counted two violations, whose kinds were not saved. Its drain timeout of 10 s must have given `NOT_DRAINED`. A smaller copy on three brokers that fell 14 s behind, and had time to drain, had none.
-The deliveries of the second run also fell far below their earlier rate, which was not diagnosed. In a profile of a smaller copy, socket writes with TLS are 57% of the delivery threads: each filtered
-worker gets a few records per write from every broker. Longer pauses for such workers, or fewer brokers per worker, are the next things to try.
+The second run counted two violations. A repeat on an idle machine showed that both were `NOT_DRAINED`: one for the generator, and one for workers that were still catching up. With a drain timeout of 180 s,
+`884e00cf` was 43 s behind at the end of the load, and then had no violation in 291 M deliveries. Its 222,341 repeats all followed refused commits (one run each).
+
+## Why filtered deliveries collapsed
+
+**Roofline, estimated.** A broker sends 670,000 deliveries/s, or 150 MB/s, to about 400 sockets. With a pause of 40 ms, that is 10,000 writes/s. At 15 µs each, and about 1 ns per byte with TLS, they take 0.3 cores.
+A tunnel that costs 100 µs per packet adds one core, and as much on the receivers. The engine is BoringSSL, which takes only 12% of a delivery thread, so TLS was left alone.
+
+| Cause | Change |
+|---|---|
+| A flush held one chunk, which is 33 ms of such a stream. After a longer pause, all live subscribers took turns as lagging ones, and that backlog kept the pause at 40 ms. | A flush has up to 16 chunks (`a32ef6f0`). |
+| Each frame listed all records of its key slice, to keep one in 60, and took a pooled buffer. | It tests the filter's matches, and small frames are copied (`311be914`). |
+| Each lagging socket passed through its chunks alone. A delivery cost about 2.5 µs on a starved core, much of it in memory loads. | Subscriptions with filters share turns of up to 8 chunks (`b96f7972`). |
+| The pause followed only the broker's cost. With 1,800 clients, the generator's six cores saturated below 20,000 records/s, also after the first three changes. | A loop makes about 5,000 writes/s at most, until its pause is 40 ms (`a531a3c9`). |
+
+Each row below is one run of a reduced `scenarios/filtered-groups.json`: three brokers of 2 cores, a generator of 6, 100,000 records/s of 220 B, 1,000 ranges and an fsync delay of 2 ms. There were no groups.
+590 consumers with filters and 30 without had a client each, and the 590 stopped for 5 s.
+
+| Build | Cores of all delivery threads | Median and worst one-second p99 before the stop, ms | After the resume |
+|---|---|---|---|
+| `884e00cf` | 2.24 | 173; 458 | Not caught up after 12 s; the live consumers were 9 s behind, and rising |
+| The first three changes | 1.73 | 98; 127 | Not caught up after 12 s; live p99 up to 3 s |
+| All four, and the [fair order of turns](chunk-cache.md) | 1.63 | 79; 152 | Caught up in 11 s; live p99 up to 0.8 s |
+
+The changes were not measured singly. A first comparison on brokers of one core showed nothing: the compiler and the data loop left a third of the core, and the builds before and after the first change both collapsed.
+A tailing delivery now costs 0.8 µs, and one during the catch-up about 1 µs, so **lag is still dearer than tailing.** Writes are half of both, and filters an eighth.
+The unreduced scenario has no complete run: its 1,800 clients take over 30 s to start, and six runs exceeded their time limit of 110 s.
+
+On 90 brokers of 4 cores, one incomplete run of `target.json` no longer collapsed, but saturated at about 2.2 M records/s and 40 M deliveries/s. Delivery threads then took 0.8 cores of the median broker, and the generators had no CPU time left.
+Its p50 was 147 ms even at 0.24 M records/s. The write limit explains a pause of about 25 ms there. The threads' CPU time suggests 80 ms, which only the [flush policy](flush-policy.md) can set; the pause was not measured.
+
+Not tried: capping that policy's pause, one tail chunk for all loops of a broker, sharing turns between narrow key slices, and a cheaper frame in the client, whose handlers are a tenth of its I/O threads.
 
 ## The runs on 90 brokers
 

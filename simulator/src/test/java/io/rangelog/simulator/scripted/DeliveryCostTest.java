@@ -1,8 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.history.ReadFilter;
-import io.rangelog.simulated.CpuModel;
-import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,12 +9,15 @@ import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations.Kind;
+import io.rangelog.simulated.CpuModel;
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +84,11 @@ class DeliveryCostTest {
   @Test
   void laggingConsumersWithFiltersShareTheirTurns() {
     ScriptedRun run =
-        new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(2048).setChunkCacheBytes(64 << 20).start();
+        new RunBuilder(1)
+            .setBrokerCount(3)
+            .setMaxReadBytes(2048)
+            .setChunkCacheBytes(64 << 20)
+            .start();
     ReadFilter filter = ReadFilter.ONE_VALUE;
     ConsumerOptions options = ConsumerOptions.createDefault().withFilter(filter.toHeaderFilter());
     TestProducer producer = run.startProducer("producer");
@@ -96,14 +100,18 @@ class DeliveryCostTest {
     ClientHost host = run.createClient(config -> config.setRack(run.getScenario().getRack(0)));
     FrameRules.Rule credits = run.getFrameRules().hold(Frames.hasType(FrameType.CREDIT));
     List<TestConsumer> consumers =
-        Stream.generate(() -> new TestConsumer(run, host, StartPosition.earliest(), options)).limit(32).toList();
+        Stream.generate(() -> new TestConsumer(run, host, StartPosition.earliest(), options))
+            .limit(32)
+            .toList();
     // The credits then arrive during the same pass of the broker's loop.
     run.getProcess(0).getCpu().setModel(new CpuModel(4, 2_000_000, 0, 0, 0, _ -> 0, _ -> 0));
 
     credits.release();
     run.pollUntil(
         "the backlog",
-        () -> consumers.stream().allMatch(each -> each.getRecords().size() >= expectedRecords.size()));
+        () ->
+            consumers.stream()
+                .allMatch(each -> each.getRecords().size() >= expectedRecords.size()));
 
     assertThat(expectedRecords).hasSize(10);
     consumers.forEach(

@@ -1,6 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.history.ReadFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
@@ -13,6 +12,7 @@ import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Read;
+import io.rangelog.simulator.history.ReadFilter;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.workload.ClientHost;

@@ -39,7 +39,12 @@ final class TestProducer {
     this.sender =
         new WorkloadSender(
             session,
-            record -> producer.trySend(record.getId(), record.encodeKey(), record.encodeValue(), sendsHeaders ? record.attachHeaders() : List.of()));
+            record ->
+                producer.trySend(
+                    record.getId(),
+                    record.encodeKey(),
+                    record.encodeValue(),
+                    sendsHeaders ? record.attachHeaders() : List.of()));
   }
 
   /** Returns a producer ID that states the present time as that of its first use. */

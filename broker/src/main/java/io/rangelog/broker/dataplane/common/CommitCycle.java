@@ -52,7 +52,8 @@ public final class CommitCycle {
         Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION)
             / (deliverySaturated ? SATURATION_DIVISOR : 1);
     // Records that wait this long for their delivery gain little from more frequent commits.
-    if (recentUsage.getBusyFraction() > maxBusyFraction || deliveryDelayNanos >= 2 * Linger.MAX_NANOS) {
+    if (recentUsage.getBusyFraction() > maxBusyFraction
+        || deliveryDelayNanos >= 2 * Linger.MAX_NANOS) {
       lingerNanos = Math.clamp(2 * lingerNanos, Linger.MIN_NANOS, Linger.MAX_NANOS);
     } else if (recentUsage.getBusyFraction() < maxBusyFraction / 2) {
       lingerNanos = Linger.limitNanos(lingerNanos / 2);

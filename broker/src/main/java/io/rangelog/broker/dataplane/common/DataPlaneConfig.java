@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * @param maxReadBytes the size of one read for a subscriber, a lagging follower or a repair
  * @param chunkCacheBytes the off-heap memory for the records that lagging consumers share
  * @param maxFlushDelayNanos pause between two flushes of a busy delivery loop, which only a flush
- *     of several MB, over a hundred sockets or a backlog extends
+ *     of several MB, dozens of sockets or a backlog extends
  * @param repairBytesPerSecond the highest rate at which a broker sends closed streams for repair,
  *     and at which it receives them
  * @param maxProducerCount the number of producer IDs over all topics above which new IDs are
