@@ -93,6 +93,7 @@ The regressions above came from the unequal disk load. These runs alternated, an
 | Closed loop, 1,024 in flight, records/s | 146,000, 153,000, 203,000 | 156,000, 171,000, 201,000 |
 | 64 in flight | 22,600, 18,400, 21,900 | 18,200, 22,300, 22,000 |
 | 1 in flight | 826, 508, 907 | 748, 751, 563 |
+| 1 in flight, both versions at the same time; medians of three periods | 783, 805, 887 | 864, 776, 930 |
 
 ## What limits a broker of one core
 
@@ -119,8 +120,22 @@ Six ramps were sampled each second, with the CPU time of each thread, page fault
 | `alwaysLinger` at 600,000/s, beside a default run | The data loop took 1,130, 1,120 and 1,225 ns per record, against 1,319, 1,160 and 1,215. I had expected the trials to cost far more. |
 | Checking a section's new records once | Kept. The checks were 3 to 4% of the brokers' profile. The gain is below the noise of the runs, and producers with one record per request have none. |
 
+### Beside Kafka
+
+`cpu/small-records.json` (600,000 records/s of 48 B, 48 ranges, one service) ran at `143e0f84` beside Kafka without fsync and with `linger.ms=5`. Each had nine reserved cores of a busy machine, and heaps of 4 GiB.
+There were only two runs, of 6 s after 38 s of warm-up, with no violation. In the second, Rangelog wrote through, probably because other jobs loaded the disk.
+
+| | Rangelog | Kafka |
+|---|---|---|
+| ns per record | 2,185, 2,364 | 4,064, 4,336 |
+| Without the compilers | 1,887, 1,854 | 2,753, 2,450 |
+| p50 / p99, ms | 7.2 / 17, 42 / 404 | 7.4 / 42, 7.0 / 39 |
+
+That is 0.54 of Kafka's CPU time, or 0.69 and 0.76 without the compilers. The target of 1,200 ns is still missed. The longer warm-up and the larger heap may explain the whole difference to the earlier 2,810 ns.
+
 ## What remains
 
+- The other three loads of `scenarios/cpu/` and the whole of `throughput-one-core.json` have not run since these changes.
 - Writing through could begin before the disk stalls, keep its files open, and use a longer cycle.
 - With 300 topics, a block still holds one or two records, and the profile is flat: cache misses on each stream's objects. Only blocks shared between topics remove those.
 - The leader's lookup of a named producer is 12% of the data thread. The lookups of one request could overlap.
