@@ -123,7 +123,7 @@ Six ramps were sampled each second, with the CPU time of each thread, page fault
 ### Beside Kafka
 
 `cpu/small-records.json` (600,000 records/s of 48 B, 48 ranges, one service) ran at `143e0f84` beside Kafka without fsync and with `linger.ms=5`. Each had nine reserved cores of a busy machine, and heaps of 4 GiB.
-There were only two runs, of 6 s after 38 s of warm-up, with no violation. In the second, Rangelog wrote through, probably because other jobs loaded the disk.
+There were only two runs, of 6 s after 38 s of warm-up, with no violation. The second is unreliable: by my mistake, another benchmark shared its cores and its disk, and Rangelog wrote through.
 
 | | Rangelog | Kafka |
 |---|---|---|
@@ -131,7 +131,7 @@ There were only two runs, of 6 s after 38 s of warm-up, with no violation. In th
 | Without the compilers | 1,887, 1,854 | 2,753, 2,450 |
 | p50 / p99, ms | 7.2 / 17, 42 / 404 | 7.4 / 42, 7.0 / 39 |
 
-That is 0.54 of Kafka's CPU time, or 0.69 and 0.76 without the compilers. The target of 1,200 ns is still missed. The longer warm-up and the larger heap may explain the whole difference to the earlier 2,810 ns.
+The first run has 0.54 of Kafka's CPU time, or 0.69 without the compilers. The target of 1,200 ns is still missed. The longer warm-up and the larger heap may explain the whole difference to the earlier 2,810 ns.
 
 ## What remains
 
