@@ -6,7 +6,7 @@ At half of its capacity, a cluster never recovered once most consumers lagged. A
 each subscriber read, verified and copied its own blocks. One group of 64 workers read its backlog 30 times. A flush had no time limit,
 so a busy broker missed heartbeats.
 
-[The latest figures](#result-of-the-second-design) are at the end. Unless stated, figures are for 3 brokers of one pinned core on a virtual AMD EPYC with 32 cores,
+[The latest figures](#result-of-the-third-design) are at the end. Unless stated, figures are for 3 brokers of one pinned core on a virtual AMD EPYC with 32 cores,
 loopback with BBR, fsync on, 36,000 records/s of 216 B, 300 ranges and 200 services with a client each. That needs 7.2 M deliveries/s. Two or three
 such clusters ran at once on separate cores. No run of the tables below had a violation other than an unfinished drain.
 
@@ -146,7 +146,7 @@ Two runs of `catch-up-spread.json` did not catch up, and neither is a valid meas
 it read about 4.5 times the distinct bytes. At a quarter of the rate on an overloaded machine, the generator was the limit, and the brokers read 200 MB/s to deliver 400 MB/s.
 That shows a limit of the design: **readers join only while the broker is what limits them.** An idle loop reads for whoever waits.
 
-### Final runs
+### Last runs of the second design
 
 These are of `888fcf05`, on one machine. The clusters' busy phases were staggered, and the generators shared 23 cores. The baseline was not run again, and no run had a violation.
 
@@ -157,14 +157,78 @@ These are of `888fcf05`, on one machine. The clusters' busy phases were staggere
 | `catch-up-minute.json`, 1 run | 28 s; a live p99 of 77 ms | 83 to 89 ns |
 | `fan-out-burst.json` | 9, 6 and 5 s | 86 to 102 ns, and 95 to 100 ns when tailing afterwards |
 
+## The third design
+
+### The live p99 of 1.0 to 1.6 s was the generator's
+
+The first guess was that a live consumer lost its priority after four turns. That defect was real, and is fixed below, but the p99 stayed. A table per second then showed that the *producers* stopped too,
+while the brokers were half idle. The script that samples the brokers' threads had given the generator an initial heap of 6 GiB ([measuring-lag.md](measuring-lag.md#the-generators-heap)).
+Rows 1 and 2 alternated on an otherwise idle machine, and rows 3 and 4 on another one. None had a violation.
+
+| Build | Generator's initial heap | Seconds to catch up | Live p99 in the worst second, ms |
+|---|---|---|---|
+| `884e00cf` | 6 GiB | 11, 14, 11 | 1,008, 1,597, 1,466 |
+| With fair queueing | 6 GiB | 16, 11, 12 | 1,688, 1,745, 1,491 |
+| With fair queueing | The launcher's 12.8 GiB | 10, 8, 9 | 82, 77, 64 |
+| Also with half the soft limit | The launcher's | 7, 9, 12 | 79, 112, 330 |
+
+The values above 100 ms in the last row are those of the first second after the resume. In the next two, the compilers still take a quarter of each core, since the JVMs are half a minute old.
+
+### Changes
+
+| Change | Without | With |
+|---|---|---|
+| Fair queueing, with one chunk per subscription and round (`ab1c0333`). Simulated: what a consumer of all keys has, when 320 workers with an eighth each have 90% of their backlog | 0% | 68% |
+| Turns are urgent within 1 s of the tail, instead of four times (the same commit). Simulated: a live consumer's delay in a burst of 4 MB, beside 200 lagging ones | 838 ms | 97 ms |
+| A cached chunk keeps a copied slice from its second request (`e00a5db6`). A catch-up across a broker's restart, at 18,000 records/s on a busy machine; 1 run each, and the second also has the flush of several chunks | 235 ns per delivery, 4.9 M/s; the lag stays at 49 s | 153 ns, 7.4 M/s; it falls to 29 s in 25 s |
+| A consumer's later subscriptions to a stream take 32 rounds per chunk, and merge when an earlier one reaches them (`30c21f88`). Simulated: frames per consumer for about 130 chunks, from 16 positions | 926 | 229 |
+
+- The first fair queue moved a subscription forward to the current round after each wait for its socket. The consumer of all keys then had 38%. It now makes up for at most 64 rounds.
+- One chunk per subscription and *write* was rejected on paper: a filter's or a narrow slice's writes would shrink to a few KiB. So was serving the least lagging first, under which the highest lag rises at first.
+- Handoffs were the unknown cost of `catch-up-spread.json`. After a restart or a crash, each stream has keys from several predecessors, so even a consumer of all keys reads slices. Encoding them was 57% of the loops' Java samples.
+  Keeping every copy would multiply the weight of a chunk that one group reads once, hence the second request.
+
+### Result of the third design
+
+The read path of `30c21f88` alternated with `40ce475c` three times. **Four clusters ran at once** on 32 cores, which makes all of them slower than the single cluster above: two generators shared ten cores.
+The schedules were shortened, so the JVMs were colder too. The new build had no violation. The old one never caught up, and its only violation was the unfinished drain.
+
+| Scenario | `40ce475c` | New | Target |
+|---|---|---|---|
+| `catch-up.json`: seconds to catch up | Never | 13, 13, 9 | 10 |
+| Its ns per lagging delivery, on the delivery and read threads | 427, 486, 368 | 117, 103, 92 | 80 |
+| The same when tailing, before the stop | 103, 103, 114 | 110, 98, 117 | |
+| Its live p99 in the worst second, ms | 105, 205, 81 | 100, 116, 101 | 100 |
+| `catch-up-minute.json`, stopping at 9 s: highest lag 30 s after the resume | 82, 82, 80 s | **39, 32, 30 s** | 0 |
+| Its ns per delivery | 545, 513, 408 | 123, 114, 111 | 80 |
+| Its live p99 in the worst second, ms | 103, 89, 146 | **190, 1,376, 287** | 100 |
+| `fan-out-burst.json`, with the burst at 17 s: p99 15 s after its end | 18, 18, 17 s | **12 s**, 92 ms, **7 s** | Normal |
+| Spread cursors: highest lag 2, 14, 26 and 42 s after the resume | 30, 40, 48, 60; 30, 38, 46, 57; 33, 39, 47, 58 | 33, 19, 8, 0; 29, 18, 9, 0; 29, 18, 0, 0 | Falling |
+| Their disk reads, for about 0.5 GB of distinct bytes | 28, 27, 33 GB | **3.0, 3.4, 3.3 GB** | 3 times |
+| Their live p99 in the worst second, the crash included, ms | 1,163, 1,057, 737 | 485, 502, 569 | |
+| `fan-out-rolling-restart.json` at a tenth of its rate, unpinned: MB/s per broker, about a minute after the last restart | 109, 0, 0; 60, 52, 0; 82, 29, 0 | 36, 37, 37; 36, 38, 37; 37, 37, 36 | Within 20% |
+
+The spread cursors are a twelfth of `catch-up-spread.json`: a spread of 25 s, a cache of 68 MiB, splits, and a crash 8 s after the resume, but no earlier restarts. The disk reads include those of the restart and the repair.
+The report's catch-up times were 36 s, 39 s and none: in the third run, the lag was above 1 s again at the end.
+
+A longer variant, with a spread of 75 s and all restarts, ran once before the last two changes, at half the rate on a busy machine. Its lag fell only from 111 to 72 s in 70 s, with about 9 times the distinct bytes from disk.
+
+These ran at three quarters of the rate, on 12 cores of a busy machine:
+
+| Scenario | Result |
+|---|---|
+| `catch-up.json` beside Kafka 4.4 without fsync, with 3 partitions; 1 run each | Rangelog caught up in 6 s, with a live p99 of at most 49 ms. Kafka never did, but its producers stalled too, and its brokers were half idle. The generator may have been the limit, so this does not measure Kafka's brokers. |
+| `fan-out-burst.json`, `884e00cf` and then the new build | 3 s and 5 s. During the burst, they delivered 17 to 18 and **9 to 14 M/s**. |
+| The same in the other order | Neither drained within 10 s after the load, at 4.2 and 1.7 M/s. The old build was 11 s behind before the burst, and the new one's brokers were half idle, so the machine was probably the limit. |
+
 ## What remains
 
-- **The live p99 of `catch-up.json` has probably regressed.** It was 86 ms in the one run just before `80053a2e`, so the generator's cores were a wrong guess. The cause is not established. The candidates are
-  the four urgent turns that every subscription gets, the longer pause, the commit cycle and changes to the client. Bisect this first.
-- `catch-up-spread.json` has no valid run.
-- Consumers that are less than 30 s behind keep their own replicas, so each of the three reads the backlog.
-- Turns give each socket equal bytes. Among 1,600 lagging workers on overloaded brokers, a lagging consumer of all keys needs eight times a worker's bytes, and stayed 40 s behind in two of three runs.
-  Weight the turns by position.
+- `catch-up-spread.json` has no valid run at its full length. Readers that are less far behind wait for the others, so only the *highest* lag falls steadily. If all advanced at once, a spread beyond the cache would be read many times.
+- The minute and the burst took 28 s and 5 to 9 s in the second design's last runs. They have not been repeated alone on an idle machine, so **a regression is not ruled out.**
+  Compare them with `884e00cf` first. The candidates are the fair queueing and the flush of several chunks.
+- Consumers that are less than 30 s behind keep their own replicas, so each of the three reads the backlog. That alone is three times the distinct bytes.
+- A live consumer whose records have left the tail cache waits for disk reads behind all lagging ones.
+- In `group-restarts.json` on brokers of one core, a plain consumer still fell 34 s behind, now together with the groups (1 run on a busy machine). Those brokers are [overloaded](group-rebalancing.md).
 - Saturation means busy delivery threads. A full network interface is not detected.
-- 600 consumers whose 3,000 intervals all have different positions still exceed the subscription limit on two brokers.
+- 600 consumers whose 3,000 intervals all have different positions still exceed the subscription limit on two brokers, if all subscribe at once. The subscriptions now merge while they lag, which was not measured at that size.
 - TLS encrypts a shared frame once per socket, and was not measured here.

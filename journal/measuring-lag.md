@@ -20,3 +20,12 @@ commits counted too, the next run had 54,342 repeats and no violation. The bound
 
 A filtered service must be checked for gaps without a bit per record that it does not receive. The header's value is therefore a function of the key, and each value
 has its own sequence numbers. Filters on headers that change from record to record of one key are left to the simulator.
+
+## The generator's heap
+
+With `-Xms6g -Xmx12g`, all producers and consumers of the generator stalled for about a second, two seconds into each catch-up (6 of 6 runs). That looked like a [live p99 of 1.0 to 1.7 s](chunk-cache.md#the-third-design).
+A catch-up raises the allocation rate from nearly 0 to 4 GB/s. In a GC log, ZGC started only at 95% of the soft limit, which was the pre-touched heap, and took 0.6 s. The heap must grow meanwhile, and the deliveries during the stall
+matched the 0.4 GB/s of a virtual machine's page faults.
+
+The soft limit is now half of the initial heap. With 6 GiB, collections then started below 3 GiB (1 run, on a busy machine). With the launcher's 12.8 GiB there was no stall before or after this change (3 runs each), so its gain in latency is not shown.
+Before blaming the brokers for a live p99, check `recordsPerSecond` in the same window.

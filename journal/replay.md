@@ -132,3 +132,15 @@ rest was a redirect and a read per span, for fragments of the hash space that ad
 
 The same command then took 2.2 s against 1.8 s, after a restart of all brokers. Inside a warm JVM it is 0.7 to 0.8 s against 0.23 s.
 A handoff to a stream that the broker does not hold, or beyond the consumer's last 8 streams, still costs a redirect.
+
+## With the chunk cache
+
+A lone replay is about a fifth slower than with the read path of 0.2.0. `replay.json --time-scale 0.2` ran alternately on brokers of 2 cores of a busy machine, without a violation. Each replay was 0.83 GB, and took about 2 s.
+
+| | `40ce475c` | Read path of `30c21f88` |
+|---|---|---|
+| Delivered, MB/s | 473, 408, 499 | 378, 362, 420 |
+| Live p50 during the replay, ms | 7.2, 8.8, 7.0 | 5.6, 6.4, 5.7 |
+| Live p99 during the replay, ms | 20, 27, 21 | 24, 17, 15 |
+
+The cause is not established. A first replay fills the cache with memory that was never touched; with a cache of 67 MiB, two runs gave 415 and 520 MB/s. The other candidates are the limit of one read per stream, and the sorted index of each chunk.

@@ -52,3 +52,8 @@ With the shared rankings and the second design of the read path, each row ran th
 In the first 15 s after the brokers' start, before any consumer stopped, the live p99 of a second reached 0.7 to 1.5 s.
 
 The gains of the separate sockets and of the shared replica were not measured apart from the brokers' chunk cache. The count of connections on 90 brokers was not measured either; the return ignores which brokers are connected, so it may rise.
+
+## After a rack cut
+
+On 90 brokers at `884e00cf`, deliveries trailed the acknowledgements by about 3 s after a rack was cut off. Replica selection was suspected. In a simulation of 30 brokers and 80 slices that lost the coordinator's rack, they
+trailed by at most 0.75 s (4 seeds), so the delay was not reproduced. After a recovery, a consumer needs a `Locate`, and the benchmark's own topic counters stood still until the same second. Slow control requests are thus the likelier cause, which is not proven.
