@@ -10,7 +10,7 @@ The data directories were on tmpfs. For a power loss, a preloaded library undid 
 
 | Subject | Runs | Result |
 |---|---|---|
-| Two producers of 2,000 to 13,000 records/s each, with concurrent resends from other clients. Live, lagging, rewinding and filtered consumers, time windows, key reads, and groups with skips. Some runs added power losses, an archive, clock steps, expiry, 17,000 splits, a Kafka producer or brokers of 0.2.0. | 15, of 2 to 3 minutes on 3 to 9 brokers | No gap, repeat or reordering |
+| Two producers of 300 to 13,000 records/s each, with concurrent resends from other clients. Live, lagging, rewinding and filtered consumers, time windows, key reads, and groups with skips. Some runs added power losses, an archive, clock steps, expiry, 17,000 splits, a Kafka producer or brokers of 0.2.0. | 16, of 2 to 3 minutes on 3 to 9 brokers, from `884e00cf` to `d8dc21f8` | No gap, repeat or reordering |
 | The Flink source, with 13 task failures and 10 restarts from savepoints at random parallelism | 1 | Exact state, and no late record |
 | Named IDs that come and go, with the limits lowered to 4,000 or 30,000 spans, and once to 600 IDs | 3 | Nothing was lost or stored twice. Gapless producers also got `RESOURCE_EXHAUSTED`. |
 | Chains of site losses, with tokens of two namespaces, clocks that differ by up to 10 days between sites, `--at`, faults during the restore, and 465,000 IDs in a heap of 256 MiB | 19 restores in 6 chains | Exact after the resends, and one `DATA_LOST` per consumer and restore |
@@ -42,4 +42,5 @@ The collector lets the heap grow to its soft limit, and direct buffers grew by 4
 - The Kafka listener keeps the order only if a client repeats a batch after all earlier ones have completed. Only the Java client ran under these faults.
 - Flink's unaligned checkpoints may reorder a key's records at a change of parallelism.
 - In one run at 22,000 records/s, live consumers were still 8 to 13 s behind for up to 10 s after two outages had ended for producers. Many other consumers were replaying, and the cause was not isolated.
+- In one run with CPU delays of 1 s, an outage of 21 s and a further power loss delayed records by 44 s. A repetition with the same seed peaked at 11 s.
 - These combinations did not run: S3 instead of a directory; a site loss after an accepted loss; the Flink source across a restore; forwarders with TLS; `group skip` with clients of 0.2.0.
