@@ -5,13 +5,7 @@ choice. Current figures are in [docs/testing/performance.md](../docs/testing/per
 
 ## Still far from the roofline
 
-| Path | Distance | Cause, and what has not been tried |
-|---|---|---|
-| The p99 on 90 brokers | 2.3 to 2.6 times the packet model's | [Bursts against a CPU quota](cpu-quota.md); producer checkpoints are not spread evenly. |
-| Many topics | 2.2 times the CPU of one topic | The [cost per block](cost-per-block.md); replication per replica set is not built. |
-| Records per core | Half of Kafka's with one core per broker | See the same entry. |
-| Fan-out | 4.7 of 8.3 M deliveries/s per core | [Socket writes](fan-out.md) |
-| Replay | A third of the disk's rate | [Slices read whole blocks](replay.md). |
+These entries say what still limits a path: [ninety brokers](ninety-brokers.md), [many topics](cost-per-block.md), [records per core](commit-cycle.md), [fan-out](fan-out.md) and [replay](replay.md).
 
 ## Bugs
 

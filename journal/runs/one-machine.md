@@ -317,3 +317,13 @@ the generator, 216 B records, no injected fsync delay.
 
 At the baseline, `fanout.json` fell behind at 23 M deliveries/s, a shortened `surge.json` had a p99 of
 68 ms with false recoveries, and throughput ended near 930,000 records/s.
+
+## The distance from the roofline before release 0.3.0
+
+| Path | Distance | Cause, and what has not been tried |
+|---|---|---|
+| The p99 on 90 brokers | 2.3 to 2.6 times the packet model's | [Bursts against a CPU quota](../cpu-quota.md); producer checkpoints are not spread evenly. |
+| Many topics | 2.2 times the CPU of one topic | The [cost per block](../cost-per-block.md); replication per replica set is not built. |
+| Records per core | Half of Kafka's with one core per broker | See the same entry. |
+| Fan-out | 4.7 of 8.3 M deliveries/s per core | [Socket writes](../fan-out.md) |
+| Replay | A third of the disk's rate | [Slices read whole blocks](../replay.md). |
