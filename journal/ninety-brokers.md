@@ -122,3 +122,20 @@ A script's time limit ended it at 94 s, because the set-up had taken 135 s. It c
 | 2.2, with 3.0 offered | 39 | 4,080 / 28,312, and rising | 3.0; 1.7 |
 
 **The target is missed.** The cluster no longer collapsed, and held about 2.2 M records/s. The network tunnel took 1.1 to 1.3 cores of each broker, and the host withheld over 2 cores from the worst one.
+
+**The second set** was the 150 least disturbed of 165 machines, by a probe of 10 s. That helped little, since the host later withheld 0.9 cores from other brokers. Commit `171360dd` has the faster table copy and the [corrected leader weights](saturated-leaders.md).
+A profiler ran on all brokers of the rack run until shortly before its cut.
+
+| Run | p50 / p99 / maximum, ms | Range handoffs |
+|---|---|---|
+| Packet model, 300 and 2,000 clients | 30 / 92; 53 / 129 | |
+| `fast-surge.json` with 2,000 clients | 128 / 647 / 2,458 | 31,136 |
+| `peak-rack-repair.json`, before the cut | 49 / 253 / 922 | 49,765 in the whole run |
+| The cut | 69 / 2,408 / 4,391 | |
+| On two racks | 68 / 490 / 2,982 | |
+| During the repair | 69 / 224 / 1,114 | |
+| `peak.json`, with a power loss of 15 s on all brokers at 59 s | Maximum 66,585 | 11,246 |
+
+No backlog grew any more. With 2,000 clients, the p99 was about 200 ms until two brokers gave up their keys at 67 s, and others followed. The power loss dropped all unsynced writes, and a read-back found all 150 M acknowledged records.
+
+**The third set** asked whether the later corrections stop that cascade, and how 0.2.0 and Kafka do on the same machines.
