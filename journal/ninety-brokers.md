@@ -139,3 +139,21 @@ A profiler ran on all brokers of the rack run until shortly before its cut.
 No backlog grew any more. With 2,000 clients, the p99 was about 200 ms until two brokers gave up their keys at 67 s, and others followed. The power loss dropped all unsynced writes, and a read-back found all 150 M acknowledged records.
 
 **The third set** asked whether the later corrections stop that cascade, and how 0.2.0 and Kafka do on the same machines.
+Its brokers had pre-touched heaps of 3 GiB, except in the power loss, which used the default heap. The rows are in the order of the runs.
+
+| Run | p50 / p99 / maximum, ms | Range handoffs | Weight changes |
+|---|---|---|---|
+| Kafka 4.4 without fsync, `fast-surge.json` with 2,000 clients | 6,128 / 35,389 / 41,681 | | |
+| Packet model, 2,000 and 300 clients | 52 / 177; 29 / 131 | | |
+| `d3357f26`, 2,000 clients | 119 / 461 / 5,472 | 11,010, and 459 recoveries | 74 |
+| `d8dc21f8`, 2,000 clients | 105 / 387 / 1,917 | 9,464 | 40 |
+| `d8dc21f8`, 300 clients | 48 / 109 / 553 | 1,962 | 9 |
+| `d8dc21f8`, `peak.json` with a power loss of 15 s at 54 s | Maximum 55,837 | 49,386 | |
+
+Kafka had 180 partitions, `linger.ms=300`, `batch.size=16384`, `fetch.min.bytes=65536` and `fetch.max.wait.ms=50`. Its clients saturated the generators, at 3.3 of 4 cores against Rangelog's 2.0. It did not drain, and 21,492 sends failed.
+No other setting was tried, so that row shows the cost of its clients, and is no limit of its brokers.
+
+The regression is gone, but **every latency target is missed**, and the gain over 0.2.0 is within what these machines vary. The packet model misses the p99 targets too. The median broker's machine is still busy for 1.37 cores, of which its
+data thread takes 0.38. After the power loss, the first records arrived 14 s after the restart, and all 143 M were read back. The backlog then drained unevenly for 48 s. That is worse than the 34 s of 0.2.0 on other machines, and is not diagnosed.
+
+Not run: a second run of any row, the rack cut on `d8dc21f8`, and `target-faults.json`.
