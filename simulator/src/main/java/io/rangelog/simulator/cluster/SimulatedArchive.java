@@ -17,6 +17,7 @@ public final class SimulatedArchive {
 
   private final ArchivePlan plan;
   private final SimulatedObjectStore store;
+  private boolean configured = true;
 
   SimulatedArchive(Scheduler scheduler, ArchivePlan plan) {
     this.plan = plan;
@@ -47,6 +48,15 @@ public final class SimulatedArchive {
   public List<String> listKeys(long streamId) {
     String name = "/%016x-".formatted(streamId);
     return store.listKeys("").stream().filter(key -> key.contains(name)).toList();
+  }
+
+  /** Brokers that start later lack the archive setting. */
+  public void removeSetting() {
+    configured = false;
+  }
+
+  boolean isConfigured() {
+    return configured;
   }
 
   ArchiveRuntime createRuntime(SimulatedProcess process) {

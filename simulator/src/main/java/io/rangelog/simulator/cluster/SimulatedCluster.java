@@ -169,7 +169,10 @@ public final class SimulatedCluster {
                 .toList(),
             network.attach(process),
             disk,
-            archive.map(present -> present.createRuntime(process)).orElse(null));
+            archive
+                .filter(SimulatedArchive::isConfigured)
+                .map(present -> present.createRuntime(process))
+                .orElse(null));
     LogStorage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
     Broker broker =
         Broker.start(

@@ -192,6 +192,19 @@ class BackupTest {
   }
 
   @SeededTest
+  void coordinatorWithoutAnArchiveReportsAGrowingAge(long seed) {
+    UncheckedCluster cluster = startClusterWithHistory(seed);
+    cluster.getArchive().removeSetting();
+    cluster.getBrokers().forEach(broker -> broker.crash());
+    cluster.getBrokers().forEach(broker -> broker.start());
+
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getHealth().getShardsList())
+        .anyMatch(shard -> shard.getRestorePointAgeMillis() > 20_000);
+  }
+
+  @SeededTest
   void ownerDeletesTheStreamsAndTheBackupOfItsSource(long seed) {
     UncheckedCluster cluster = startClusterWithHistory(seed);
     RestoreFromArchive.Builder request = cluster.replaceCluster(3).setTakeOwnership(true);

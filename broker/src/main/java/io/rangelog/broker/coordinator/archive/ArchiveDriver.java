@@ -39,6 +39,7 @@ public final class ArchiveDriver {
   private final ProducerImportDriver producerImports;
   private final Optional<KeyLocator> keyLocator;
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
+  private final long startNanos;
   private boolean enabled;
 
   /** {@code backups} is null if the coordinator's own broker has no archive. */
@@ -49,6 +50,7 @@ public final class ArchiveDriver {
       ShardContext<?> context) {
     this.services = services;
     this.isFinalized = () -> context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3);
+    startNanos = services.getElapsedNanos();
     brokers = new ArchiveBrokers(services);
     releases = new ReleaseDriver(services);
     verifier = releases.getVerifier();
@@ -145,7 +147,9 @@ public final class ArchiveDriver {
         .or(() -> deleter.flatMap(ObjectDeleter::findError))
         .ifPresent(findings::addJobError);
     findings.addDamage(verifier);
-    backup.ifPresent(driver -> findings.addRestorePointAge(driver.getAgeNanos()));
+    // A coordinator without an archive has written no point in its term.
+    findings.addRestorePointAge(
+        backup.map(BackupDriver::getAgeNanos).orElse(services.getElapsedNanos() - startNanos));
     return response.toBuilder().setHealth(findings.health()).build();
   }
 
