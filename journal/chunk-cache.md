@@ -224,8 +224,8 @@ These ran at three quarters of the rate, on 12 cores of a busy machine:
 ## What remains
 
 - `catch-up-spread.json` has no valid run at its full length. Readers that are less far behind wait for the others, so only the *highest* lag falls steadily. If all advanced at once, a spread beyond the cache would be read many times.
-- The minute and the burst took 28 s and 5 to 9 s in the second design's last runs. They have not been repeated alone on an idle machine, so **a regression is not ruled out.**
-  Compare them with `884e00cf` first. The candidates are the fair queueing and the flush of several chunks.
+- Alone on an idle machine, the burst took 8, 3 and 5 s with `884e00cf`, and 6, 7 and 7 s with `3c1d3314`, alternately. That meets the target, but the new build delivered 15 to 17 M/s during the burst, against 16 to 21.
+  The minute took 28 s in the second design's last run, and has not been repeated alone, so **a regression is not ruled out.** The candidates are the fair queueing and the flush of several chunks.
 - Consumers that are less than 30 s behind keep their own replicas, so each of the three reads the backlog. That alone is three times the distinct bytes.
 - A live consumer whose records have left the tail cache waits for disk reads behind all lagging ones.
 - In `group-restarts.json` on brokers of one core, a plain consumer still fell 34 s behind, now together with the groups (1 run on a busy machine). Those brokers are [overloaded](group-rebalancing.md).

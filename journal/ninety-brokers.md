@@ -111,7 +111,7 @@ Brokers changed their leader weights 152 times, against 34 in `d3357f26`. Each c
 
 **The next question** was whether 90 brokers of 4 cores carry `target.json`, and what limits them. A tenth of it does not fit 32 cores, and a worker's count of brokers exists only at full size.
 
-That run had TLS, a 4 GiB heap and 60 generators of 8 cores. Its ten full readers were plain consumers. It had the faster table copy, the first corrections of the leader weights, and the [limit on delivery writes](many-clients.md).
+That run had TLS, a 4 GiB heap and 60 generators of 8 cores. Its ten full readers were plain consumers. It had the faster table copy, the first corrections of the leader weights (not that of the bandwidth check), and the [limit on delivery writes](many-clients.md).
 A script's time limit ended it at 94 s, because the set-up had taken 135 s. It counted no violation until then, but has no final check. Each row is one second of the ramp.
 
 | M records/s | M deliveries/s | p50 / p99, ms | Busy cores of the median broker; of which its process |
