@@ -27,6 +27,20 @@ Two faults were found after the first version:
 - A restored shard's stream IDs lie above those of any Raft epoch, so a rebuild after the loss of its whole log did not see them. Brokers now report them when they are
   fenced (`BackupTest#rebuildOfARestoredShardFindsTheStreamsOfItsSource`).
 
+## The age of the backup
+
+Each coordinator first counted the age from its own start. After 30 s of a failing store and a restart of the brokers, it was 5 s (`BackupTest#ageOfAStalledBackupSurvivesNewCoordinators`).
+
+| Option | Result |
+|---|---|
+| Read the latest point's time from the store | The store is what fails. |
+| Count from the start of the series, which is already in Raft | A failover would report up to an hour, and a stalled shard starts new series too. |
+| Commit each round's start time (`BackupAge`) | Chosen. It costs one small Raft entry per shard every 3 s. |
+
+The entry has both clocks, and a later coordinator reports the higher age: elapsed time omits the gaps between terms, and a wall clock can go back. If both happen at once, the age lacks the smaller of the two errors, which no broker can measure.
+A coordinator whose clock is ahead overstates the age until its first point, which is far shorter than the alert's two minutes.
+Two more causes of a low age appeared. An emptied store kept the age of its lost points; once the next point has noticed the loss, the age counts from the shard's start. And `cluster status` gave the other shards' age while one was unavailable; it now gives none.
+
 ## Evidence
 
 - A generated backup with the metadata of 857,000 streams and 32,768 ranges took 37 MB. Three brokers on a busy machine restored it in 18 s, and stored a record 3 s later.

@@ -6,6 +6,7 @@ environment variables, the Helm values and the Python and TypeScript clients. No
 | Switch | Gain | Why it is off | Comment |
 |---|---|---|---|
 | `stopOnFailure` | The stored records of each key stay a prefix of its sends. The [Kafka listener](kafka-listener.md) needs that. | One failed record stops all keys of the producer. | Lacked the reason and the use |
+| `alwaysLinger` | Less broker CPU time if many slow, direct clients all wait for the [commit cycle](commit-cycle.md) | It slows a producer that waits for each acknowledgment. | Complete |
 | `--take-ownership` | Retention frees the objects of a [restored](continuous-backup.md) cluster's source. | A drill would delete the history of a running source. | Was missing |
 | `--ignore-namespaces` | A restore works without the source's tokens file. | Resent records are stored twice. | Was missing |
 | `--no-isolation` | A token behaves like one of 0.2.0. | Two services with one producer ID [lose records](bugs/services-share-producer-ids.md). | Was missing |

@@ -36,7 +36,7 @@ The collector lets the heap grow to its soft limit, and direct buffers grew by 4
 ## Leads that nobody has run
 
 - In the soak, the live heap gained about 100 `Long` objects and `LinkedHashMap` entries per minute until the end. They are probably the tombstones of deleted streams, whose limit of 8,192 was not reached.
-- If one broker of three lacks `--archive`, no restore is possible. The health was `degraded` in both runs, but in one of them `restorePointAgeSeconds` was 3. The shards of such a coordinator reported no age, which is fixed (`BackupTest#coordinatorWithoutAnArchiveReportsAGrowingAge`). By reading, the age still restarts at 0 with each new coordinator.
+- If one broker of three lacks `--archive`, no restore is possible. The health was `degraded` in both runs, but in one of them `restorePointAgeSeconds` was 3. The shards of such a coordinator reported no age, which is fixed (`BackupTest#coordinatorWithoutAnArchiveReportsAGrowingAge`). The age also restarted at 0 with each new coordinator, which is [fixed too](../continuous-backup.md#the-age-of-the-backup).
 - A restore checks only the last part of each tail. If an earlier part that follows the producer snapshot is damaged, its keys may wait instead of using an earlier point. A running cluster never notices a damaged part.
 - `cluster restore` keeps the first reply of each `ProcessProbe`. A broker that restarts during the command may make it time out.
 - The Kafka listener keeps the order only if a client repeats a batch after all earlier ones have completed. Only the Java client ran under these faults.

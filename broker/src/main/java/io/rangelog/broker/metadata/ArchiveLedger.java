@@ -4,6 +4,7 @@ import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.ArchiveUpload;
 import io.rangelog.broker.metadata.proto.BackupChange;
+import io.rangelog.broker.metadata.proto.BackupTime;
 import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.protocol.ShardIds;
@@ -39,6 +40,7 @@ public final class ArchiveLedger {
   final Map<Long, BackupChange.OpenTopic> importsByTopicId = new TreeMap<>();
   long lastSeries;
   @Nullable RestoreSource runningRestore;
+  @Nullable BackupTime backupTime;
 
   public Collection<ArchiveUpload> getUploads() {
     return Collections.unmodifiableCollection(uploadsByStreamId.values());
@@ -80,6 +82,11 @@ public final class ArchiveLedger {
   /** Returns, by topic ID, the source's producer state that no majority is known to have. */
   public Map<Long, BackupChange.OpenTopic> getProducerImports() {
     return Collections.unmodifiableMap(importsByTopicId);
+  }
+
+  /** Returns the time of the latest restore point that is known to be stored. */
+  public Optional<BackupTime> findBackupTime() {
+    return Optional.ofNullable(backupTime);
   }
 
   public List<ArchiveGeneration> getLaterGenerations() {
@@ -141,6 +148,7 @@ public final class ArchiveLedger {
     startNanosBySeries.forEach((series, nanos) -> state.addLiveSeries(series).addLiveSeries(nanos));
     state.addAllProducerImports(importsByTopicId.values());
     findRunningRestore().ifPresent(state::setRunningRestore);
+    findBackupTime().ifPresent(state::setBackupTime);
     return state
         .addAllUploads(getUploads())
         .addAllDeletions(getDeletions())
@@ -157,6 +165,7 @@ public final class ArchiveLedger {
     }
     state.getProducerImportsList().forEach(each -> importsByTopicId.put(each.getTopicId(), each));
     runningRestore = state.hasRunningRestore() ? state.getRunningRestore() : null;
+    backupTime = state.hasBackupTime() ? state.getBackupTime() : null;
     laterGenerations.addAll(state.getLaterGenerationsList());
   }
 }

@@ -3,6 +3,7 @@ package io.rangelog.broker.metadata;
 import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.metadata.proto.BackupChange;
+import io.rangelog.broker.metadata.proto.BackupTime;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
@@ -50,6 +51,8 @@ final class BackupChanges {
           ledger.importsByTopicId.remove(change.getFinishProducerImport());
       case RESTORE_GENERATIONS -> replaceGenerations(change.getRestoreGenerations());
       case RAISE_LOSS_FLOOR -> metadata.raiseLossFloor(change.getRaiseLossFloor());
+      case SET_BACKUP_TIME -> ledger.backupTime = change.getSetBackupTime();
+      case CLEAR_BACKUP_TIME -> ledger.backupTime = null;
       case KIND_NOT_SET -> throw new MalformedDataException("unknown backup change: " + change);
     }
   }
@@ -84,6 +87,12 @@ final class BackupChanges {
     discardImports();
     replaceGenerations(source.getArchive());
     metadata.elapsedNanos = Math.max(metadata.elapsedNanos, source.getElapsedNanos());
+    // The source's point has all records until the topics open.
+    ledger.backupTime =
+        BackupTime.newBuilder()
+            .setElapsedNanos(metadata.elapsedNanos)
+            .setWallClockNanos(editor.getWallClockNanos())
+            .build();
     metadata.lastStreamNumber = Math.max(metadata.lastStreamNumber, source.getLastStreamNumber());
     metadata.lastOperationId = Math.max(metadata.lastOperationId, source.getLastOperationId());
     metadata.restoreStreamNumber = metadata.lastStreamNumber;

@@ -30,7 +30,10 @@ public final class HealthReports {
           "unacknowledgedLoss",
           "retention is paused, or some groups or producers are refused, until 'rangelog cluster acknowledge-loss'");
     }
-    findRestorePointAgeSeconds(health).ifPresent(age -> report.put("restorePointAgeSeconds", age));
+    if (health.getFindingsList().stream().noneMatch(HealthReports::isShardUnavailable)) {
+      findRestorePointAgeSeconds(health)
+          .ifPresent(age -> report.put("restorePointAgeSeconds", age));
+    }
     ArrayNode unavailable = report.putArray("unavailable");
     ArrayNode underReplicated = report.putArray("underReplicated");
     ArrayNode lowResources = report.putArray("lowResources");
@@ -46,7 +49,7 @@ public final class HealthReports {
     return report;
   }
 
-  /** Returns the highest age of any shard, if the cluster has an archive. */
+  /** Returns the highest age of the shards that have answered, if the cluster has an archive. */
   public static OptionalDouble findRestorePointAgeSeconds(Health health) {
     return health.getShardsList().stream()
         .filter(Health.Shard::hasRestorePointAgeMillis)
@@ -72,6 +75,11 @@ public final class HealthReports {
       case PRODUCER_IDS_EXHAUSTED -> "producers";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";
     };
+  }
+
+  /** Such a shard writes no restore points, and their age is unknown. The registry is shard -1. */
+  private static boolean isShardUnavailable(Finding finding) {
+    return finding.getKind() == Finding.Kind.METADATA_UNAVAILABLE && finding.getShard() >= 0;
   }
 
   private static boolean isResourceLow(Finding finding) {

@@ -24,6 +24,20 @@ class HealthReportsTest {
             "rangelog broker declare-lost 1", "rangelog broker declare-lost 2 --accept-data-loss");
   }
 
+  @Test
+  void restorePointAgeIsOmittedWhileAShardIsUnavailable() {
+    Health.Builder health =
+        Health.newBuilder().addShards(Health.Shard.newBuilder().setRestorePointAgeMillis(3_000));
+    assertThat(
+            HealthReports.describeHealth(health.build()).get("restorePointAgeSeconds").asDouble())
+        .isEqualTo(3);
+
+    health.addFindingsBuilder().setKind(Finding.Kind.METADATA_UNAVAILABLE).setShard(1);
+
+    assertThat(HealthReports.describeHealth(health.build()).has("restorePointAgeSeconds"))
+        .isFalse();
+  }
+
   private static Finding.Builder createFinding(List<Integer> awaitedIds, boolean needsDataLoss) {
     return Finding.newBuilder()
         .setKind(Finding.Kind.KEYS_UNAVAILABLE)

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -356,6 +357,65 @@ class BackupTest {
     cluster.getArchive().endFaults();
     cluster.runForSeconds(6);
 
+    assertThat(getPointAgeMillis(cluster)).isLessThan(4_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "40, 0", "0, -3600"})
+  void ageOfAStalledBackupSurvivesNewCoordinators(int downtimeSeconds, long clockStepSeconds) {
+    UncheckedCluster cluster = startCluster(1, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    cluster.getArchive().getStore().setFailureProbability(1);
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.runForSeconds(30);
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    cluster.runForSeconds(downtimeSeconds);
+    cluster
+        .getBrokers()
+        .forEach(broker -> broker.stepClock(Duration.ofSeconds(clockStepSeconds).toNanos()));
+    cluster.getBrokers().forEach(BrokerHost::start);
+
+    cluster.runForSeconds(5);
+
+    // With clocks that went back, up to 10 s of the earlier term are not committed.
+    long minAgeSeconds = clockStepSeconds < 0 ? 22 : 35 + downtimeSeconds;
+    assertThat(getPointAgeMillis(cluster))
+        .isBetween(minAgeSeconds * 1000, (45L + downtimeSeconds) * 1000);
+  }
+
+  @SeededTest
+  void failoverOfAnIdleClusterKeepsTheAgeLow(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    cluster.runForSeconds(70);
+
+    for (BrokerHost broker : cluster.getBrokers()) {
+      broker.crash();
+      broker.start();
+      for (int second = 0; second < 8; second++) {
+        cluster.runForSeconds(1);
+        assertThat(getPointAgeMillis(cluster)).isLessThan(10_000);
+      }
+    }
+  }
+
+  @SeededTest
+  void ageInAnEmptiedArchiveCoversAllRecordsUntilTheNextPoint(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    cluster.await(cluster.getAdmin().forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 2));
+    cluster.runForSeconds(20);
+    listKeys(cluster, "").stream()
+        .filter(key -> !key.contains("/brokers/"))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+
+    long maxAgeMillis = 0;
+    for (int second = 0; second < 15; second++) {
+      cluster.runForSeconds(1);
+      maxAgeMillis = Math.max(maxAgeMillis, getPointAgeMillis(cluster));
+    }
+
+    assertThat(maxAgeMillis).isGreaterThan(30_000);
     assertThat(getPointAgeMillis(cluster)).isLessThan(4_000);
   }
 

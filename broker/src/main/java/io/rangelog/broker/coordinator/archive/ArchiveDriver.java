@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator.archive;
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.backup.BackupAge;
 import io.rangelog.broker.coordinator.backup.BackupDriver;
 import io.rangelog.broker.coordinator.backup.ProducerImportDriver;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
@@ -39,7 +40,7 @@ public final class ArchiveDriver {
   private final ProducerImportDriver producerImports;
   private final Optional<KeyLocator> keyLocator;
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
-  private final long startNanos;
+  private final BackupAge backupAge;
   private boolean enabled;
 
   /** {@code backups} is null if the coordinator's own broker has no archive. */
@@ -50,7 +51,7 @@ public final class ArchiveDriver {
       ShardContext<?> context) {
     this.services = services;
     this.isFinalized = () -> context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3);
-    startNanos = services.getElapsedNanos();
+    backupAge = new BackupAge(services);
     brokers = new ArchiveBrokers(services);
     releases = new ReleaseDriver(services);
     verifier = releases.getVerifier();
@@ -67,6 +68,7 @@ public final class ArchiveDriver {
                         services,
                         context,
                         present,
+                        backupAge,
                         verifier::suspectStreamsWithCopies,
                         verifier::hasSuspectedStreams));
     producerImports = new ProducerImportDriver(services);
@@ -78,7 +80,7 @@ public final class ArchiveDriver {
   }
 
   public void onInterval() {
-    if (!enabled && isFinalized.getAsBoolean() && brokers.isArchiveInUse()) {
+    if (!enabled && hasArchive()) {
       enabled = true;
       for (Topic topic : services.metadata().getTopics()) {
         unscannedStreams.addAll(topic.listStreamsWithCopies());
@@ -137,7 +139,7 @@ public final class ArchiveDriver {
 
   /** Adds to a shard's health report what is wrong with the archive. */
   public ControlResponse addFindings(ControlResponse response) {
-    if (!enabled || !response.hasHealth()) {
+    if (!response.hasHealth() || !hasArchive()) {
       return response;
     }
     ArchiveFindings findings = new ArchiveFindings(services, response.getHealth().toBuilder());
@@ -147,10 +149,12 @@ public final class ArchiveDriver {
         .or(() -> deleter.flatMap(ObjectDeleter::findError))
         .ifPresent(findings::addJobError);
     findings.addDamage(verifier);
-    // A coordinator without an archive has written no point in its term.
-    findings.addRestorePointAge(
-        backup.map(BackupDriver::getAgeNanos).orElse(services.getElapsedNanos() - startNanos));
+    findings.addRestorePointAge(backupAge.getAgeNanos());
     return response.toBuilder().setHealth(findings.health()).build();
+  }
+
+  private boolean hasArchive() {
+    return enabled || (isFinalized.getAsBoolean() && brokers.isArchiveInUse());
   }
 
   private long getUnpinnedNanos() {

@@ -11,6 +11,7 @@ import io.rangelog.broker.metadata.ArchiveLedger;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.BackupExtent;
+import io.rangelog.broker.metadata.proto.BackupTime;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.ProducerSnapshot;
 import io.rangelog.broker.proto.ArchiveStatus;
@@ -41,6 +42,7 @@ public final class BackupDriver {
   private final CoordinatorContext services;
   private final ShardContext<?> context;
   private final Backups backups;
+  private final BackupAge age;
   private final Runnable onStoreReplaced;
   private final BooleanSupplier mayLackStreams;
   private final ArchiveLedger ledger;
@@ -57,7 +59,6 @@ public final class BackupDriver {
 
   // Elapsed times.
   private long nextRoundNanos;
-  private long currentThroughNanos;
   private long lastWriteNanos;
 
   /**
@@ -68,6 +69,7 @@ public final class BackupDriver {
       CoordinatorContext services,
       ShardContext<?> context,
       Backups backups,
+      BackupAge age,
       Runnable onStoreReplaced,
       BooleanSupplier mayLackStreams) {
     this.onStoreReplaced = onStoreReplaced;
@@ -75,15 +77,10 @@ public final class BackupDriver {
     this.services = services;
     this.context = context;
     this.backups = backups;
+    this.age = age;
     ledger = services.metadata().getArchiveLedger();
     base = new PointBase(services.metadata());
     jobs = new JobTracker(services);
-    currentThroughNanos = services.getElapsedNanos();
-  }
-
-  /** Returns for how long records may have been acknowledged that no restore point has. */
-  public long getAgeNanos() {
-    return services.getElapsedNanos() - currentThroughNanos;
   }
 
   /** Returns the elapsed time before which an object must have expired to be in no pinned point. */
@@ -174,6 +171,7 @@ public final class BackupDriver {
   }
 
   private void startSeriesInReplacedStore() {
+    age.onPointsLost();
     onStoreReplaced.run();
     startSeries();
   }
@@ -203,8 +201,11 @@ public final class BackupDriver {
       running = false;
       return;
     }
-    long startNanos = services.getElapsedNanos();
-    long timeNanos = services.loop().getWallClockNanos();
+    BackupTime startTime =
+        BackupTime.newBuilder()
+            .setElapsedNanos(services.getElapsedNanos())
+            .setWallClockNanos(services.loop().getWallClockNanos())
+            .build();
     services
         .proposer()
         .confirmLeadership(
@@ -213,8 +214,7 @@ public final class BackupDriver {
                     point -> {
                       if (point.isPresent()) {
                         base.completePoint(point.get(), tails);
-                        runUnlessStoreReplaced(
-                            () -> writePoint(point.get().build(), startNanos, timeNanos));
+                        runUnlessStoreReplaced(() -> writePoint(point.get().build(), startTime));
                       } else if (mayRepeat) {
                         startRound(/* mayRepeat= */ false);
                       } else {
@@ -274,9 +274,10 @@ public final class BackupDriver {
   }
 
   /** An idle shard skips every second point. {@code point} has no times yet, so it is unchanged. */
-  private void writePoint(RestorePoint point, long startNanos, long timeNanos) {
+  private void writePoint(RestorePoint point, BackupTime startTime) {
+    long startNanos = startTime.getElapsedNanos();
     if (point.equals(lastPoint) && startNanos - lastWriteNanos < 2 * MIN_ROUND_INTERVAL_NANOS) {
-      finishRound(startNanos);
+      finishRound(startTime);
       return;
     }
     boolean needsIndexes =
@@ -285,7 +286,7 @@ public final class BackupDriver {
     BackupStore.Series target =
         new BackupStore.Series(series, branch, ledger.getGenerations().getDirectoryRestoreId());
     int number = ++pointNumber;
-    RestorePoint.Builder timed = point.toBuilder().setTimeNanos(timeNanos);
+    RestorePoint.Builder timed = point.toBuilder().setTimeNanos(startTime.getWallClockNanos());
     timed.getShardBuilder().setElapsedNanos(services.getElapsedNanos());
     awaitResult(
         backups.runTask(
@@ -303,13 +304,13 @@ public final class BackupDriver {
           lastWriteNanos = startNanos;
           base.onPointWritten(point);
           retireUnusedSeries(point);
-          finishRound(startNanos);
+          finishRound(startTime);
         });
   }
 
-  private void finishRound(long startNanos) {
-    currentThroughNanos = startNanos;
-    nextRoundNanos = startNanos + MIN_ROUND_INTERVAL_NANOS;
+  private void finishRound(BackupTime startTime) {
+    age.onPointStored(startTime);
+    nextRoundNanos = startTime.getElapsedNanos() + MIN_ROUND_INTERVAL_NANOS;
     running = false;
   }
 

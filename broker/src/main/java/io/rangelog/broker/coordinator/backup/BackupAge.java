@@ -1,0 +1,56 @@
+package io.rangelog.broker.coordinator.backup;
+
+import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.metadata.proto.BackupChange;
+import io.rangelog.broker.metadata.proto.BackupTime;
+import io.rangelog.broker.metadata.proto.Change;
+
+/** Replicates the time of a shard's latest restore point, so that its age outlasts the term. */
+public final class BackupAge {
+  private final CoordinatorContext services;
+  private boolean isTimeOfThisTerm;
+
+  public BackupAge(CoordinatorContext services) {
+    this.services = services;
+  }
+
+  /** Returns for how long records may have been acknowledged that no restore point has. */
+  public long getAgeNanos() {
+    BackupTime time =
+        services.metadata().getArchiveLedger().findBackupTime().orElseGet(this::getStartTime);
+    long elapsedAgeNanos = services.getElapsedNanos() - time.getElapsedNanos();
+    // Elapsed time omits the gaps between terms, and a wall clock can go back.
+    long wallClockAgeNanos = services.loop().getWallClockNanos() - time.getWallClockNanos();
+    return Math.max(elapsedAgeNanos, isTimeOfThisTerm ? 0 : wallClockAgeNanos);
+  }
+
+  /** A stored point has all records that were acknowledged before {@code time}. */
+  void onPointStored(BackupTime time) {
+    proposeChange(BackupChange.newBuilder().setSetBackupTime(time));
+  }
+
+  void onPointsLost() {
+    proposeChange(
+        BackupChange.newBuilder()
+            .setClearBackupTime(BackupChange.ClearBackupTime.getDefaultInstance()));
+  }
+
+  private void proposeChange(BackupChange.Builder change) {
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder().setBackup(change),
+            () -> isTimeOfThisTerm = change.hasSetBackupTime());
+  }
+
+  /** Returns a time before the shard's first record. */
+  private BackupTime getStartTime() {
+    return BackupTime.newBuilder()
+        .setWallClockNanos(
+            services.metadata().getTopics().stream()
+                .mapToLong(topic -> topic.getSealLog().getStartWallClockNanos())
+                .filter(creationNanos -> creationNanos != 0)
+                .reduce(services.loop().getWallClockNanos(), Math::min))
+        .build();
+  }
+}
