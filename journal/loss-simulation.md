@@ -39,3 +39,4 @@ A change of the product can shift these schedules. If `bin/check-mutations` no l
 | `DUPLICATE` for a destroyed record | It came before the acceptance, from a leader that could not know of the loss. It is allowed until health is `ok`, and the record must lie in a reported loss. |
 | A record counted as destroyed by the wrong incident | An intact broker had appended it, but not yet synced it. The ledger now counts what running brokers have appended. |
 | Four of five restored disks lost records silently | The fifth broker had stopped at the time of their backups, so this was a restore of the whole cluster. That broker now runs for at least 3 s longer. |
+| A delivered record was missing although a disk held it (seed 33001042 at `99b21f0c`) | The leader had appended it to its own disk alone, and the recovery closed the stream five positions below it. The clocks were behind, so positions advanced by one, and the successor gave the retry the same position. All three copies of that retry were destroyed, and `DATA_LOST` covered it. A delivery names no stream, so the checker took the discarded appearance for the delivered one. It now judges the retry, unless an incident lies between the two. |

@@ -6,6 +6,8 @@ import java.util.function.Predicate;
 
 /** An event that may remove acknowledged records. */
 sealed interface Incident {
+  long getStartNanos();
+
   /** Returns the time from which no broker may count a removed record as stored. */
   long getEndNanos();
 
@@ -45,6 +47,11 @@ sealed interface Incident {
     }
 
     @Override
+    public long getStartNanos() {
+      return restoreNanos;
+    }
+
+    @Override
     public long getEndNanos() {
       return restoreNanos;
     }
@@ -79,7 +86,8 @@ sealed interface Incident {
       this.recoveredNanos = nanos;
     }
 
-    long getNanos() {
+    @Override
+    public long getStartNanos() {
       return nanos;
     }
 

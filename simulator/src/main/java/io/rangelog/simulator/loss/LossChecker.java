@@ -52,7 +52,25 @@ record LossChecker(
   }
 
   private boolean wasDelivered(StoredRecord stored) {
-    return runningReads.stream().anyMatch(read -> read.hasReceived(stored));
+    return runningReads.stream().anyMatch(read -> read.hasReceived(stored))
+        && !isReplacedByRetry(stored);
+  }
+
+  /**
+   * Returns whether a recovery discarded {@code stored}, and its successor gave the retry the same
+   * position before any incident. A delivery names no stream, so it matches both appearances.
+   */
+  private boolean isReplacedByRetry(StoredRecord stored) {
+    return ledger.getAppearances(stored.record()).stream()
+        .filter(retry -> retry.position() == stored.position())
+        .filter(retry -> retry.appendNanos() > stored.appendNanos())
+        .anyMatch(
+            retry ->
+                incidents.stream()
+                    .noneMatch(
+                        incident ->
+                            incident.getEndNanos() >= stored.appendNanos()
+                                && incident.getStartNanos() <= retry.appendNanos()));
   }
 
   /** Checks the topic's {@code records}, and returns how many of them were lost or dropped. */
@@ -216,7 +234,7 @@ record LossChecker(
           reason =
               loss.isAccepted()
                   ? "no DATA_LOST covered it for " + uninformedReads
-                  : "no operator accepted the loss at %d ns".formatted(loss.getNanos());
+                  : "no operator accepted the loss at %d ns".formatted(loss.getStartNanos());
           break;
         }
       }

@@ -90,7 +90,7 @@ record RefusalChecker(
             incident ->
                 switch (incident) {
                   case Incident.ClusterRestore restore -> restore.restoreNanos() < nanos;
-                  case Incident.DiskLoss loss -> loss.getNanos() < nanos;
+                  case Incident.DiskLoss loss -> loss.getStartNanos() < nanos;
                 });
   }
 

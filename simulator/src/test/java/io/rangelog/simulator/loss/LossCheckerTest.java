@@ -192,6 +192,33 @@ class LossCheckerTest {
   }
 
   @Test
+  void attributesADeliveryToTheRetryAtThePositionOfADiscardedAppearance() {
+    SentRecord retried = history.createRecord(TOPIC, "producer", "other key", 4);
+    ledger.addAppearance(retried, 1, 101);
+    int sendIndex = retried.startSend(nowNanos++);
+    ledger.addAppearance(retried, 2, 101);
+    retried.finishSend(sendIndex, nowNanos, Outcome.APPENDED);
+    runningRead.addDelivery(new ReadLog.Delivery(retried, 101));
+    Incident.DiskLoss loss = addLoss(/* survivingPosition= */ 101);
+    loss.markAccepted();
+    reportLoss(100, 101, finalRead, runningRead);
+    assertThat(checkRecord(retried)).isOne();
+
+    loss.addSurvivingCopies(Map.of(2L, 101L));
+    assertThatThrownBy(() -> checkRecord(retried)).hasMessageContaining("left it on a disk");
+  }
+
+  @Test
+  void checksADeliveredAppearanceWhosePositionWasAssignedAgainAfterALoss() {
+    runningRead.addDelivery(new ReadLog.Delivery(record, 100));
+    addLoss(/* survivingPosition= */ 100).markAccepted();
+    nowNanos = 30;
+    ledger.addAppearance(record, 2, 100);
+    reportLoss(99, 100, finalRead, runningRead);
+    assertViolation("of stream 1, appended at 10 ns], delivered");
+  }
+
+  @Test
   void detectsARecordThatIsStoredTwice() {
     ledger.addAppearance(record, 2, 200);
     for (ReadLog read : List.of(finalRead, runningRead)) {
@@ -244,8 +271,12 @@ class LossCheckerTest {
   }
 
   private int checkRecords() {
+    return checkRecord(record);
+  }
+
+  private int checkRecord(SentRecord checked) {
     return new LossChecker(ledger, incidents, finalRead, List.of(runningRead), nowNanos)
-        .checkRecords(List.of(record));
+        .checkRecords(List.of(checked));
   }
 
   private void assertViolation(String expectedText) {
