@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A chunk serves any position within it, and a read stops where the next chunk begins. The first
  * reader thus sets the boundaries, and every other one is aligned with them after one frame.
- *
- * <p>The cache grows toward its capacity only as evicted records are read again. A lone reader thus
- * reuses memory instead of causing a page fault for each new page (journal/replay.md).
  */
 final class ChunkCache {
   /** Returns the memory after an incident, but outlasts the gaps between its readers. */
@@ -31,26 +28,10 @@ final class ChunkCache {
   /** Subscribers that are barely behind read at the same time, or not at all. */
   static final long SHORT_CHUNK_LIFETIME_NANOS = 500_000_000;
 
-  /** Exceeds 1, because the readers further ahead add chunks while one repeats their reads. */
-  private static final int GROWTH_PER_REPEATED_BYTE = 4;
-
   /** Names the chunks that hold the records of {@code intervals} in one stream. */
   record Key(long streamId, IntervalSet intervals) {}
 
   private record ReadKey(Key key, long afterPosition) {}
-
-  private record PositionRange(long afterPosition, long throughPosition) {
-    PositionRange computeSpan(PositionRange other) {
-      return new PositionRange(
-          Math.min(afterPosition, other.afterPosition),
-          Math.max(throughPosition, other.throughPosition));
-    }
-
-    boolean overlapsChunk(Chunk chunk) {
-      return chunk.getAfterPosition() < throughPosition
-          && afterPosition < chunk.getThroughPosition();
-    }
-  }
 
   private static final class Entry {
     final Key key;
@@ -64,7 +45,6 @@ final class ChunkCache {
     }
   }
 
-  private final long initialLimitBytes;
   private final long capacityBytes;
   private final LongSupplier clock;
 
@@ -78,16 +58,9 @@ final class ChunkCache {
   private final LinkedHashMap<Entry, Long> expiryNanosByShortEntry = new LinkedHashMap<>();
 
   private final Map<ReadKey, List<Consumer<@Nullable Chunk>>> callbacksByRead = new HashMap<>();
-
-  /** Spans the chunks that {@link #limitBytes} has evicted since the cache was last empty. */
-  private final Map<Long, PositionRange> evictedRangesByStreamId = new HashMap<>();
-
   private long sizeBytes;
-  private long limitBytes;
 
-  ChunkCache(long initialLimitBytes, long capacityBytes, LongSupplier clock) {
-    this.initialLimitBytes = Math.min(initialLimitBytes, capacityBytes);
-    this.limitBytes = this.initialLimitBytes;
+  ChunkCache(long capacityBytes, LongSupplier clock) {
     this.capacityBytes = capacityBytes;
     this.clock = clock;
   }
@@ -144,11 +117,6 @@ final class ChunkCache {
             .computeIfAbsent(key.intervals(), _ -> new TreeMap<>())
             .putIfAbsent(chunk.getAfterPosition(), entry);
     if (existing == null) {
-      PositionRange evictedRange = evictedRangesByStreamId.get(key.streamId());
-      if (evictedRange != null && evictedRange.overlapsChunk(chunk)) {
-        limitBytes =
-            Math.min(capacityBytes, limitBytes + GROWTH_PER_REPEATED_BYTE * chunk.getWeightBytes());
-      }
       chunk.retain();
       markUsed(entry);
       updateWeight(chunk);
@@ -176,8 +144,8 @@ final class ChunkCache {
     long weightBytes = chunk.getWeightBytes();
     sizeBytes += weightBytes - entry.weightBytes;
     entry.weightBytes = weightBytes;
-    while (sizeBytes > limitBytes) {
-      evictEntry(entriesByChunk.firstEntry().getValue());
+    while (sizeBytes > capacityBytes) {
+      removeEntry(entriesByChunk.firstEntry().getValue());
     }
   }
 
@@ -214,7 +182,6 @@ final class ChunkCache {
   }
 
   synchronized void removeStream(long streamId) {
-    evictedRangesByStreamId.remove(streamId);
     entries.getOrDefault(streamId, Map.of()).values().stream()
         .flatMap(entriesByPosition -> entriesByPosition.values().stream())
         .toList()
@@ -235,10 +202,6 @@ final class ChunkCache {
         && nowNanos - entriesByChunk.firstEntry().getValue().lastUseNanos > IDLE_TIMEOUT_NANOS) {
       removeEntry(entriesByChunk.firstEntry().getValue());
     }
-    if (entriesByChunk.isEmpty()) {
-      limitBytes = initialLimitBytes;
-      evictedRangesByStreamId.clear();
-    }
   }
 
   private NavigableMap<Long, Entry> getEntries(Key key) {
@@ -257,17 +220,6 @@ final class ChunkCache {
   private void markUsed(Entry entry) {
     entry.lastUseNanos = clock.getAsLong();
     entriesByChunk.putLast(entry.chunk, entry);
-  }
-
-  private void evictEntry(Entry entry) {
-    // A short chunk is at the tail, so its position would extend the range over all unread records.
-    if (!expiryNanosByShortEntry.containsKey(entry)) {
-      evictedRangesByStreamId.merge(
-          entry.key.streamId(),
-          new PositionRange(entry.chunk.getAfterPosition(), entry.chunk.getThroughPosition()),
-          PositionRange::computeSpan);
-    }
-    removeEntry(entry);
   }
 
   private void removeEntry(Entry entry) {

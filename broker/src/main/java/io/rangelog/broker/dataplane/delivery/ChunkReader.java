@@ -91,11 +91,6 @@ final class ChunkReader {
             MAX_CHUNKS_PER_READ * chunkBytes);
   }
 
-  /** Returns the smallest cache size that keeps the chunks of a read-ahead until their use. */
-  static long computeMinCacheBytes(int chunkBytes) {
-    return (long) MIN_CACHED_READ_COUNT * MAX_CHUNKS_PER_READ * chunkBytes;
-  }
-
   int getChunkBytes() {
     return chunkBytes;
   }

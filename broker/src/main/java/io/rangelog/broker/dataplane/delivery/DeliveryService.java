@@ -29,7 +29,7 @@ public final class DeliveryService {
       List<EventLoop> loops,
       StreamReader storage) {
     localSource = new LocalBlockSource(storage);
-    cache = new ChunkCache(ChunkReader.computeMinCacheBytes(config.maxReadBytes()), config.chunkCacheBytes(), dataLoop::getMonotonicNanos);
+    cache = new ChunkCache(config.chunkCacheBytes(), dataLoop::getMonotonicNanos);
     workers =
         loops.stream()
             .map(

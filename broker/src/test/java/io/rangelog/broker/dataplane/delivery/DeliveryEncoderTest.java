@@ -135,7 +135,7 @@ class DeliveryEncoderTest {
   @Test
   void derivedFramesCountTowardTheCapacityOfTheCache() {
     Chunk chunk = new Chunk(List.of(buildBlock(1000, 1, 2, 3)), 0, 1002, loop);
-    ChunkCache cache = new ChunkCache(chunk.getWeightBytes(), chunk.getWeightBytes(), () -> 0);
+    ChunkCache cache = new ChunkCache(chunk.getWeightBytes(), () -> 0);
     cache.addChunk(new ChunkCache.Key(1, IntervalSet.ALL), chunk);
     assertThat(cache.getSizeBytes()).isPositive();
 
