@@ -86,9 +86,13 @@ final class LostStateChecker implements ClusterListener {
         && !(transmissions.repeated() && precedesLoss(record, transmissions))) {
       throw new Violation(
           Property.P5,
-          "%s was refused for lost producer state, but is no retry from before a loss: %s",
+          "%s was refused for lost producer state, but is no retry from before a loss: %s, %s",
           record,
-          transmissions);
+          transmissions,
+          lossOpens.values().stream()
+              .filter(open -> open.topicId() == transmissions.topicId())
+              .filter(open -> open.interval().contains(record.getKeyHash()))
+              .toList());
     }
   }
 

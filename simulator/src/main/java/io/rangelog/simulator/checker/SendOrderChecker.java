@@ -9,7 +9,6 @@ import io.rangelog.simulator.observation.Occurrence;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -20,14 +19,18 @@ import java.util.TreeMap;
 final class SendOrderChecker {
   private record TopicKey(HistoryTopic topic, String key) {}
 
+  /** Producers of different topics can have the same name. */
+  private record ProducerKey(HistoryTopic topic, String producerName, String key) {}
+
   private SendOrderChecker() {}
 
   static void checkOccurrences(ClusterModel model) {
     Map<TopicKey, Map<Long, SentRecord>> logs = new LinkedHashMap<>();
-    Map<List<String>, SentRecord> missingByProducerAndKey = new HashMap<>();
+    Map<ProducerKey, SentRecord> missingByProducerAndKey = new HashMap<>();
     for (SentRecord record : model.getHistory().getRecords()) {
       Occurrence occurrence = model.findValidOccurrence(record);
-      List<String> producerAndKey = List.of(record.getProducerName(), record.getKey());
+      ProducerKey producerAndKey =
+          new ProducerKey(record.getTopic(), record.getProducerName(), record.getKey());
       if (occurrence == null && record.stopsProducerOnFailure() && record.hasFailedSend()) {
         missingByProducerAndKey.put(producerAndKey, record);
       } else if (occurrence != null) {

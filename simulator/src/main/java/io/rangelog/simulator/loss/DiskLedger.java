@@ -133,19 +133,18 @@ final class DiskLedger implements StorageObserver {
     deletedEndsByStreamId.merge(stored.streamId(), stored.position(), Math::max);
   }
 
-  /** Returns whether a broker has deleted a copy of {@code stored} while the archive had one. */
-  boolean wasReleased(StoredRecord stored) {
-    return stored.position() <= deletedEndsByStreamId.getOrDefault(stored.streamId(), 0L);
-  }
-
-  /** Counts the archived ones of these closed streams as released, since they need no disk. */
-  void recordArchivedStreams(Map<Long, Long> closedEnds) {
+  /**
+   * Returns the end of each stream that has been archived so far, by stream ID. {@code closedEnds}
+   * has the streams that are still on a disk.
+   */
+  Map<Long, Long> collectArchivedEnds(Map<Long, Long> closedEnds) {
     closedEnds.forEach(
         (streamId, endPosition) -> {
           if (isArchived.test(streamId)) {
             deletedEndsByStreamId.merge(streamId, endPosition, Math::max);
           }
         });
+    return Map.copyOf(deletedEndsByStreamId);
   }
 
   private Map<Long, StoredStream> getMetadata(int brokerId) {

@@ -27,6 +27,7 @@ sealed interface Incident {
    * Every disk returns to the backup that was taken at {@code backupNanos}.
    *
    * @param graceful whether every broker had stopped gracefully for its backup
+   * @param archivedEnds of the streams that the rebuild can adopt from the archive, by stream ID
    * @param wasReadAfterwards a restore point may also have records from after {@code backupNanos}
    */
   record ClusterRestore(
@@ -34,11 +35,12 @@ sealed interface Incident {
       long restoreNanos,
       boolean graceful,
       Map<Long, Long> erasedEnds,
+      Map<Long, Long> archivedEnds,
       Predicate<StoredRecord> wasReadAfterwards)
       implements Incident {
     ClusterRestore(
         long backupNanos, long restoreNanos, boolean graceful, Map<Long, Long> erasedEnds) {
-      this(backupNanos, restoreNanos, graceful, erasedEnds, _ -> false);
+      this(backupNanos, restoreNanos, graceful, erasedEnds, Map.of(), _ -> false);
     }
 
     @Override
@@ -54,6 +56,16 @@ sealed interface Incident {
     @Override
     public long getEndNanos() {
       return restoreNanos;
+    }
+
+    /** Returns whether the rebuild can take {@code stored} from the archive. */
+    boolean mayAdopt(StoredRecord stored) {
+      return stored.position() <= archivedEnds.getOrDefault(stored.streamId(), 0L);
+    }
+
+    /** Returns whether neither the backup nor the archive can have supplied {@code stored}. */
+    boolean hasDropped(StoredRecord stored) {
+      return mayDrop(stored) && stored.appendNanos() > backupNanos && !mayAdopt(stored);
     }
 
     /** Returns whether the backup may lack {@code stored}. */
@@ -74,6 +86,7 @@ sealed interface Incident {
     private final long nanos;
     private final Map<Long, Long> survivingPositionsByStreamId = new HashMap<>();
     private final Map<Long, Long> erasedEnds;
+    private Map<Long, Long> archivedEnds = Map.of();
     private boolean accepted;
     private long recoveredNanos;
 
@@ -106,6 +119,17 @@ sealed interface Incident {
       positionsByStreamId.forEach(
           (streamId, position) ->
               survivingPositionsByStreamId.merge(streamId, position, Math::max));
+    }
+
+    /**
+     * Takes what the archive held at the loss. A stream that is archived later may be shortened.
+     */
+    void setArchivedEnds(Map<Long, Long> endsByStreamId) {
+      archivedEnds = endsByStreamId;
+    }
+
+    boolean wasArchived(StoredRecord stored) {
+      return stored.position() <= archivedEnds.getOrDefault(stored.streamId(), 0L);
     }
 
     /** Takes the closed ends on one disk after the loss. */

@@ -127,7 +127,30 @@ record LossChecker(
                 read.hasReceived(stored)
                     || read.hasEndedBefore(stored)
                     || hasReceivedDroppedRetry(read, stored)
+                    || (wasAdoptedAgain(stored, checkNanos)
+                        && read.hasDiverged()
+                        && read.isInReportedSpan(stored))
                     || (mayHavePassed(read, stored) && read.isReportedBehindCursor(stored)));
+  }
+
+  /**
+   * Returns whether one restore dropped {@code stored}, and a later one of the same backup could
+   * adopt it from the archive before {@code nanos}.
+   */
+  private boolean wasAdoptedAgain(StoredRecord stored, long nanos) {
+    Incident previous = null;
+    for (Incident incident : incidents) {
+      if (previous instanceof Incident.ClusterRestore first
+          && incident instanceof Incident.ClusterRestore second
+          && first.backupNanos() == second.backupNanos()
+          && second.restoreNanos() < nanos
+          && first.hasDropped(stored)
+          && second.mayAdopt(stored)) {
+        return true;
+      }
+      previous = incident;
+    }
+    return false;
   }
 
   private List<StoredRecord> listAppearances(ReadLog.Delivery delivery) {
@@ -226,7 +249,7 @@ record LossChecker(
         }
         if (incident instanceof Incident.DiskLoss loss
             && loss.hasDestroyed(stored)
-            && !ledger.wasReleased(stored)) {
+            && !loss.wasArchived(stored)) {
           List<ReadLog> uninformedReads = listUninformedReads(stored);
           if (loss.isAccepted() && uninformedReads.isEmpty()) {
             return;
@@ -258,10 +281,10 @@ record LossChecker(
             incident ->
                 switch (incident) {
                   case Incident.ClusterRestore restore ->
-                      restore.mayDrop(stored) && stored.appendNanos() > restore.backupNanos();
+                      restore.hasDropped(stored) && !wasAdoptedAgain(stored, nanos);
                   case Incident.DiskLoss loss ->
                       loss.hasDestroyed(stored)
-                          && !ledger.wasReleased(stored)
+                          && !loss.wasArchived(stored)
                           && !mayHaveExpired(stored, loss.getEndNanos());
                 });
   }

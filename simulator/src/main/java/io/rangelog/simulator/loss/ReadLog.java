@@ -223,10 +223,11 @@ final class ReadLog {
 
   /** Returns whether the application was told that it may have missed {@code stored}. */
   boolean isReportedLost(StoredRecord stored) {
-    return topicMissing
-        || diverged
-        || expired
-        || reports.stream().anyMatch(report -> report.covers(stored, mayReusePositions));
+    return topicMissing || diverged || expired || isInReportedSpan(stored);
+  }
+
+  boolean isInReportedSpan(StoredRecord stored) {
+    return reports.stream().anyMatch(report -> report.covers(stored, mayReusePositions));
   }
 
   /** Returns whether a report for the key of {@code stored} starts at or above its position. */

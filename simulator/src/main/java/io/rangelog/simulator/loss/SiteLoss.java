@@ -17,14 +17,16 @@ import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.workload.ClientSession;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -87,7 +89,8 @@ record SiteLoss(
         hasFaults ? pointNanos : Math.max(pointNanos, lossNanos - MAX_POINT_AGE_NANOS),
         restoreNanos,
         /* graceful= */ true,
-        Map.of(),
+        /* erasedEnds= */ Map.of(),
+        /* archivedEnds= */ Map.of(),
         restored::contains);
   }
 
@@ -121,12 +124,11 @@ record SiteLoss(
         return call.join();
       }
       lastFailure = call.exceptionNow();
-      Matcher lastBranch = Pattern.compile(".*--branch (\\d+)").matcher(lastFailure.toString());
-      if (lastBranch.find()) {
+      Optional<Long> latestBranch = findLatestBranch(lastFailure.toString());
+      if (latestBranch.isPresent()) {
         // An earlier incident was a restore from data directories, and no drill.
         return restoreCluster(
-            request.toBuilder().setBranch(Long.parseLong(lastBranch.group(1))).build(),
-            deadlineNanos);
+            request.toBuilder().setBranch(latestBranch.get()).build(), deadlineNanos);
       }
       if (!lastFailure.toString().contains("injected timeout")) {
         ClientSession.requireCode(call.exceptionNow(), ErrorCode.TIMEOUT);
@@ -134,6 +136,15 @@ record SiteLoss(
     }
     throw new Violation(
         Property.CONVERGENCE, "the restore from the archive fails: %s", lastFailure);
+  }
+
+  /** Returns the branch with the latest restore point among those that {@code message} offers. */
+  private static Optional<Long> findLatestBranch(String message) {
+    return Pattern.compile("--branch (\\d+) \\(until ([^)]+)\\)")
+        .matcher(message)
+        .results()
+        .max(Comparator.comparing(match -> Instant.parse(match.group(2))))
+        .map(match -> Long.parseLong(match.group(1)));
   }
 
   /** All faults end within {@code durationNanos}. */

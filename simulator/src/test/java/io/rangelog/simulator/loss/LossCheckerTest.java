@@ -219,6 +219,34 @@ class LossCheckerTest {
   }
 
   @Test
+  void detectsAReportedLossOfARecordThatTheArchiveHeld() {
+    Incident.DiskLoss loss = addLoss(/* survivingPosition= */ 99);
+    loss.markAccepted();
+    loss.setArchivedEnds(Map.of(1L, 100L));
+    reportLoss(99, 100, finalRead, runningRead);
+    assertViolation("lacks a record");
+  }
+
+  @Test
+  void acceptsASkipOfAReadoptedRecordOnlyWithAReportAndADivergedCursor() {
+    nowNanos = 40;
+    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
+    SentRecord later = history.createRecord(TOPIC, "producer", "key", 4);
+    runningRead.addDelivery(new ReadLog.Delivery(later, 300));
+    incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of()));
+    incidents.add(
+        new Incident.ClusterRestore(
+            9, 30, /* graceful= */ true, Map.of(), Map.of(1L, 100L), _ -> false));
+    assertUnexplainedSkip();
+
+    runningRead.addFinalError(new RangelogException(ErrorCode.CURSOR_DIVERGED, "unknown ID"));
+    assertUnexplainedSkip();
+
+    reportLoss(99, 200, runningRead);
+    assertThat(checkRecords()).isZero();
+  }
+
+  @Test
   void detectsARecordThatIsStoredTwice() {
     ledger.addAppearance(record, 2, 200);
     for (ReadLog read : List.of(finalRead, runningRead)) {
