@@ -153,13 +153,17 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   /** Stores and verifies an object. An empty mount point does not count as the store. */
   CompletableFuture<?> writeObject(String key, byte[] content) {
+    return requireAnyMarker().thenCompose(_ -> createClient().putAndReadBack(key, content));
+  }
+
+  /** Fails unless a broker of the cluster has used the store. */
+  public CompletableFuture<?> requireAnyMarker() {
     return createClient()
         .submit(
             store -> {
               archive.requireAnyMarker(store);
               return true;
-            })
-        .thenCompose(_ -> createClient().putAndReadBack(key, content));
+            });
   }
 
   private StoreClient createClient() {

@@ -147,12 +147,17 @@ class BackupTest {
     assertThat(consumer.pollNow()).isEmpty();
     assertThat(cluster.getHealth().getFindingsList())
         .noneMatch(finding -> finding.getWait().getNeedsDataLoss());
+    assertThat(cluster.getHealth().getAdvisoriesList())
+        .anyMatch(advisory -> advisory.getError().contains("cluster restore --from"));
 
     objectsByKey.forEach(store::putObject);
     cluster.runForSeconds(10);
 
     assertThat(consumer.pollNow()).isNotEmpty();
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+    cluster.runForSeconds(2);
+    assertThat(cluster.getHealth().getAdvisoriesList())
+        .noneMatch(advisory -> advisory.getKind() == Health.Finding.Kind.ARCHIVE_FAILING);
   }
 
   @SeededTest

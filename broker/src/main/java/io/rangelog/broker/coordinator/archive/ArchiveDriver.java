@@ -41,6 +41,7 @@ public final class ArchiveDriver {
   private final Optional<KeyLocator> keyLocator;
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
   private final BackupAge backupAge;
+  private final Optional<SourceProbe> sourceProbe;
   private boolean enabled;
 
   /** {@code backups} is null if the coordinator's own broker has no archive. */
@@ -71,6 +72,7 @@ public final class ArchiveDriver {
                         backupAge,
                         verifier::suspectStreamsWithCopies,
                         verifier::hasSuspectedStreams));
+    sourceProbe = Optional.ofNullable(backups).map(present -> new SourceProbe(services, present));
     producerImports = new ProducerImportDriver(services);
     keyLocator = Optional.ofNullable(backups).map(present -> new KeyLocator(services, present));
   }
@@ -98,6 +100,7 @@ public final class ArchiveDriver {
     releases.onInterval();
     replays.onInterval();
     producerImports.onInterval();
+    sourceProbe.ifPresent(SourceProbe::onInterval);
     boolean isStoreWorking = !brokers.listWorkingIds().isEmpty();
     backup.ifPresent(driver -> driver.onInterval(isStoreWorking));
     if (isStoreWorking) {
@@ -148,6 +151,7 @@ public final class ArchiveDriver {
         .findError()
         .or(() -> deleter.flatMap(ObjectDeleter::findError))
         .ifPresent(findings::addJobError);
+    sourceProbe.flatMap(SourceProbe::findError).ifPresent(findings::addJobError);
     findings.addDamage(verifier);
     findings.addRestorePointAge(backupAge.getAgeNanos());
     return response.toBuilder().setHealth(findings.health()).build();
