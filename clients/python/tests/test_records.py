@@ -151,5 +151,9 @@ class ConsumerTest(TopicTestCase):
             with self.assertRaisesRegex(rangelog.RangelogError, "TOPIC_NOT_FOUND|topic name"):
                 self.client.create_consumer(topic)
 
+    def test_token_may_end_with_a_newline(self) -> None:
+        with self.cluster.create_client(token=self.cluster.token + "\n") as client:
+            self.assertRaises(rangelog.NotFoundError, client.create_consumer, "missing")
+
     def test_token_is_never_sent_without_tls(self) -> None:
         self.assertRaisesRegex(ValueError, "https", rangelog.Client, "http://127.0.0.1", token="t")

@@ -52,13 +52,14 @@ export class Transport {
   #originIndex: number;
 
   constructor(urls: readonly string[], options: ClientOptions) {
-    const pattern = options.token ? /^https:\/\/[^/]+\/?$/ : /^https?:\/\/[^/]+\/?$/;
+    const token = options.token?.trim() ?? "";
+    const pattern = token ? /^https:\/\/[^/]+\/?$/ : /^https?:\/\/[^/]+\/?$/;
     if (urls.length === 0 || !urls.every((url) => pattern.test(url))) {
       throw new TypeError(
         `urls must have the form https://HOST:PORT, or without a token http://HOST:PORT, but are [${urls}]`,
       );
     }
-    if (!/^[!-~]*$/.test(options.token ?? "")) {
+    if (!/^[!-~]*$/.test(token)) {
       throw new TypeError("token must have only printable ASCII characters, and no whitespace");
     }
     this.retryTimeoutMillis = options.retryTimeoutMillis ?? 60_000;
@@ -69,7 +70,7 @@ export class Transport {
     this.#headers = {
       accept: `${MESSAGE_PACK_TYPE}, application/json`,
       ...(options.compression && { "accept-encoding": "gzip" }),
-      ...(options.token && { authorization: `Bearer ${options.token}` }),
+      ...(token && { authorization: `Bearer ${token}` }),
     };
   }
 

@@ -20,7 +20,8 @@ import {
 import { type Request, Transport } from "../src/transport.js";
 
 const { RANGELOG_URLS = "", RANGELOG_TOKEN, RANGELOG_TLS_CA = "", POSTGRES_URL } = process.env;
-const SECURITY = { token: RANGELOG_TOKEN, ca: readFileSync(RANGELOG_TLS_CA) };
+// A token that is read from a file ends with a newline.
+const SECURITY = { token: `${RANGELOG_TOKEN}\n`, ca: readFileSync(RANGELOG_TLS_CA) };
 const PAIRS = Array.from({ length: 200 }, (_, index) => ({
   key: `parcel-${index % 17}`,
   value: `${index}`,

@@ -52,6 +52,7 @@ class Transport:
         retry_timeout: float,
         compression: bool,
     ) -> None:
+        token = token.strip() if token else None
         schemes = ("https://",) if token else ("https://", "http://")
         if not urls or not all(url.startswith(schemes) for url in urls):
             raise ValueError(

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tls whether connections use TLS, with host name verification
  * @param caFile the trusted certificates in PEM format, or null for those of the JDK
- * @param token the secret that brokers look up in their tokens file, or empty for none
+ * @param token the secret that brokers look up in their tokens file, or empty for none. Surrounding
+ *     whitespace, such as the newline of a file, is removed.
  */
 public record ClientSecurity(boolean tls, @Nullable Path caFile, String token) {
   private static final Pattern TOKEN = Pattern.compile("\\p{Graph}{0,1024}");
@@ -18,6 +19,7 @@ public record ClientSecurity(boolean tls, @Nullable Path caFile, String token) {
   public static final ClientSecurity PLAINTEXT = new ClientSecurity(false, null, "");
 
   public ClientSecurity {
+    token = token.strip();
     if (!TOKEN.matcher(token).matches()) {
       throw new IllegalArgumentException(
           "token must have at most 1024 printable ASCII characters, and no spaces");

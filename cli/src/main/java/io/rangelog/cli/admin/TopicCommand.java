@@ -155,7 +155,9 @@ public final class TopicCommand {
     TopicState topic = callAdmin(client, change);
     streams
         .error()
-        .printf("%s topic %s. Total ranges in the topic: %d%n", verb, topic.getName(), topic.getRangeCount());
+        .printf(
+            "%s topic %s. Total ranges in the topic: %d%n",
+            verb, topic.getName(), topic.getRangeCount());
   }
 
   private static ObjectNode describeSizes(Admin admin) {

@@ -104,7 +104,8 @@ class SecurityOptionsTest {
     assertThat(Files.readString(file))
         .matches(
             "version 2 \\S+\napp sha256:\\w{64} consume=a,b\\* groups=app,app.\\* namespace=app:\\w{16}\n");
-    ClientSecurity security = ClientSecurity.createTls(null).withToken(token);
+    ClientSecurity security = ClientSecurity.createTls(null).withToken(token + "\r\n");
+    assertThat(security.token()).isEqualTo(token);
     assertThat(ClientConfig.createBuilder("a:1").setSecurity(security).build().toString())
         .doesNotContain(token);
     assertThatThrownBy(() -> ClientSecurity.PLAINTEXT.withToken(token))
