@@ -75,8 +75,38 @@ ends the wait. That is tested only in the simulator, and can gain at most those 
 
 **A wrong diagnosis by the product.** Nearly every broker logged one pause of about 500 ms. It was the delay monitor itself, which loaded the JSON writer for its first log line.
 
+## The power loss at `d8dc21f8`
+
+This is a reading of one run's logs, in which an outage of 15 s delayed records by 55.8 s. Nothing was reproduced or changed, and no test shows the uneven drain.
+
+| Seconds after the restart | Event |
+|---|---|
+| 5.0 to 10.8, with a median of 6.2 | Brokers listen, with the default heap. |
+| 9.7 | The topic's shard elects a leader, which stays through the recoveries. That broker had served since 5.4 s. |
+| 12.1 to 12.5 | Nine tenths of the 92 recoveries end. |
+| 13 | The first records arrive, with delays of up to 28 s. |
+| Until 17 | Successors wait up to 4.4 s for their producer state. |
+| 21 to 35 | The cluster acknowledges about 3.1 M records/s. The median delay falls from 27 to 8 s, but the maximum rises by 1 s per second. |
+| 41 | The longest delay ends, 1 s after the load. |
+| 45 | The first leader weights since the restart fall, on seven brokers within 1 s. |
+| 52 to 64 | The last records arrive, at under 0.1 M records/s. |
+
+**Half of the delay precedes the first record,** so the target of 20 s needs a faster start too. In send order, the longest delay would have been about 30 s, by calculation.
+**The other half is the order of the drain.** Some records from the start of the outage waited until the load ended, so a longer load might have delayed them more.
+
+| Guess | Evidence |
+|---|---|
+| Saturated brokers lower their weights, and the moves delay the drain. | Wrong: no weight changed between the restart and the longest delay. |
+| The 49,386 range handoffs cause it. | Unlikely: 11,455 preceded the outage, and only 4,169 lay between it and the longest delay. |
+| Consumers lag. | Wrong: acknowledgements had the same p99 of 39.3 s, and a maximum of 52.7 s. |
+| Slow leaders keep their keys for too long. | Likely. The seven brokers were at 90 to 100% when the target, which follows the median, was 40 to 51%. `LeaderWeightController` collects no evidence while the median is saturated, and does not see the age of a backlog. |
+| Some generators lack CPU time. | Possible too. The median one was busy for 3.1 of 4 cores during the drain, and the host withheld 1.4 to 1.6 cores from three. |
+
+The logs cannot separate the last two: they have no backlog age per leader or client, and the brokers' CPU samples end at the power loss. The next step is to log the greatest request age at each leader's admission.
+A regression is not established either, because 0.2.0's 34 s is one run on other machines.
+
 ## Not tried
 
 - A forced request walks all ranges. At five per second and 30,000 ranges, that was 43% of a coordinator's control thread in a local profile. On 90 brokers, its timers were about 220 ms late.
 - Electing the least busy voter, and holding a lookup until its stream's recovery has ended.
-- Finding why some keys drain so much later than others after an outage.
+- Lowering a leader's weight by the age of its backlog, compared with its peers'.
