@@ -221,6 +221,26 @@ These ran at three quarters of the rate, on 12 cores of a busy machine:
 | `fan-out-burst.json`, `884e00cf` and then the new build | 3 s and 5 s. During the burst, they delivered 17 to 18 and **9 to 14 M/s**. |
 | The same in the other order | Neither drained within 10 s after the load, at 4.2 and 1.7 M/s. The old build was 11 s behind before the burst, and the new one's brokers were half idle, so the machine was probably the limit. |
 
+### Spread cursors at full length, on an overloaded machine
+
+`catch-up-spread.json` ran once at its full length and rate, with the [cache that grows on demand](replay.md#a-cache-that-grows-on-demand-tried). The brokers were unpinned, with `-XX:ActiveProcessorCount=1`, and the generator had a heap of 7 GiB.
+They shared 20 cores with other work at a load average of 56 to 175. The brokers got about 2.4 cores together, and the generator 3, half of what it needs. **The run failed with `NOT_DRAINED`,** so it could not check for loss. It had no other violation in 2.85 billion deliveries.
+
+| In the 180 s after the resume | Result | Target |
+|---|---|---|
+| Deliveries | 5.8 M/s at 255 ns each | Above the 7.2 M/s of tailing |
+| Highest lag | From 348 s to 329 s, and then up to 373 s | Falling |
+| Disk reads, for 4.2 GB of records | About 420 MB/s, or 18 times the records; 140 GB with the drain | 3 times |
+| Live p99 | 1.7 s before the crash, and then rising to 59 s | 100 ms |
+
+This does not measure the brokers' capacity, but it shows how the design degrades. The explanations come from reading the code.
+
+- The readers did not join: each byte from disk served about 2.5 deliveries. With slow receivers, the sockets are full, so a loop has no cached work and reads for whoever waits. Counting a subscription at a full socket as cached work might fix that, but one slow consumer must not stop the others' reads.
+- The live consumers fell behind about as fast as the others. A subscription that is once 1 s behind loses its urgency, and then gets an equal share, which was below the rate of new records.
+
+`fan-out-burst.json` alternated twice with `884e00cf` on reserved cores of the same machine. Three of the four runs were 1 to 6 s behind before the burst, so they do not settle the suspected regression.
+In the fourth, of the newer build, the acknowledgements' p99 rose to 3.4 s during the burst, against at most 0.2 s in the others. That was not traced; the disk was shared.
+
 ## What remains
 
 - `catch-up-spread.json` has no valid run at its full length. Readers that are less far behind wait for the others, so only the *highest* lag falls steadily. If all advanced at once, a spread beyond the cache would be read many times.

@@ -135,7 +135,7 @@ A handoff to a stream that the broker does not hold, or beyond the consumer's la
 
 ## With the chunk cache
 
-A lone replay is about a fifth slower than with the read path of 0.2.0. `replay.json --time-scale 0.2` ran alternately on brokers of 2 cores of a busy machine, without a violation. Each replay was 0.83 GB, and took about 2 s.
+A lone replay is up to a fifth slower than with the read path of 0.2.0. `replay.json --time-scale 0.2` ran alternately on brokers of 2 cores of a busy machine, without a violation. Each replay was 0.83 GB, and took about 2 s.
 
 | | `40ce475c` | Read path of `30c21f88` |
 |---|---|---|
@@ -144,3 +144,23 @@ A lone replay is about a fifth slower than with the read path of 0.2.0. `replay.
 | Live p99 during the replay, ms | 20, 27, 21 | 24, 17, 15 |
 
 The cause is not established. A first replay fills the cache with memory that was never touched; with a cache of 67 MiB, two runs gave 415 and 520 MB/s. The other candidates are the limit of one read per stream, and the sorted index of each chunk.
+
+### A cache that grows on demand, tried
+
+`375ef9bf` kept the cache at 64 MiB until evicted records were read again, and `44e8bfaa` removed that. These runs replayed 0.8 GB of 216 B records in three slices, on 3 brokers of 3 cores with fsync and 3,000 ranges.
+Their cores were reserved, but the disk was shared, and the rest of the machine had a load average of 45 to 175. Each row is one series of consecutive runs, in MB/s. None had a violation.
+
+| `40ce475c` | `99b21f0c` | With growth on demand | With a fixed cache of 68 MiB |
+|---|---|---|---|
+| 477 | 441 | | 513 |
+| | | Unfinished after 4 s, at the highest load | |
+| | 535 | 551 | |
+| 423 | 406 | 347 | |
+| 492 | 422 | 450 | |
+
+- The regression was 4 to 14% in these three pairs, and **is not fixed.**
+- Filling the cache costs the read threads about 0.5 s: they used 1.5 to 1.6 s, against 1.0 to 1.1 s in the two runs whose cache stayed small. Page faults are the likely reason; no profile confirms it.
+- Growth on demand showed no gain. In three of four runs, the brokers' memory grew anyway, probably because slices that share a stream drift more than 64 MiB apart.
+- The delivery loops used 2.4 to 2.5 s in three seconds, against 1.4 to 1.6 s, and the compilers 3.2 to 3.4 s against 2.1 to 2.3 s. Release 0.2.0 copied a slice once, on the read thread. Now the loop copies it a second time.
+  In return, the disk reads fell from 1.4 to 0.9 GB.
+- A replay of 2 s mostly measures a cold JVM and an empty cache. The next comparison should use the full 4 GB of `replay.json`, on an idle machine.
