@@ -3,6 +3,7 @@ package io.rangelog.simulator.scripted;
 import static io.rangelog.simulator.history.SentRecord.Outcome.APPENDED;
 import static io.rangelog.simulator.history.SentRecord.Outcome.STALE_SEQUENCE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.proto.TransferRequest;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three replicas of the upper keys are destroyed, with their records and producer state. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -222,7 +224,7 @@ class RetryAfterStateLossTest {
   @ValueSource(ints = {-6, 6})
   void clockStepDoesNotChangeWhichAutomaticRetriesAreRefused(int stepHours) {
     startRun(1, RETENTION);
-    PausedSend oldSend = startPausedSend();
+    PausedSend oldSend = startPausedSend(FrameType.PRODUCE_ACKNOWLEDGEMENT);
     sendAndExpire(run.startProducer("outbox"));
     destroyReplicas();
     listSurvivorIds()
@@ -230,6 +232,36 @@ class RetryAfterStateLossTest {
     run.runFor(Duration.ofSeconds(5));
 
     assertThatThrownBy(oldSend::awaitRetry).hasMessageContaining("STALE_SEQUENCE");
+  }
+
+  @Test
+  void automaticRetryFromAfterTheLossIsStored() {
+    PausedSend send = startUnreceivedSendAfterLoss();
+
+    run.runFor(Duration.ofSeconds(40));
+
+    assertThatCode(send::awaitRetry).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/loss-age-omits-downtime.md",
+      withExceptions = AssertionError.class)
+  void automaticRetryFromAfterTheLossIsStoredAfterAnOutageOfAllBrokers() {
+    PausedSend send = startUnreceivedSendAfterLoss();
+
+    listSurvivorIds().forEach(id -> run.getBroker(id).crash());
+    run.runFor(Duration.ofSeconds(40));
+    listSurvivorIds().forEach(id -> run.getBroker(id).start());
+
+    assertThatCode(send::awaitRetry).doesNotThrowAnyException();
+  }
+
+  private PausedSend startUnreceivedSendAfterLoss() {
+    startRun(1, RETENTION);
+    sendAndExpire(run.startProducer("outbox"));
+    destroyReplicas();
+    return startPausedSend(FrameType.PRODUCE);
   }
 
   private record PausedSend(
@@ -240,8 +272,8 @@ class RetryAfterStateLossTest {
     }
   }
 
-  /** Stores a record of an automatic producer, which gets no acknowledgement. */
-  private PausedSend startPausedSend() {
+  /** Sends a record of an automatic producer, and holds its frame of {@code heldFrameType}. */
+  private PausedSend startPausedSend(FrameType heldFrameType) {
     ClientHost host = run.createClient(config -> config.setSendTimeout(Duration.ofMinutes(5)));
     Producer producer =
         run.await(host.getSession().client().createProducerAsync(run.getTopic().name()));
@@ -250,7 +282,7 @@ class RetryAfterStateLossTest {
     run.await(
         producer.trySend(
             key, history.createRecord(run.getTopic(), "p", Keys.UPPER, 8).encodeValue()));
-    run.getFrameRules().holdFirst(Frames.hasType(FrameType.PRODUCE_ACKNOWLEDGEMENT));
+    run.getFrameRules().holdFirst(Frames.hasType(heldFrameType));
     CompletableFuture<SendResult> result =
         producer.trySend(
             key, history.createRecord(run.getTopic(), "p", Keys.UPPER, 8).encodeValue());
