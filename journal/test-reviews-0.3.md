@@ -162,3 +162,21 @@ A third model, which wrote none of the product, read these. It wrote the correct
 | 40e22071: two key reads of `ArchiveTest` use smaller chunks. | As strict | A flush of several chunks would otherwise serve their stream from memory. The assertions are unchanged. |
 | e5180639: `CommitCycleTest` waits for the start of a linger trial. | Slightly narrower | The limits are unchanged. Its measurements now begin in a chosen phase, after the 100 ms in which no client lingers. |
 | e7680fa9: `ScenarioTest` | As strict | It omits only the directory's README. |
+
+## Changes after `d3e860f6`
+
+A fourth model, which wrote none of the product or of these changes, read them. It did not run the changed tests.
+
+| Change | Verdict | Reason |
+|---|---|---|
+| a531a3c9: `FlushDelayTest`; c0c4fb97: `PacedPageClientTest`, read a second time | As strict, for a changed behavior | Seven cases replace three, with the same tolerance of 1%. Both bounds of the rate have doubled with the rate. |
+| 73f15e66: the audit kills a recorder's process group. | As strict | It does so only after the recorder has exited. The case takes its exit code directly from the schedule, and no limit or workload has changed. |
+| 9e4d12ad: `BackupTest`, `SimulatedArchive.removeSetting` | Stricter | It adds a test, and other runs are unchanged. All of its brokers lack the archive, so the reported case of one such broker among three has no test. |
+| 80fba57a, ead35009, b5e731a4: `BackupTest`, `HealthReportsTest`, `CatchUpSchedulerTest` | Stricter | They only add tests and assertions. |
+| c9b4ea7f: tokens with a newline in the tests of three clients | Stricter | The earlier assertions remain. |
+| cf369c16: `LossChecker.isReplacedByRetry` | One narrow allowance | If a record has the same position in two appearances without an incident between them, a delivery counts only for the later one, which is still checked. The rule infers from the equal positions that the earlier one was discarded, and does not compare it with its stream's closed end. Two tests bound it. |
+| b41ef87a: `SendOrderChecker` includes the topic in a producer's identity. | As strict | Producer names are per topic, so the old rule compared unrelated producers. |
+| b41ef87a: `DiskLoss.wasArchived` | It allows more, correctly. | Only what was archived at the time of the loss must survive the destruction of all copies. A new test rejects the loss of such a record. |
+| b41ef87a: `ClusterRestore.mayAdopt`, `LossChecker.wasAdoptedAgain` | Two narrow allowances | The manual says that a restore of data directories searches the archive, so an archived record is not certain to be dropped. A reader may skip one only after two restores of one backup, with both a covering `DATA_LOST` and `CURSOR_DIVERGED`. Nothing requires that an archived record is adopted. |
+| b41ef87a: `SiteLoss` restores the branch with the latest point. | As strict | It corrects the simulated operator. No seed now restores an abandoned branch. |
+| `old_disk wipe 0 kill-holder` declares the wiped disk lost. | It allows a documented wait. | The schedule required progress without a command, which guarantee 5 excludes after a reboot beside a missing replica. The wait must name the wiped broker and need no `--accept-data-loss`, and every record must still be read. |
