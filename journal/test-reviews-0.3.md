@@ -180,3 +180,4 @@ A fourth model, which wrote none of the product or of these changes, read them. 
 | b41ef87a: `ClusterRestore.mayAdopt`, `LossChecker.wasAdoptedAgain` | Two narrow allowances | The manual says that a restore of data directories searches the archive, so an archived record is not certain to be dropped. A reader may skip one only after two restores of one backup, with both a covering `DATA_LOST` and `CURSOR_DIVERGED`. Nothing requires that an archived record is adopted. |
 | b41ef87a: `SiteLoss` restores the branch with the latest point. | As strict | It corrects the simulated operator. No seed now restores an abandoned branch. |
 | `old_disk wipe 0 kill-holder` declares the wiped disk lost. | It allows a documented wait. | The schedule required progress without a command, which guarantee 5 excludes after a reboot beside a missing replica. The wait must name the wiped broker and need no `--accept-data-loss`, and every record must still be read. |
+| The benchmark reports a missing record as `UNDELIVERED`, unless its successor has arrived. | As strict | Both kinds are violations, and a drain timeout now always compares the records. The loss of a key's last record is no longer named `LOST`, so `UNDELIVERED` does not exclude a loss. |

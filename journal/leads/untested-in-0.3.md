@@ -43,5 +43,5 @@ The collector lets the heap grow to its soft limit, and direct buffers grew by 4
 - Flink's unaligned checkpoints may reorder a key's records at a change of parallelism.
 - In one run at 22,000 records/s, live consumers were still 8 to 13 s behind for up to 10 s after two outages had ended for producers. Many other consumers were replaying, and the cause was not isolated.
 - In one run with CPU delays of 1 s, an outage of 21 s and a further power loss delayed records by 44 s. A repetition with the same seed peaked at 11 s.
-- These combinations did not run: S3 instead of a directory; a site loss after an accepted loss; the Flink source across a restore; forwarders with TLS; `group skip` with clients of 0.2.0.
+- These combinations did not run, also in the [final check](../final-history-check-0.3.md): a site loss after an accepted loss; the Flink source across a restore; forwarders with TLS; `group skip` with clients of 0.2.0.
 - One overloaded group benchmark with a drain timeout of 1 s reported `LOST`. The checker then takes 250 ms without a delivery for the end, which is the likely cause. A run with 20 s had no violation.
