@@ -30,7 +30,7 @@ identify the testers' scripts and findings. Each file in `leads/` settles suspic
 
 ## Runs
 
-`runs/` keeps the measurements of earlier releases with their commits: [one machine](runs/one-machine.md), with the [baseline](runs/one-machine.md#baseline), [ninety brokers](runs/ninety-brokers.md),
+`runs/` keeps the measurements with their commits: [release 0.3.0](runs/release-0.3.0.md), [one machine](runs/one-machine.md), with the [baseline](runs/one-machine.md#baseline), [ninety brokers](runs/ninety-brokers.md),
 [costs at scale](runs/scale-costs.md), [single features](runs/features.md), and [the audit and the simulator](runs/correctness.md).
 
 ## Details
