@@ -6,7 +6,7 @@ The families ran interleaved, on a machine that other checks overloaded. The tar
 |---|---|---|---|
 | `99b21f0c` | 25,600,001; 27,100,001; 29,600,001; 34,100,001; 39,100,001; 41,100,001 | 4293 | 41, diagnosed below |
 | `b41ef87a` | 25,700,001; 27,200,001; 29,700,001; 34,200,001; 39,200,001; 41,200,001 | 2164 | 39200125, 41200264 |
-| `b41ef87a` | 34,300,001, only loss runs | 145 | None |
+| `b41ef87a` | 34,300,001, only loss runs | 497 | 34300492 |
 
 ## The failures at `99b21f0c`
 
@@ -30,4 +30,6 @@ The checker does not observe whether a restore has adopted an archived stream. I
 
 ## The failures at `b41ef87a`
 
-Their causes are not established. In 39200125, a resend got `DUPLICATE` for a record that the final read lacks. In 41200264, the final read lacks a delivered record.
+- **39200125** is an error of the checker, by its trace, and is not corrected. A resend started between two restores, and got `DUPLICATE` after the second had adopted its record from the archive. Retention then deleted the record. The checker judges the send by its start.
+- **41200264** is open, and is probably a defect of the product. A stream was archived and released at 20 s. The cluster was restored from the archive at 30 s and at 68 s, and lost four disks at 92 s.
+  After that loss was accepted, the final read lacks a record of the stream. It is not established which incident removed it. Start with whether `ArchiveInventory` finds the streams of a source's source.
