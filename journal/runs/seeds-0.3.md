@@ -32,4 +32,5 @@ The checker does not observe whether a restore has adopted an archived stream. I
 
 - **39200125** is an error of the checker, by its trace, and is not corrected. A resend started between two restores, and got `DUPLICATE` after the second had adopted its record from the archive. Retention then deleted the record. The checker judges the send by its start.
 - **41200264** is open, and is probably a defect of the product. A stream was archived and released at 20 s. The cluster was restored from the archive at 30 s and at 68 s, and lost four disks at 92 s.
-  After that loss was accepted, the final read lacks a record of the stream. It is not established which incident removed it. Start with whether `ArchiveInventory` finds the streams of a source's source.
+  Its record was read after both restores. The accepted loss then made its span a lost run, although the record needed no disk. Start with whether `ArchiveInventory` finds the streams of a source's source.
+- **34300492** is open. The final read lacks a record whose resends got `DUPLICATE`.
