@@ -68,6 +68,7 @@ A leadership now moves for balance only to a broker with a utilization of at mos
 **The cut, at `171360dd`.** The new coordinator led after about 1.0 s, with no timeout extension. Its 32 recoveries took 0.33 to 1.2 s. The median one sent its fences after 170 ms, proposed after 330 ms, and ended after 600 ms.
 Only one successor waited over 200 ms for producer state. Most keys thus flowed after 1.8 s, and the rest of the delay is probably the backlog on saturated survivors.
 The coordinator's control thread got 0.3 cores, and the compilers 0.4.
+The last recovery ended 2.5 s after the cut, and that successor had its producer state after 3.0 s. Its broker lowered its weight 3.6 s later, at a utilization of 94%. The logs do not name the keys with the longest delay.
 
 **The power loss.** Brokers listened 7 to 15 s after their start, with a pre-touched heap. The topic's shard then had five leaders in 8 s: each began 91 recoveries, went silent for 0.7 to 3 s, and was deposed.
 The first one, now warm, finished them in 1.3 s when it led again. Members that elect their first leader after a restart therefore wait 3 s longer for it, during 10 s (`RestartGracePeriod`). A closed connection still
@@ -82,7 +83,7 @@ This is a reading of one run's logs, in which an outage of 15 s delayed records 
 | Seconds after the restart | Event |
 |---|---|
 | 5.0 to 10.8, with a median of 6.2 | Brokers listen, with the default heap. |
-| 9.7 | The topic's shard elects a leader, which stays through the recoveries. That broker had served since 5.4 s. |
+| 9.7 | The topic's shard elects a leader, which stays through the recoveries. A majority of its members had served since 7.2 s; the logs do not explain the gap. |
 | 12.1 to 12.5 | Nine tenths of the 92 recoveries end. |
 | 13 | The first records arrive, with delays of up to 28 s. |
 | Until 17 | Successors wait up to 4.4 s for their producer state. |
