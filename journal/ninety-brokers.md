@@ -157,3 +157,5 @@ The regression is gone, but **every latency target is missed**, and the gain ove
 data thread takes 0.38. After the power loss, the first records arrived 14 s after the restart, and all 143 M were read back. The backlog then drained unevenly for 48 s. That is worse than the 34 s of 0.2.0 on other machines, and is not diagnosed.
 
 Not run: a second run of any row, the rack cut on `d8dc21f8`, and `target-faults.json`.
+
+**The last question** was whether the release's final commit cycle still keeps every acknowledged record when separate machines lose power. One machine cannot drop its page cache that way, and nine brokers are enough.
