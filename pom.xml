@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.rangelog</groupId>
   <artifactId>rangelog-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Rangelog</name>
   <description>A log broker whose key ranges split, merge and move unnoticed by clients.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.rangelog</groupId>
     <artifactId>rangelog-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>rangelog-broker</artifactId>
   <description>Replication, producer state, delivery, metadata and coordinator.</description>

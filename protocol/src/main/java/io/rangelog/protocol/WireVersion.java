@@ -12,14 +12,15 @@ public final class WireVersion {
   public static final int V0_2 = 3;
 
   public static final int V0_3 = 4;
+  public static final int V0_4 = 5;
 
   /** The highest version of this release. */
-  public static final int CURRENT = V0_3;
+  public static final int CURRENT = V0_4;
 
   /** The lowest version between a client and a broker. */
   public static final int MIN_CLIENT = V0_2;
 
-  /** The lowest version between brokers. A cluster whose upgrade is finalized refuses it too. */
+  /** The lowest version between brokers. The cluster's feature version raises it. */
   public static final int MIN_PEER = V0_2;
 
   private WireVersion() {}

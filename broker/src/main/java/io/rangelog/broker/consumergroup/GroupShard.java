@@ -41,8 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<R>> {
   private static final int MAGIC = 0x00475250;
-  private static final byte FORMAT_VERSION = 3;
-  private static final byte V0_2_FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 4;
   private static final byte MIN_FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = Integer.BYTES + 1 + Integer.BYTES;
 
@@ -164,7 +163,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
       FeatureVersion version, byte[] groupBytes, byte[] trailingBytes) {
     return ByteBuffer.allocate(HEADER_BYTES + groupBytes.length + trailingBytes.length)
         .putInt(MAGIC)
-        .put(version.isAtLeast(FeatureVersion.V0_3) ? FORMAT_VERSION : V0_2_FORMAT_VERSION)
+        .put(getFormatVersion(version))
         .putInt(groupBytes.length)
         .put(groupBytes)
         .put(trailingBytes)
@@ -176,9 +175,15 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   }
 
   private static FeatureVersion readFeatureVersion(byte[] envelope) {
-    return envelope[Integer.BYTES] > V0_2_FORMAT_VERSION
-        ? FeatureVersion.V0_3
-        : FeatureVersion.V0_2;
+    return FeatureVersion.findNewest(GroupShard::getFormatVersion, envelope[Integer.BYTES]);
+  }
+
+  private static byte getFormatVersion(FeatureVersion version) {
+    return switch (version) {
+      case V0_2 -> 2;
+      case V0_3 -> 3;
+      case V0_4 -> FORMAT_VERSION;
+    };
   }
 
   private static int readLength(byte[] envelope) {

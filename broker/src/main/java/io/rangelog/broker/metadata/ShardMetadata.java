@@ -24,9 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** The replicated state of one topic shard. */
 public final class ShardMetadata {
   /** The newest version of commands and snapshots. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
-  private static final int V0_2_FORMAT_VERSION = 3;
   private static final int MIN_FORMAT_VERSION = 1;
 
   private static final int MAX_SKIPPED_RANGE_COUNT = 1024;
@@ -78,7 +77,11 @@ public final class ShardMetadata {
 
   /** Returns the version of the commands and snapshots that {@code version} writes. */
   public static int getFormatVersion(FeatureVersion version) {
-    return version.isAtLeast(FeatureVersion.V0_3) ? FORMAT_VERSION : V0_2_FORMAT_VERSION;
+    return switch (version) {
+      case V0_2 -> 3;
+      case V0_3 -> 4;
+      case V0_4 -> FORMAT_VERSION;
+    };
   }
 
   /**
@@ -368,8 +371,9 @@ public final class ShardMetadata {
           "metadata %s has format version %d, expected %d to %d"
               .formatted(subject, formatVersion, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
-    if (formatVersion > V0_2_FORMAT_VERSION) {
-      featureVersion = FeatureVersion.V0_3;
-    }
+    featureVersion =
+        FeatureVersion.selectNewer(
+            featureVersion,
+            FeatureVersion.findNewest(ShardMetadata::getFormatVersion, formatVersion));
   }
 }

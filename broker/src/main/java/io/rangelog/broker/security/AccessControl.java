@@ -11,6 +11,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.protocol.version.RequestFeatures;
 import io.rangelog.protocol.version.VersionFailures;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -178,7 +179,8 @@ public final class AccessControl {
   }
 
   private static Failure createVersionFailure() {
-    return VersionFailures.createNotFinalized("version 2 of the tokens file");
+    return VersionFailures.createNotFinalized(
+        new RequestFeatures.Feature("version 2 of the tokens file", FeatureVersion.V0_3));
   }
 
   private TopicAccess createAccess(Grant grant) {

@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.registry.FeatureRules;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -20,8 +21,8 @@ class FinalizationTest {
   void newClusterStartsAtTheNewestVersion() {
     cluster.startAll();
 
-    assertThat(cluster.getStatus(last).getFeatureVersion()).isEqualTo("0.3");
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+    assertThat(cluster.getStatus(last).getFeatureVersion()).isEqualTo("0.4");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
   }
 
   @Test
@@ -31,19 +32,22 @@ class FinalizationTest {
         .contains("brokers [4] run an older release");
 
     restartLastBroker(WireVersion.CURRENT);
-    waitForRelease("0.3");
-    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.2");
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+    waitForRelease("0.4");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.3");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
 
     cluster.brokers.forEach(TestBroker::crash);
-    cluster.startAll().waitForStatus(status -> status.getFeatureVersion().equals("0.3"), 1_000);
+    cluster.startAll().waitForStatus(status -> status.getFeatureVersion().equals("0.4"), 1_000);
   }
 
   @Test
   void nestedFieldThatNeedsTheFinalizationIsRefusedUntilThen() {
-    startUpgraded();
-    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
-    request.getGroupRequestBuilder().getWatchBuilder();
+    last.maxWireVersion = WireVersion.V0_2;
+    cluster.startAll();
+    restartLastBroker(WireVersion.CURRENT);
+    waitForRelease("0.4");
+    cluster.runFor(5_000);
+    ControlRequest.Builder request = createRequestOfPreviousRelease();
     assertThat(cluster.callBroker(last, request).getFailure().getMessage())
         .contains("rangelog cluster finalize-upgrade");
 
@@ -54,15 +58,32 @@ class FinalizationTest {
   }
 
   @Test
+  void featureOfThePreviousReleaseDoesNotWaitForTheFinalization() {
+    startUpgraded();
+
+    assertThat(cluster.callBroker(last, createRequestOfPreviousRelease()).getFailure().getCode())
+        .isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.3");
+  }
+
+  @Test
+  void registryLeaderOfThePreviousReleaseDoesNotReportAFinalization() {
+    ControlResponse response = ControlResponse.newBuilder().setFeatureVersion("0.3").build();
+
+    assertThat(FeatureRules.checkFinalizationResponse(response).getFailure().getMessage())
+        .contains("runs an older release");
+  }
+
+  @Test
   void rollbackThatNoHintShowsYetPreventsTheFinalization() {
     startUpgraded();
 
     cluster.isolate(last);
-    restartLastBroker(WireVersion.V0_2);
+    restartLastBroker(WireVersion.V0_3);
 
     assertThat(finalizeUpgrade().getFailure().getMessage())
         .contains("brokers [4] have not confirmed");
-    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.2");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.3");
   }
 
   @Test
@@ -76,7 +97,7 @@ class FinalizationTest {
     cluster.runFor(4_000);
     assertThat(cluster.declareLost(first, 4, false).hasBrokerLost()).isTrue();
 
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
   }
 
   @Test
@@ -103,7 +124,7 @@ class FinalizationTest {
       cluster.runFor(10_000);
     }
 
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.3");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
 
     cluster.runFor(10_000);
     assertThat(cluster.getStatus(first).getBrokersList()).hasSize(4);
@@ -113,7 +134,7 @@ class FinalizationTest {
   void oldBrokerCannotJoinAFinalizedCluster() {
     cluster.startAll();
     TestBroker joiner = cluster.addBroker(5);
-    joiner.maxWireVersion = WireVersion.V0_2;
+    joiner.maxWireVersion = WireVersion.V0_3;
 
     joiner.startProcess();
     cluster.runFor(10_000);
@@ -121,16 +142,22 @@ class FinalizationTest {
     assertThat(joiner.node.getClusterId()).isZero();
   }
 
+  private static ControlRequest.Builder createRequestOfPreviousRelease() {
+    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
+    request.getGroupRequestBuilder().getWatchBuilder();
+    return request;
+  }
+
   private void startWithOneOldFounder() {
-    last.maxWireVersion = WireVersion.V0_2;
+    last.maxWireVersion = WireVersion.V0_3;
     cluster.startAll();
-    waitForRelease("0.2");
+    waitForRelease("0.3");
   }
 
   private void startUpgraded() {
     startWithOneOldFounder();
     restartLastBroker(WireVersion.CURRENT);
-    waitForRelease("0.3");
+    waitForRelease("0.4");
     cluster.runFor(5_000);
   }
 

@@ -34,7 +34,7 @@ class RollingUpgradeIT {
                 + TestCluster.FAST_START_OPTION));
     cluster.runCommand("topic create parcels --ranges 4 --no-autoscale");
     cluster.runCommand("topic create charges --ranges 2");
-    tryFinalization().requireFailure("UNSUPPORTED_VERSION", "needs release 0.3");
+    tryFinalization().requireFailure("UNSUPPORTED_VERSION", "needs release 0.4");
 
     try (RangelogClient client = cluster.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "parcels")) {
@@ -57,15 +57,15 @@ class RollingUpgradeIT {
       changeRanges(traffic, "handoff");
       exchangeChargesWithOldClients();
       JsonNode status = cluster.runCommand("cluster status --json").parseOutput();
-      assertThat(status.required("featureVersion").asString()).isEqualTo("0.3");
+      assertThat(status.required("featureVersion").asString()).isEqualTo("0.4");
       assertThat(status.required("brokers").findValuesAsString("release"))
-          .containsExactly("0.3", "0.3", "0.3");
+          .containsExactly("0.4", "0.4", "0.4");
       int recordCount = traffic.stopAndVerify();
       assertExactRecords(runOldClient("consume parcels --until-end", ""), 0, recordCount);
     }
 
     cluster.getBroker(0).kill();
-    startOldBrokers("").requireFailure("CLUSTER_NOT_READY", "has membership format 2");
+    startOldBrokers("").requireFailure("CLUSTER_NOT_READY", "has membership format 3");
     cluster.getBroker(0).kill();
   }
 

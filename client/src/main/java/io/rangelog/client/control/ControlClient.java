@@ -9,13 +9,13 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.protocol.version.RequestFeatures;
 import io.rangelog.protocol.version.VersionFailures;
 import io.rangelog.runtime.Backoff;
@@ -397,10 +397,9 @@ public final class ControlClient {
         unsentRequests.add(request);
         return;
       }
-      Optional<String> missingFeature =
-          connection.getWireVersion() < WireVersion.CURRENT
-              ? RequestFeatures.findNewFeature(request)
-              : Optional.empty();
+      Optional<RequestFeatures.Feature> missingFeature =
+          RequestFeatures.findNewFeature(
+              request, FeatureVersion.fromWireVersion(connection.getWireVersion()));
       if (missingFeature.isPresent()) {
         loop.execute(() -> refuseRequest(request, missingFeature.get()));
       } else {
@@ -408,7 +407,7 @@ public final class ControlClient {
       }
     }
 
-    private void refuseRequest(ControlRequest request, String feature) {
+    private void refuseRequest(ControlRequest request, RequestFeatures.Feature feature) {
       Call call = calls.get(request.getRequestId());
       if (call != null && call.link == this) {
         call.handleFailure(

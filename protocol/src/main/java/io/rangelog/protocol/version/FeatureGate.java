@@ -1,6 +1,5 @@
 package io.rangelog.protocol.version;
 
-import io.rangelog.protocol.WireVersion;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -52,7 +51,7 @@ public final class FeatureGate {
 
   /** Returns the lowest wire version on which this broker exchanges frames with a peer. */
   public int getMinPeerWireVersion() {
-    return isEnabled(FeatureVersion.V0_3) ? WireVersion.V0_3 : WireVersion.MIN_PEER;
+    return getVersion().getWireVersion();
   }
 
   /** Runs {@code listener} on the control loop whenever the version becomes known or rises. */

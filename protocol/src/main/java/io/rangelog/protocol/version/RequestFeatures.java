@@ -2,44 +2,72 @@ package io.rangelog.protocol.version;
 
 import com.google.protobuf.DescriptorProtos.FieldOptions;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.ExtensionLite;
 import com.google.protobuf.Message;
 import io.rangelog.protocol.proto.Common;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
- * Finds the fields of a request that a broker of the previous release would silently discard. They
- * have the option {@code needs_finalization} or {@code needs_new_broker}. The search uses
- * reflection, so callers skip it unless such a broker may be involved.
+ * Finds the fields of a request that a broker of an older release would silently discard. They have
+ * one of the field options of {@code common.proto}. The search uses reflection, so it is skipped
+ * for the newest version.
  */
 public final class RequestFeatures {
+  /** {@code name} is a noun phrase, such as "a group's filter". {@code version} introduced it. */
+  public record Feature(String name, FeatureVersion version) {}
+
+  private record Option(ExtensionLite<FieldOptions, String> extension, FeatureVersion version) {}
+
+  private static final List<Option> FINALIZATION_OPTIONS =
+      List.of(
+          new Option(Common.needsFinalization, FeatureVersion.V0_4),
+          new Option(Common.needsFinalizationV03, FeatureVersion.V0_3));
+
+  private static final List<Option> BROKER_OPTIONS =
+      List.of(
+          new Option(Common.needsNewBroker, FeatureVersion.V0_4),
+          new Option(Common.needsBrokerV03, FeatureVersion.V0_3));
+
   private RequestFeatures() {}
 
-  /** Returns the name of a feature of {@code request} that must wait for the finalization. */
-  public static Optional<String> findFinalizedFeature(Message request) {
-    return findFeature(request, options -> options.getExtension(Common.needsFinalization));
+  /** Returns a feature of {@code request} that needs more than {@code clusterVersion}. */
+  public static Optional<Feature> findFinalizedFeature(
+      Message request, FeatureVersion clusterVersion) {
+    return findMissingFeature(request, FINALIZATION_OPTIONS.stream(), clusterVersion);
   }
 
-  /** Returns the name of a feature of {@code request} that the previous release lacks. */
-  public static Optional<String> findNewFeature(Message request) {
-    return findFinalizedFeature(request)
-        .or(() -> findFeature(request, options -> options.getExtension(Common.needsNewBroker)));
+  /** Returns a feature of {@code request} that a broker of {@code brokerRelease} lacks. */
+  public static Optional<Feature> findNewFeature(Message request, FeatureVersion brokerRelease) {
+    return findMissingFeature(
+        request,
+        Stream.concat(FINALIZATION_OPTIONS.stream(), BROKER_OPTIONS.stream()),
+        brokerRelease);
   }
 
-  private static Optional<String> findFeature(
-      Object value, Function<FieldOptions, String> getName) {
+  private static Optional<Feature> findMissingFeature(
+      Message request, Stream<Option> options, FeatureVersion availableVersion) {
+    return options
+        .filter(option -> !availableVersion.isAtLeast(option.version()))
+        .flatMap(option -> findFeature(request, option).stream())
+        .findFirst();
+  }
+
+  private static Optional<Feature> findFeature(Object value, Option option) {
     if (value instanceof List<?> elements) {
       return elements.stream()
-          .flatMap(element -> findFeature(element, getName).stream())
+          .flatMap(element -> findFeature(element, option).stream())
           .findFirst();
     }
     if (value instanceof Message message) {
       for (Map.Entry<FieldDescriptor, Object> field : message.getAllFields().entrySet()) {
-        String name = getName.apply(field.getKey().getOptions());
-        Optional<String> feature =
-            name.isEmpty() ? findFeature(field.getValue(), getName) : Optional.of(name);
+        String name = field.getKey().getOptions().getExtension(option.extension());
+        Optional<Feature> feature =
+            name.isEmpty()
+                ? findFeature(field.getValue(), option)
+                : Optional.of(new Feature(name, option.version()));
         if (feature.isPresent()) {
           return feature;
         }

@@ -2,21 +2,22 @@ package io.rangelog.protocol.version;
 
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.RequestFeatures.Feature;
 
-/** The refusals of a new feature. {@code feature} is a noun phrase, such as "a group's filter". */
+/** The refusals of a new feature. */
 public final class VersionFailures {
   private VersionFailures() {}
 
-  public static Failure createNotFinalized(String feature) {
+  public static Failure createNotFinalized(Feature feature) {
     return createFailure(
         "%s needs feature version %s: upgrade every broker, then run `rangelog cluster finalize-upgrade`"
-            .formatted(feature, FeatureVersion.NEWEST.getRelease()));
+            .formatted(feature.name(), feature.version().getRelease()));
   }
 
-  public static Failure createBrokerTooOld(String address, String feature) {
+  public static Failure createBrokerTooOld(String address, Feature feature) {
     return createFailure(
         "%s needs release %s, but the broker at %s runs an older one: upgrade the brokers"
-            .formatted(feature, FeatureVersion.NEWEST.getRelease(), address));
+            .formatted(feature.name(), feature.version().getRelease(), address));
   }
 
   /** Refuses a broker of the previous release after the finalization. */

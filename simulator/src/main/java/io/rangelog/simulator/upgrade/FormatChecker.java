@@ -1,28 +1,13 @@
 package io.rangelog.simulator.upgrade;
 
 import com.google.protobuf.ByteString;
-import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.cluster.proto.ClusterState;
-import io.rangelog.broker.cluster.proto.DiscoveryResponse;
-import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.LocalMembership;
-import io.rangelog.broker.cluster.proto.PeerFrame;
-import io.rangelog.broker.proto.LeaderStatus;
-import io.rangelog.broker.proto.ProducerScope;
-import io.rangelog.broker.proto.ReplicaStatus;
-import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireVersion;
-import io.rangelog.protocol.proto.ClusterStatus;
-import io.rangelog.protocol.proto.ControlRequest;
-import io.rangelog.protocol.proto.DiskWait;
-import io.rangelog.protocol.proto.GetRoutes;
-import io.rangelog.protocol.proto.Health;
-import io.rangelog.protocol.proto.Locate;
-import io.rangelog.protocol.proto.Redirect;
-import io.rangelog.protocol.proto.Routes;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.history.Property;
@@ -39,30 +24,11 @@ import java.util.function.Predicate;
  * is ever delivered to one of its processes. A protocol's hints are exempt, one by one.
  */
 final class FormatChecker implements FrameObserver {
-  /** The fields that the previous release may discard without an effect on any answer. */
-  private static final Set<String> DISCARDABLE_FIELDS =
-      Set.of(
-          "rangelog.ProducerScope." + ProducerScope.LOST_RUNS_FIELD_NUMBER,
-          "rangelog.Locate." + Locate.HISTORY_ID_FIELD_NUMBER,
-          "rangelog.GetRoutes." + GetRoutes.NEEDS_CURRENT_TIMELINE_FIELD_NUMBER,
-          "rangelog.DiskWait." + DiskWait.NEEDS_RESTORE_FIELD_NUMBER,
-          "rangelog.ClusterStatus.Shard." + ClusterStatus.Shard.NEEDS_RESTORE_FIELD_NUMBER,
-          ReplicaStatus.getDescriptor().getFullName() + "." + ReplicaStatus.ONLY_LAGS_FIELD_NUMBER,
-          "rangelog.cluster.ClusterState." + ClusterState.PREPARED_FEATURE_VERSION_FIELD_NUMBER,
-          "rangelog.Routes." + Routes.PREDECESSORS_FIELD_NUMBER,
-          "rangelog.cluster.LeaderMessage." + LeaderMessage.PREPARED_STATE_VERSION_FIELD_NUMBER,
-          "rangelog.cluster.DiscoveryResponse.Founder."
-              + DiscoveryResponse.Founder.SUPPORTED_FEATURE_VERSION_FIELD_NUMBER,
-          "rangelog.cluster.BrokerChecks." + BrokerChecks.DELIVERY_SATURATED_FIELD_NUMBER,
-          "rangelog.TransferResponse." + TransferResponse.REPAIR_PAUSE_NANOS_FIELD_NUMBER,
-          "rangelog.cluster.BrokerChecks." + BrokerChecks.FAILED_BANDWIDTH_CHECK_COUNT_FIELD_NUMBER,
-          "rangelog.cluster.PeerFrame." + PeerFrame.REQUESTED_PADDING_BYTES_FIELD_NUMBER,
-          "rangelog.Redirect." + Redirect.SATURATED_FIELD_NUMBER,
-          "rangelog.DiskWait." + DiskWait.DISKS_FIELD_NUMBER,
-          "rangelog.DiskWait." + DiskWait.MINORITY_FIELD_NUMBER,
-          "rangelog.Health." + Health.ADVISORIES_FIELD_NUMBER,
-          "rangelog.LeaderStatus." + LeaderStatus.COMMITS_SLOW_FIELD_NUMBER,
-          "rangelog.ControlRequest." + ControlRequest.FINALIZE_UPGRADE_FIELD_NUMBER);
+  /**
+   * The fields that the previous release may discard without an effect on any answer, in the form
+   * {@code TYPE.NUMBER}. Each needs a comment with that argument.
+   */
+  private static final Set<String> DISCARDABLE_FIELDS = Set.of();
 
   private static final Set<Integer> RELEASED_FRAME_CODES =
       Set.of(
@@ -84,7 +50,7 @@ final class FormatChecker implements FrameObserver {
   private static final ByteString GROUP_MAGIC = ByteString.fromHex("00475250");
   private static final int GROUP_VERSION_OFFSET = 4;
   private static final int GROUP_HEADER_BYTES = 9;
-  private static final int MAX_GROUP_VERSION = 2;
+  private static final int MAX_GROUP_VERSION = 3;
 
   private final Predicate<String> isOldBrokerHost;
   private final BooleanSupplier isFinalized;
@@ -153,7 +119,8 @@ final class FormatChecker implements FrameObserver {
   /** {@code kind} is "Command" or "Snapshot". */
   private static void checkRaftData(String logName, String kind, ByteString data) {
     if (logName.startsWith("raft-root")) {
-      if (Messages.parse(ClusterState.parser(), data.toByteArray()).getFeatureVersion() == 0) {
+      if (Messages.parse(ClusterState.parser(), data.toByteArray()).getFeatureVersion()
+          < FeatureVersion.NEWEST.getNumber()) {
         checkMessage(logName, "rangelog.cluster.ClusterState", data);
       }
       return;

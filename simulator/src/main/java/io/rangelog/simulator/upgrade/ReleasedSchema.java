@@ -28,15 +28,15 @@ final class ReleasedSchema {
   private static final Map<String, Integer> MAX_FORMAT_VERSIONS =
       Map.of(
           "Command",
-          3,
+          4,
           "Snapshot",
-          3,
+          4,
           "StoredRecord",
           3,
           "ProducerStatePage",
-          3,
-          "StoredStream",
-          1);
+          4,
+          "LocalMembership",
+          2);
 
   private ReleasedSchema() {}
 

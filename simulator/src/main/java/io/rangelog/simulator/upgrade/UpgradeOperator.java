@@ -3,6 +3,7 @@ package io.rangelog.simulator.upgrade;
 import io.rangelog.broker.Broker;
 import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireVersion;
@@ -40,6 +41,8 @@ import java.util.random.RandomGenerator;
  * tries to finalize the upgrade at any time.
  */
 public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
+  private static final FeatureVersion PREVIOUS_RELEASE = FeatureVersion.V0_3;
+
   private final ClientSession session;
   private final SimulatedCluster cluster;
   private final Faults faults;
@@ -74,7 +77,7 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
             host -> Hosts.isBrokerHost(host) && isOld(Hosts.parseBrokerId(host)), () -> finalized);
     cluster.setReleasePolicy(this);
     for (ClientHost client : clients) {
-      client.setMaxWireVersion(random.nextBoolean() ? WireVersion.V0_2 : WireVersion.CURRENT);
+      client.setMaxWireVersion(random.nextInt(WireVersion.MIN_CLIENT, WireVersion.CURRENT + 1));
     }
   }
 
@@ -105,7 +108,7 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
         !finalized
             && !preparedIds.contains(brokerId)
             && (isFounder || Draws.drawChance(random, oldProbability));
-    int version = old ? WireVersion.V0_2 : WireVersion.CURRENT;
+    int version = old ? PREVIOUS_RELEASE.getWireVersion() : WireVersion.CURRENT;
     Integer previous = wireVersionsByBrokerId.put(brokerId, version);
     if (previous != null && previous != version) {
       eventCounter.accept(old ? "rollbacks" : "upgrades");
@@ -148,7 +151,8 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
 
   /** Returns what runs once the membership is durable. */
   private Runnable recordMembership(int brokerId, byte[] entry) {
-    if (Messages.parse(LocalMembership.parser(), entry).getFormatVersion() == 1) {
+    if (Messages.parse(LocalMembership.parser(), entry).getFormatVersion()
+        == MembershipStore.getFormatVersion(PREVIOUS_RELEASE)) {
       return () -> preparedIds.remove(brokerId);
     }
     preparedIds.add(brokerId);

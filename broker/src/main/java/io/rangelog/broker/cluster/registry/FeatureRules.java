@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.version.FeatureGate;
@@ -22,11 +23,8 @@ public final class FeatureRules {
   /** Refuses a request with a field that needs the finalization of the upgrade. */
   public static Optional<Failure> findRefusal(
       ControlRequest request, FeatureGate features, ClusterView view) {
-    if (features.isEnabled(FeatureVersion.NEWEST)) {
-      return Optional.empty();
-    }
     // A prepared broker may not have heard yet of a finalization whose call has returned.
-    return RequestFeatures.findFinalizedFeature(request)
+    return RequestFeatures.findFinalizedFeature(request, features.getVersion())
         .map(VersionFailures::createNotFinalized)
         .map(
             failure ->
@@ -72,6 +70,17 @@ public final class FeatureRules {
     return unknownIds.isEmpty()
         ? Optional.empty()
         : Optional.of(createUnconfirmedFailure(unknownIds));
+  }
+
+  /** A registry leader of the previous release reports its own version as finalized. */
+  public static ControlResponse checkFinalizationResponse(ControlResponse response) {
+    if (!response.hasFeatureVersion()
+        || response.getFeatureVersion().equals(FeatureVersion.NEWEST.getRelease())) {
+      return response;
+    }
+    return response.toBuilder()
+        .setFailure(createFinalizationFailure("the registry's leader runs an older release"))
+        .build();
   }
 
   static Failure createUnconfirmedFailure(List<Integer> brokerIds) {

@@ -23,10 +23,7 @@ public final class MembershipStore {
   /** The membership at the last start. Without one, no other file of the directory can be used. */
   private static final String COPY_LOG_NAME = "membership-copy";
 
-  /** Written until a finalization starts. Release 0.2 refuses to start on any other version. */
-  private static final int ROLLBACK_FORMAT_VERSION = 1;
-
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = getFormatVersion(FeatureVersion.NEWEST);
 
   private final LocalBroker local;
   private final StateLog log;
@@ -54,6 +51,15 @@ public final class MembershipStore {
     if (!entries.isEmpty()) {
       recover(Messages.parse(LocalMembership.parser(), entries.getLast()));
     }
+  }
+
+  /** A release refuses to start on the format of a later one. */
+  public static int getFormatVersion(FeatureVersion version) {
+    return switch (version) {
+      case V0_2 -> 1;
+      case V0_3 -> 2;
+      case V0_4 -> 3;
+    };
   }
 
   private void recover(LocalMembership membership) {
@@ -214,11 +220,12 @@ public final class MembershipStore {
 
   private byte[] encodeMembership() {
     FeatureVersion version = local.getFeatures().getVersion();
+    FeatureVersion preparedVersion =
+        isPrepared()
+            ? FeatureVersion.fromNumber(view.getState().getPreparedFeatureVersion())
+            : version;
     return LocalMembership.newBuilder()
-        .setFormatVersion(
-            version.isAtLeast(FeatureVersion.V0_3) || isPrepared()
-                ? FORMAT_VERSION
-                : ROLLBACK_FORMAT_VERSION)
+        .setFormatVersion(getFormatVersion(FeatureVersion.selectNewer(version, preparedVersion)))
         .setFeatureVersion(version.getNumber())
         .setBrokerId(local.getBrokerId())
         .setStorageDiskId(local.getStorage().getDiskId())

@@ -62,7 +62,8 @@ public final class UpgradeFinalizer {
    * returns what must run once that is committed.
    */
   public List<Runnable> addNextStep(ClusterState committed, ClusterState.Builder next) {
-    int target = FeatureVersion.NEWEST.getNumber();
+    FeatureVersion targetVersion = local.getFeatures().getSupportedVersion();
+    int target = targetVersion.getNumber();
     boolean hasOtherChanges = !responders.isEmpty() && !next.build().equals(committed);
     next.clearPreparedFeatureVersion();
     if (responders.isEmpty()) {
@@ -75,10 +76,10 @@ public final class UpgradeFinalizer {
     boolean isConfirmed =
         committed.getPreparedFeatureVersion() == target && unconfirmedIds.isEmpty();
     if (committed.getFeatureVersion() == target || (isConfirmed && !hasOtherChanges)) {
-      LOG.info("Finalizing the upgrade to release {}", FeatureVersion.NEWEST.getRelease());
+      LOG.info("Finalizing the upgrade to release {}", targetVersion.getRelease());
       next.setFeatureVersion(target);
       return finishCalls(
-          ControlResponse.newBuilder().setFeatureVersion(FeatureVersion.NEWEST.getRelease()));
+          ControlResponse.newBuilder().setFeatureVersion(targetVersion.getRelease()));
     }
     if (!isConfirmed && local.getUptimeNanos() >= deadlineNanos) {
 

@@ -236,14 +236,19 @@ public final class RequestRouter {
     return builder.build();
   }
 
-  /** An old leader of the registry would not answer, so this broker names the old ones. */
+  /** An old leader of the registry would not name the old brokers, so this broker does. */
   private void routeFinalization(ControlRequest request, Consumer<ControlResponse> responder) {
     FeatureRules.findFinalizationRefusal(
             store.getView().getBrokers(), local.getLosses(), directory::findRelease)
         .filter(_ -> request.getTicket() == 0)
         .ifPresentOrElse(
             failure -> responder.accept(ControlResponse.newBuilder().setFailure(failure).build()),
-            () -> admitCall(ClusterView.ROOT_GROUP, request, responder));
+            () ->
+                admitCall(
+                    ClusterView.ROOT_GROUP,
+                    request,
+                    response ->
+                        responder.accept(FeatureRules.checkFinalizationResponse(response))));
   }
 
   private void admitCall(int shard, ControlRequest request, Consumer<ControlResponse> responder) {
