@@ -4,6 +4,7 @@ import static io.rangelog.protocol.ProduceOutcome.APPENDED;
 import static io.rangelog.protocol.ProduceOutcome.TOO_MANY_PRODUCERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.proto.Operation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,26 @@ class RefusalOrderTest extends DataPlaneFixture {
     reconnected.sendAndWait(LOWER_KEY, 2);
 
     assertThat(readLowerValues()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void handoffDoesNotHoldARecordBeyondTheConfirmationOfAnEarlierRefusal() {
+    assertThat(producer.sendAndWait(LOWER_KEY, 1)).isEqualTo(TOO_MANY_PRODUCERS);
+    TestStream target = new TestStream(a, d, e);
+    target.assign(createOperation(ALL).setPrepare(Operation.Prepare.getDefaultInstance()).build());
+    long endPosition = stream.complete(createEnd(ALL, target));
+    producer.acknowledgedSequences.add(0);
+    // The client has sent this record before it saw the refusal, and the next request after that.
+    long laterSerial = producer.send(LOWER_KEY, 2);
+    producer.attempt = 1;
+    producer.sendReport();
+    runForMillis(5);
+
+    target.complete(createOpen(ALL, endPosition, a, b, c));
+    runForMillis(200);
+
+    assertThat(producer.outcomesBySerial).doesNotContainKey(laterSerial);
+    assertThat(producer.rejections.getLast().getIntervalsList()).containsExactly(ALL.toProto());
   }
 
   @Test

@@ -200,7 +200,8 @@ final class TopicRouter implements LeaderListener {
   }
 
   private void holdRecord(ProduceConnection connection, IncomingRecord record, long heldAtNanos) {
-    if (service.hasRoomToHold()) {
+    // A later request can confirm a refusal while this record is held, which would release it.
+    if (service.hasRoomToHold() && !connection.followsUnconfirmedRefusal(topicId, record)) {
       heldRecords
           .computeIfAbsent(connection, _ -> new ArrayList<>())
           .add(new HeldRecord(record.copy(), heldAtNanos));
