@@ -474,7 +474,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       topic.getClock().advanceTo(correction.getSendSeconds(), context.loop().getMonotonicNanos());
       if (!record.resolved) {
         record.undoTransmission();
-        unsentRecords.addRecord(record);
+        if (record.followsFailedRecord()) {
+          topic.takeBackRecord(record);
+        } else {
+          unsentRecords.addRecord(record);
+        }
       }
     }
     flushTask.request();
@@ -609,6 +613,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       throw new IllegalStateException("resolved record " + record.sendIndex + " is still queued");
     }
     record.transmissionCount++;
+    record.inFlight = true;
     ProduceRequest.writeRecord(writer, record.sequence, record.encoded, 0, record.encodedLength);
   }
 

@@ -53,7 +53,13 @@ final class PendingRecord {
   /** {@link TopicSender#getReportEpoch} at the latest transmission. */
   int reportEpoch;
 
+  @Nullable SendBatch batch;
+
   int transmissionCount;
+
+  /** Whether a connection awaits the answer to the latest transmission. */
+  boolean inFlight;
+
   boolean resolved;
 
   /** The interval whose other records wait until this one is answered. */
@@ -88,9 +94,15 @@ final class PendingRecord {
     return encodedLength + OVERHEAD_BYTES;
   }
 
+  /** Returns whether an earlier record of its key and batch has failed. */
+  boolean followsFailedRecord() {
+    return batch != null && batch.hasFailureBefore(this);
+  }
+
   /** Forgets the latest transmission, which its broker has certainly dropped. */
   void undoTransmission() {
     transmissionCount--;
+    inFlight = false;
     undoSendTime();
   }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a producer that runs on application threads: it checks and encodes records. */
-abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
+abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl, BatchProducer {
   /** Lets {@link WireWriter} write three length varints without growing its array. */
   private static final int LENGTH_PREFIX_CAPACITY_BYTES = 16;
 
@@ -46,6 +46,26 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
   @Override
   public final void excludeQueueTime() {
     state.excludesQueueTime = true;
+  }
+
+  @Override
+  public final long getTopicId() {
+    return state.topic.getTopicId();
+  }
+
+  @Override
+  public final CompletableFuture<SendResult> sendInBatch(
+      SendBatch batch, long sequence, byte[] key, byte[] value, List<Header> headers) {
+    if (batch.hasRefusedKey(key)) {
+      return refuseRecord(SendBatch.STOP_FAILURE.notStored());
+    }
+    CompletableFuture<SendResult> result =
+        submitRecord(
+            batch, state.automatic ? 0 : sequence, key, value, headers, /* mayBlock= */ true);
+    if (result.isCompletedExceptionally()) {
+      batch.addRefusedKey(key);
+    }
+    return result;
   }
 
   public final void flush() {
@@ -73,6 +93,16 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
 
   final CompletableFuture<SendResult> submitRecord(
       long sequence, byte[] key, byte[] value, List<Header> headers, boolean mayBlock) {
+    return submitRecord(/* batch= */ null, sequence, key, value, headers, mayBlock);
+  }
+
+  private CompletableFuture<SendResult> submitRecord(
+      @Nullable SendBatch batch,
+      long sequence,
+      byte[] key,
+      byte[] value,
+      List<Header> headers,
+      boolean mayBlock) {
     Objects.requireNonNull(key, "key must not be null; it may be empty");
     Objects.requireNonNull(value, "value must not be null; it may be empty");
     Objects.requireNonNull(headers, "headers must not be null; they may be empty");
@@ -110,6 +140,7 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl {
     PendingRecord record =
         new PendingRecord(
             state, sequence, Hashes.hashKey(key), writer.getArray(), writer.getSize());
+    record.batch = batch;
     record.flushEpoch = state.flushes.getEpoch();
     SendException failure = sender.submitRecord(record, mayBlock);
     if (failure == null) {

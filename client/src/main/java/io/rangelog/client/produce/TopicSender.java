@@ -111,8 +111,8 @@ final class TopicSender {
 
   void dispatchRecord(PendingRecord record) {
     SendFailure failure = terminalFailure != null ? terminalFailure : record.producer.stopFailure;
-    if (failure != null) {
-      unresolvedRecords.failRecord(record, failure);
+    if (failure != null || record.followsFailedRecord()) {
+      unresolvedRecords.failRecord(record, failure != null ? failure : SendBatch.STOP_FAILURE);
       return;
     }
     Route route = routes.getRoute(record.keyHash);
@@ -197,7 +197,13 @@ final class TopicSender {
   }
 
   void takeBackRecord(PendingRecord record) {
-    if (!record.resolved) {
+    record.inFlight = false;
+    if (record.resolved) {
+      return;
+    }
+    if (record.followsFailedRecord()) {
+      unresolvedRecords.failRecord(record, SendBatch.STOP_FAILURE);
+    } else {
       endProbe(record, /* acknowledged= */ false);
       addWaitingRecord(record);
       resumeTask.request();

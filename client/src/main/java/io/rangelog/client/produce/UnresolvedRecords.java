@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +37,7 @@ final class UnresolvedRecords {
 
   private final CoalescedTask releaseTask;
 
-  /** Per stopped producer, the send index after which its records have yet to fail. */
+  /** Per producer, the send index after which a failure may have stopped further records. */
   private final Map<ProducerSendState, Long> stopIndexesByProducer = new LinkedHashMap<>();
 
   private @Nullable PendingRecord oldest;
@@ -164,8 +163,9 @@ final class UnresolvedRecords {
   }
 
   /**
-   * Fails the records that follow a failed one of a producer that stops on failure. It must run
-   * before any further request is sent. Returns whether a producer has stopped since the last call.
+   * Fails the records that follow a failed one of a producer that stops on failure, or of their key
+   * and {@link SendBatch}. It must run before any further request is sent. Returns whether there
+   * was such a failure since the last call.
    */
   boolean failRecordsOfStoppedProducers() {
     if (stopIndexesByProducer.isEmpty()) {
@@ -175,7 +175,12 @@ final class UnresolvedRecords {
     stopIndexesByProducer.forEach(
         (producer, sendIndex) -> records.addAll(producer.listRecordsAfter(sendIndex)));
     for (PendingRecord record : records) {
-      failRecord(record, Objects.requireNonNull(record.producer.stopFailure));
+      SendFailure stopFailure = record.producer.stopFailure;
+      if (stopFailure != null) {
+        failRecord(record, stopFailure);
+      } else if (!record.inFlight && record.followsFailedRecord()) {
+        failRecord(record, SendBatch.STOP_FAILURE);
+      }
     }
     stopIndexesByProducer.clear();
     return true;
@@ -189,11 +194,14 @@ final class UnresolvedRecords {
 
   private void failRecord(PendingRecord record, SendException failure) {
     removeRecord(record, /* result= */ null);
-    if (record.producer.stopsOnFailure) {
+    if (record.producer.stopsOnFailure || (record.batch != null && !record.followsFailedRecord())) {
       stopIndexesByProducer.merge(record.producer, record.sendIndex, Math::min);
-      if (record.producer.stopFailure == null) {
-        record.producer.stopFailure = SendFailure.createForStoppedProducer(failure);
-      }
+    }
+    if (record.batch != null) {
+      record.batch.addFailedRecord(record);
+    }
+    if (record.producer.stopsOnFailure && record.producer.stopFailure == null) {
+      record.producer.stopFailure = SendFailure.createForStoppedProducer(failure);
     }
     record.producer.flushes.recordFailure(record.flushEpoch, failure);
     record.future.completeExceptionally(failure);

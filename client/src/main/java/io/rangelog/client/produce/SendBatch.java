@@ -1,0 +1,46 @@
+package io.rangelog.client.produce;
+
+import io.rangelog.client.ErrorCode;
+import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
+import io.rangelog.protocol.Hashes;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Sends of one thread and producer, of which each key stores a prefix. After a failure, the later
+ * records of that key are not transmitted again, and fail with {@link ErrorCode#PRODUCER_STOPPED}.
+ * Other keys and other batches continue. It is no part of the public API.
+ *
+ * <p>A later record that is in flight keeps its broker's answer, because a broker stores a prefix
+ * of each attempt.
+ */
+public final class SendBatch {
+  static final SendFailure STOP_FAILURE =
+      SendFailure.create(
+          ErrorCode.PRODUCER_STOPPED, "an earlier record of this key and batch has failed");
+
+  /** Only the sending thread uses it. */
+  private final Set<Long> refusedKeyHashes = new HashSet<>();
+
+  /** The lowest send index of each key's failed records. Only the loop uses it. */
+  private final Map<Long, Long> failedIndexesByKeyHash = new HashMap<>();
+
+  void addRefusedKey(byte[] key) {
+    refusedKeyHashes.add(Hashes.hashKey(key));
+  }
+
+  boolean hasRefusedKey(byte[] key) {
+    return !refusedKeyHashes.isEmpty() && refusedKeyHashes.contains(Hashes.hashKey(key));
+  }
+
+  void addFailedRecord(PendingRecord record) {
+    failedIndexesByKeyHash.merge(record.keyHash, record.sendIndex, Math::min);
+  }
+
+  boolean hasFailureBefore(PendingRecord record) {
+    return !failedIndexesByKeyHash.isEmpty()
+        && failedIndexesByKeyHash.getOrDefault(record.keyHash, Long.MAX_VALUE) < record.sendIndex;
+  }
+}
