@@ -35,10 +35,10 @@ public final class LostHistory {
 
   /**
    * Coverage from here through this plus p says that the rows of a loss at position p have been
-   * recovered. It is thus stored and copied together with them. It lies above all real positions,
-   * and below those that stand for scopes.
+   * recovered. A loss at a position beyond the region's size never counts as recovered.
    */
-  private static final long RECOVERY_BASE_POSITION = 1L << 62;
+  private static final long RECOVERY_BASE_POSITION =
+      ReservedPositions.RECOVERIES.getStartPosition();
 
   private final IntervalMap<Loss> losses = new IntervalMap<>();
   private final Coverage coverage;
@@ -109,7 +109,8 @@ public final class LostHistory {
 
   /** Declares that the table has the rows of {@code interval} through {@code position} again. */
   void markRecovered(HashInterval interval, long position) {
-    coverage.add(interval, RECOVERY_BASE_POSITION, RECOVERY_BASE_POSITION + position);
+    coverage.add(
+        interval, RECOVERY_BASE_POSITION, ReservedPositions.RECOVERIES.getPosition(position));
   }
 
   private IntervalSet findUnrecovered(HashInterval interval, Loss loss) {

@@ -332,7 +332,7 @@ public final class ProducerState {
    * is thus stored and copied together with them.
    */
   private static long getScopePosition(ProducerScope scope) {
-    return SpanSet.MAX_VALUE - (scope.getIdMask() >>> 4);
+    return ReservedPositions.SCOPES.getLastPosition() - (scope.getIdMask() >>> 4);
   }
 
   /** Returns the highest position p for which (afterPosition, p] is covered in all of interval. */
