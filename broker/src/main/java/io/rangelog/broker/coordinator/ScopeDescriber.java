@@ -13,6 +13,7 @@ import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Tells a leader the {@link io.rangelog.broker.metadata.ProducerIdRemapping} of an Open. */
@@ -55,9 +56,10 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
             start -> changes.stream().filter(each -> each.getStartPosition() < start).toList())
         .forEach(earlier -> scope.addEarlierIdMasks(combineMasks(earlier)));
     if (scope.getRebuilding()) {
+      Set<Long> sharedMasks = topic.getProducerScopes().listMasksOfAllKeys();
       topic.getSealedRuns().stream()
           .filter(run -> !run.lost() && run.interval().overlaps(interval))
-          .map(run -> describeRun(run, changes))
+          .map(run -> describeRun(run, changes, sharedMasks))
           .filter(source -> source.getStartPosition() < source.getEndPosition())
           .forEach(scope::addSources);
       for (Run run : topic.getLostRuns()) {
@@ -73,7 +75,12 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
     return scope.build();
   }
 
-  private ProducerScope.Source describeRun(Run run, List<ScopeChange> changes) {
+  /**
+   * {@code sharedMasks} combine the losses of several streams. Positions do not order the events of
+   * different streams, so any block that precedes such a change may be newer than a lost record.
+   */
+  private ProducerScope.Source describeRun(
+      Run run, List<ScopeChange> changes, Set<Long> sharedMasks) {
     // The run's blocks already have the masks that were in force while it was written.
     List<ScopeChange> later =
         changes.stream().filter(change -> change.getStartPosition() >= run.endPosition()).toList();
@@ -95,7 +102,11 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
             closed != null && brokers.listHolderIds(closed).isEmpty() ? closed.archiveId() : 0)
         .setIdMask(combineMasks(later))
         .setAfterLoss(
-            later.stream().anyMatch(change -> change.getLossPosition() < run.endPosition())
+            later.stream()
+                    .anyMatch(
+                        change ->
+                            sharedMasks.contains(change.getIdMask())
+                                || change.getLossPosition() < run.endPosition())
                 || metadata.getArchiveLedger().getGenerations().isInherited(run.streamId()))
         .build();
   }

@@ -9,7 +9,10 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +75,20 @@ public final class ProducerIdRemapping {
       }
     }
     return changesByHash.getEntries(interval);
+  }
+
+  /** Returns the masks that all keys share, as after a rebuild of the topic. */
+  public Set<Long> listMasksOfAllKeys() {
+    Map<Long, List<HashInterval>> intervalsByMask =
+        changes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    ScopeChange::getIdMask,
+                    Collectors.mapping(ProducerIdRemapping::getInterval, Collectors.toList())));
+    intervalsByMask
+        .values()
+        .removeIf(intervals -> !IntervalSet.copyOf(intervals).equals(IntervalSet.ALL));
+    return intervalsByMask.keySet();
   }
 
   /** Runs share a mask only if none has surviving blocks that are newer than another's loss. */
