@@ -28,6 +28,12 @@ final class ArchiveChanges {
       return;
     }
     ClosedStream stream = metadata.findClosedStream(change.getStreamId());
+    if (change.hasSetDamage()) {
+      if (stream != null && stream.archiveId() == archive.archiveId()) {
+        ledger.setDamage(change);
+      }
+      return;
+    }
     if (stream == null
         || stream.archiveId() == archive.archiveId()
         || ledger.isDiscarded(archive)) {
@@ -39,7 +45,7 @@ final class ArchiveChanges {
       case END_UPLOAD ->
           endUpload(stream, archive.archiveId(), change.getEndUpload().getVerified());
       case ADOPT -> adoptArchive(stream, archive.archiveId(), change.getAdopt());
-      case FINISH_DELETION, KIND_NOT_SET ->
+      case FINISH_DELETION, SET_DAMAGE, KIND_NOT_SET ->
           throw new MalformedDataException("unknown archive change: " + change);
     }
   }

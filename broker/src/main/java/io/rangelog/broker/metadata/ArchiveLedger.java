@@ -1,5 +1,6 @@
 package io.rangelog.broker.metadata;
 
+import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.ArchiveUpload;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveLedger {
   final Map<Long, ArchiveUpload> uploadsByStreamId = new LinkedHashMap<>();
   final Map<ArchiveRef, ArchiveDeletion> deletionsByArchive = new LinkedHashMap<>();
+  private final Map<ArchiveRef, ArchiveChange> damageByArchive = new LinkedHashMap<>();
 
   /** The generations after the first, which is 0. The present one is last. */
   final List<ArchiveGeneration> laterGenerations = new ArrayList<>();
@@ -57,6 +59,11 @@ public final class ArchiveLedger {
 
   public boolean isDiscarded(ArchiveRef archive) {
     return deletionsByArchive.containsKey(archive);
+  }
+
+  /** Returns the archives whose objects were missing or corrupt at their latest check. */
+  public Map<ArchiveRef, ArchiveChange> getDamage() {
+    return Collections.unmodifiableMap(damageByArchive);
   }
 
   public int getGeneration() {
@@ -112,6 +119,15 @@ public final class ArchiveLedger {
     }
   }
 
+  void setDamage(ArchiveChange change) {
+    ArchiveRef archive = new ArchiveRef(change.getStreamId(), change.getArchiveId());
+    if (change.getSetDamage().hasError()) {
+      damageByArchive.put(archive, change);
+    } else {
+      damageByArchive.remove(archive);
+    }
+  }
+
   void putDeletion(ArchiveDeletion deletion) {
     deletionsByArchive.put(
         new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId()), deletion);
@@ -141,6 +157,7 @@ public final class ArchiveLedger {
               .setElapsedNanos(elapsedNanos)
               .build());
     }
+    damageByArchive.remove(archive);
   }
 
   Snapshot.Archive toProto() {
@@ -152,6 +169,7 @@ public final class ArchiveLedger {
     return state
         .addAllUploads(getUploads())
         .addAllDeletions(getDeletions())
+        .addAllDamage(damageByArchive.values())
         .addAllLaterGenerations(laterGenerations)
         .build();
   }
@@ -159,6 +177,7 @@ public final class ArchiveLedger {
   void restoreState(Snapshot.Archive state) {
     state.getUploadsList().forEach(upload -> uploadsByStreamId.put(upload.getStreamId(), upload));
     state.getDeletionsList().forEach(this::putDeletion);
+    state.getDamageList().forEach(this::setDamage);
     lastSeries = state.getLastSeries();
     for (int index = 0; index < state.getLiveSeriesCount(); index += 2) {
       startNanosBySeries.put(state.getLiveSeries(index), state.getLiveSeries(index + 1));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
@@ -64,6 +65,28 @@ class ArchiveLossTest {
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
     assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly(DATA_LOST, "1", "0");
+  }
+
+  @SeededTest
+  void acceptanceCoversDamageThatAnEarlierCoordinatorFound(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    releaseRecord(cluster, 0);
+    cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
+    assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
+        .hasMessageContaining("ARCHIVE_DAMAGED");
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    cluster.getBrokers().forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    List<Health.Finding> findings = cluster.getHealth().getFindingsList();
+    assertThat(findings)
+        .map(Health.Finding::getKind)
+        .containsExactly(Health.Finding.Kind.HISTORY_UNAVAILABLE);
+
+    int brokerId = findings.getFirst().getWait().getBrokerIds(0);
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true));
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.getHealth().getFindingsList()).noneMatch(Findings::isUnavailable);
   }
 
   @SeededTest

@@ -158,7 +158,9 @@ public final class ArchiveDriver {
   }
 
   private boolean hasArchive() {
-    return enabled || (isFinalized.getAsBoolean() && brokers.isArchiveInUse());
+    return enabled
+        || (isFinalized.getAsBoolean() && brokers.isArchiveInUse())
+        || !services.metadata().getArchiveLedger().getDamage().isEmpty();
   }
 
   private long getUnpinnedNanos() {

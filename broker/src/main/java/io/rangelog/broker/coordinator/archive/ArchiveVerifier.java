@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.proto.ArchiveChange;
+import io.rangelog.broker.metadata.proto.ArchiveChange.SetDamage;
 import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,7 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has brokers check the objects of archived streams, and remembers which are damaged or missing.
+ * Has brokers check the objects of archived streams, and records in Raft which are damaged or
+ * missing. An acceptance covers only the damage that the health lists, so no later coordinator may
+ * forget it.
  */
 final class ArchiveVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveVerifier.class);
@@ -41,6 +46,12 @@ final class ArchiveVerifier {
     this.brokers = new ArchiveBrokers(services);
     this.timeoutNanos = services.config().seal().prepareTimeoutNanos();
     this.onVerified = onVerified;
+    long outdatedNanos = services.getElapsedNanos() - timeoutNanos;
+    getRecordedDamage()
+        .forEach(
+            (archive, change) ->
+                damageByArchive.put(
+                    archive, new Damage(change.getSetDamage().getError(), outdatedNanos)));
   }
 
   /** Has every archived stream checked that can be uploaded again from its local copies. */
@@ -133,17 +144,43 @@ final class ArchiveVerifier {
               archive, new Check(check.brokerId(), check.jobId(), services.getElapsedNanos()));
       case SUCCEEDED -> {
         damageByArchive.remove(archive);
+        if (getRecordedDamage().containsKey(archive)) {
+          proposeDamage(archive, SetDamage.getDefaultInstance(), () -> {});
+        }
         suspectedArchives.remove(archive);
         onVerified.accept(stream);
       }
-      case DAMAGED -> {
-        if (damageByArchive.put(archive, new Damage(status.getError(), services.getElapsedNanos()))
-            == null) {
-          LOG.warn("Archive {} is damaged: {}", archive, status.getError());
-        }
-      }
+      case DAMAGED -> recordDamage(archive, status.getError());
       case FAILED, UNRECOGNIZED -> {}
     }
+  }
+
+  /** Reports the damage only once it is committed, if the feature version can record it. */
+  private void recordDamage(ArchiveRef archive, String error) {
+    Runnable reportDamage =
+        () -> {
+          if (damageByArchive.put(archive, new Damage(error, services.getElapsedNanos())) == null) {
+            LOG.warn("Archive {} is damaged: {}", archive, error);
+          }
+        };
+    if (services.metadata().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
+        && !getRecordedDamage().containsKey(archive)) {
+      proposeDamage(archive, SetDamage.newBuilder().setError(error).build(), reportDamage);
+    } else {
+      reportDamage.run();
+    }
+  }
+
+  private void proposeDamage(ArchiveRef archive, SetDamage damage, Runnable onApplied) {
+    services
+        .proposer()
+        .propose(
+            ArchiveProposals.createChange(archive, ArchiveChange.newBuilder().setSetDamage(damage)),
+            onApplied);
+  }
+
+  private Map<ArchiveRef, ArchiveChange> getRecordedDamage() {
+    return services.metadata().getArchiveLedger().getDamage();
   }
 
   private Optional<ClosedStream> findStream(ArchiveRef archive) {
