@@ -40,7 +40,7 @@ class ReleasedFormatsIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "ab1abc30", "0.2.0"})
+  @ValueSource(strings = {"0.1.0", "ab1abc30", "0.2.0", "0.3.0", "0.3.0-unfinalized"})
   void opensEverythingThatAReleaseStored(String release) throws Throwable {
     runOnRelease(
         release,
@@ -67,10 +67,11 @@ class ReleasedFormatsIT {
         });
   }
 
-  @Test
-  void restoresABackupOfTheLastReleaseOnNewMachinesWithOneCommand() throws Throwable {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.2.0", "0.3.0"})
+  void restoresABackupOfAReleaseOnNewMachinesWithOneCommand(String release) throws Throwable {
     runOnRelease(
-        "0.2.0",
+        release,
         () -> {
           deleteFiles(getStateDirectory(), "*");
           CommandResult.runCommand("cluster", "up", "--dir=" + directory)

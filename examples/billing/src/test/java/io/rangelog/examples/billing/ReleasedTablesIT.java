@@ -33,7 +33,7 @@ class ReleasedTablesIT {
       "SELECT concat_ws(' ', sum(charge_count), sum(total_cents)) FROM account_totals";
 
   @ParameterizedTest
-  @ValueSource(strings = {"ab1abc30", "0.2.0"})
+  @ValueSource(strings = {"ab1abc30", "0.2.0", "0.3.0"})
   void billsExactlyTheChargesAfterTheReleasedCheckpoints(String release, @TempDir Path directory)
       throws Exception {
     Path clusterDirectory = Files.createDirectory(directory.resolve("cluster"));
