@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -33,13 +34,14 @@ final class CaFile {
       Pattern.compile("-----BEGIN (X509 CRL|[A-Z0-9 ]*CERTIFICATE)-----[^-]*(-----END \\1-----)?");
 
   private final List<CRL> revocationLists = new ArrayList<>();
+  private final Set<X509Certificate> authorities = new HashSet<>();
+  private final Set<X509Certificate> revokedAuthorities = new HashSet<>();
   private final TrustManagerFactory trust;
 
   /** Throws {@link IllegalArgumentException} if the file is unreadable or invalid. */
   CaFile(Path file) {
     try {
       CertificateFactory factory = CertificateFactory.getInstance("X.509");
-      Set<TrustAnchor> anchors = new HashSet<>();
       Matcher matcher = PEM_OBJECT.matcher(TextFiles.readText(file, "CA file " + file));
       while (matcher.find()) {
         InputStream pem =
@@ -47,11 +49,24 @@ final class CaFile {
         if (matcher.group(1).endsWith("CRL")) {
           revocationLists.add(factory.generateCRL(pem));
         } else {
-          anchors.add(new TrustAnchor((X509Certificate) factory.generateCertificate(pem), null));
+          authorities.add((X509Certificate) factory.generateCertificate(pem));
         }
       }
-      if (anchors.isEmpty()) {
+      if (authorities.isEmpty()) {
         throw new CertificateException("it has no PEM certificate");
+      }
+      // A path's validation checks no trust anchor. Each pass follows the issuers one level down.
+      List<X509Certificate> revoked;
+      do {
+        revoked = authorities.stream().filter(this::isRevoked).toList();
+      } while (revokedAuthorities.addAll(revoked));
+      Set<TrustAnchor> anchors =
+          authorities.stream()
+              .filter(authority -> !revokedAuthorities.contains(authority))
+              .map(authority -> new TrustAnchor(authority, null))
+              .collect(Collectors.toSet());
+      if (anchors.isEmpty()) {
+        throw new CertificateException("each of its certificates is revoked");
       }
       PKIXBuilderParameters parameters = new PKIXBuilderParameters(anchors, null);
       // The JDK's own checker would refuse every broker once a list's next update is overdue.
@@ -68,8 +83,25 @@ final class CaFile {
     return trust;
   }
 
+  /**
+   * Returns whether a list names {@code certificate}, or each of its issuers in the file is
+   * revoked.
+   */
   boolean isRevoked(Certificate certificate) {
-    return revocationLists.stream().anyMatch(list -> list.isRevoked(certificate));
+    return revocationLists.stream().anyMatch(list -> list.isRevoked(certificate))
+        || (revokedAuthorities.stream().anyMatch(issuer -> isIssuer(issuer, certificate))
+            && authorities.stream()
+                .filter(issuer -> isIssuer(issuer, certificate))
+                .allMatch(revokedAuthorities::contains));
+  }
+
+  private static boolean isIssuer(X509Certificate issuer, Certificate certificate) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
   }
 
   private final class RevocationChecker extends PKIXCertPathChecker {

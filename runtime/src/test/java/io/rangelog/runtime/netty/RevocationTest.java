@@ -54,8 +54,19 @@ class RevocationTest {
 
   @Test
   void reloadEndsAndRefusesOnlyTheConnectionsOfTheRevokedCertificate() throws Exception {
-    Node broker = new Node("broker");
-    Node revoked = new Node("revoked");
+    assertRevocation(new Node("broker"), new Node("revoked"), "revoked", "is revoked");
+  }
+
+  @Test
+  void revokedIntermediateOfTheFileEndsTheTrustInEverythingBelowIt() throws Exception {
+    createIntermediate("upper", "ca");
+    createIntermediate("lower", "upper");
+
+    assertRevocation(new Node("broker"), new Node("revoked", "lower"), "upper", "not trusted");
+  }
+
+  private void assertRevocation(Node broker, Node revoked, String listedName, String expectedError)
+      throws Exception {
     Node other = new Node("other");
     Events inbound = revoked.connectTo(broker);
     Events outbound = broker.connectTo(revoked);
@@ -64,16 +75,16 @@ class RevocationTest {
       assertThat(events.takeEvent()).isEqualTo(OPENED);
     }
 
-    revokeCertificate("revoked");
+    revokeCertificate(listedName);
     broker.tls.replaceCertificates(createContext("broker"));
 
     assertThat(inbound.takeEvent()).startsWith("closed");
     assertThat(outbound.takeEvent()).startsWith("closed");
     assertThat(revoked.connectTo(broker).takeEvent()).startsWith("closed");
-    assertThat(broker.connectTo(revoked).takeEvent()).contains("TLS_FAILED", "is revoked");
+    assertThat(broker.connectTo(revoked).takeEvent()).contains("TLS_FAILED", expectedError);
     assertThat(broker.connectTo(other).takeEvent()).isEqualTo(OPENED);
     assertThat(kept.queue()).isEmpty();
-    assertThatThrownBy(() -> createContext("revoked")).hasMessageContaining("is revoked");
+    assertThatThrownBy(() -> createContext("revoked")).hasMessageContaining(expectedError);
   }
 
   @Test
@@ -92,9 +103,18 @@ class RevocationTest {
     runOpenSsl(command + "-revoke " + name + ".pem");
     runOpenSsl(
         command + "-gencrl -crl_lastupdate 200101000000Z -crl_nextupdate 200102000000Z -out crl");
+    appendToCaFile("crl");
+  }
+
+  private void createIntermediate(String name, String issuerName) throws Exception {
+    runOpenSsl(String.format(NEW_CERTIFICATE + " -CA %2$s.pem -CAkey %2$s.key", name, issuerName));
+    appendToCaFile(name + ".pem");
+  }
+
+  private void appendToCaFile(String fileName) throws IOException {
     Files.write(
         directory.resolve("ca.pem"),
-        Files.readAllBytes(directory.resolve("crl")),
+        Files.readAllBytes(directory.resolve(fileName)),
         StandardOpenOption.APPEND);
   }
 
@@ -118,9 +138,13 @@ class RevocationTest {
     private final String address;
 
     Node(String name) throws Exception {
+      this(name, "ca");
+    }
+
+    Node(String name, String issuerName) throws Exception {
       runOpenSsl(
-          String.format(NEW_CERTIFICATE, name)
-              + " -CA ca.pem -CAkey ca.key -addext subjectAltName=IP:127.0.0.1");
+          String.format(NEW_CERTIFICATE + " -CA %2$s.pem -CAkey %2$s.key", name, issuerName)
+              + " -addext subjectAltName=IP:127.0.0.1");
       tls = createContext(name);
       runtime = new NettyRuntime(name, fatalErrors::add, tls, ClientLimits.createDefault());
       loop = runtime.createLoop("loop");
