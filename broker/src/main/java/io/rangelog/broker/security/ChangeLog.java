@@ -28,7 +28,7 @@ final class ChangeLog {
     String text =
         TextFormat.printer()
             .emittingSingleLine(true)
-            .printToString(request.toBuilder().clearRequestId().clearIdempotencyKey().clearTicket())
+            .printToString(selectLoggedFields(request))
             .strip();
     return Optional.of(
         "Token '%s' requested {%s}: %s"
@@ -36,6 +36,19 @@ final class ChangeLog {
                 grant.name(),
                 text.substring(0, Math.min(text.length(), MAX_REQUEST_LENGTH)),
                 describeOutcome(response)));
+  }
+
+  /** A URI may hold credentials, and a record's key is the topic's data. */
+  private static ControlRequest selectLoggedFields(ControlRequest request) {
+    ControlRequest.Builder logged =
+        request.toBuilder().clearRequestId().clearIdempotencyKey().clearTicket();
+    if (request.hasRestoreFromArchive()) {
+      logged.getRestoreFromArchiveBuilder().clearUri();
+    }
+    if (request.getGroupRequest().hasSkip()) {
+      logged.getGroupRequestBuilder().getSkipBuilder().clearKey();
+    }
+    return logged.build();
   }
 
   private static String describeOutcome(ControlResponse response) {
