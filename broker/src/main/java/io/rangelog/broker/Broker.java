@@ -41,6 +41,7 @@ import io.rangelog.storage.Storage;
 import io.rangelog.storage.engine.LogStorage;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,7 @@ public final class Broker {
   private volatile @Nullable DataNode dataNode;
 
   private volatile BrokerDelays delays = BrokerDelays.getDefaultInstance();
+  private volatile BooleanSupplier hasRefusedFile = () -> false;
 
   private Broker(
       BrokerConfig config,
@@ -187,6 +189,11 @@ public final class Broker {
   /** Returns the peers' upper bound of the present Unix time. Any thread may call this. */
   public long getMaxTimeNanos() {
     return clusterNode.getClock().getMaxTimeNanos(runtime.controlLoop());
+  }
+
+  /** The health reports the broker while {@code check}, which any thread may call, returns true. */
+  public void setRefusedFileCheck(BooleanSupplier check) {
+    hasRefusedFile = check;
   }
 
   /** Replaces the tokens of a broker that was started with some. Any thread may call this. */
@@ -393,6 +400,7 @@ public final class Broker {
       return checks
           .setFailedBandwidthCheckCount(failedBandwidthCheckCount)
           .setDeliverySaturated(delivery.isSaturated())
+          .setHasRefusedFile(hasRefusedFile.getAsBoolean())
           .setTokensHash(accessControl == null ? 0 : accessControl.getTokensHash())
           .setImpairment(
               delivery.getReadDelayNanos() >= HUNG_READ_NANOS

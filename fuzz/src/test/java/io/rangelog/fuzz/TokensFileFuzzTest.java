@@ -39,4 +39,16 @@ class TokensFileFuzzTest {
       assertThat(TokenTable.parse(rotated).listGrants().getLast()).isEqualTo(grant);
     }
   }
+
+  @MethodSource("createSeeds")
+  @FuzzTest
+  void applyEdits(byte[] input) {
+    TokenTable table = TokenTable.parse(new String(createSeeds().toList().getLast(), UTF_8));
+    Grant original = table.listGrants().getFirst();
+
+    assertThat(table.applyEdits(new String(input, UTF_8)).listGrants())
+        .hasSizeLessThan(2)
+        .allMatch(grant -> grant.name().equals(original.name()))
+        .allMatch(grant -> grant.formatNamespace().equals(original.formatNamespace()));
+  }
 }

@@ -120,6 +120,7 @@ public final class Findings {
           COMMITS_SLOW,
           LINK_SATURATED,
           DELIVERY_SATURATED,
+          FILE_REFUSED,
           PRODUCER_IDS_EXHAUSTED ->
           false;
       case KEYS_UNAVAILABLE,

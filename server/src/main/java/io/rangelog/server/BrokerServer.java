@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -89,7 +90,7 @@ public final class BrokerServer {
   }
 
   private void runBroker(
-      FileDisk disk, NettyRuntime runtime, LocalClients clients, @Nullable TokenTable tokens)
+      FileDisk disk, NettyRuntime runtime, LocalClients clients, @Nullable TokenTable fileTokens)
       throws IOException, InterruptedException {
     LoggingConfigurator.useServerLevel();
     Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(this::runWarmUp);
@@ -108,11 +109,8 @@ public final class BrokerServer {
                 .archive()
                 .map(archive -> createArchiveRuntime(archive, runtime, memory))
                 .orElse(null));
-    if (tokens != null) {
-      NamespaceFile namespaces = new NamespaceFile(config.dataDirectory());
-      namespaces.requireSameNamespaces(tokens);
-      namespaces.addNamespaces(tokens);
-    }
+    NamespaceFile namespaces = new NamespaceFile(config.dataDirectory());
+    TokenTable tokens = namespaces.selectStartTokens(fileTokens);
     LogStorage storage = openStorage(config.broker(), brokerRuntime);
     warmUp.join();
     Broker broker =
@@ -120,10 +118,7 @@ public final class BrokerServer {
     HeapHeadroom.applySoftLimit(memory);
     HeapMonitor.startMonitoring(memory.sharedHeap());
     ThreadPriorities.startUpdating();
-    if (tokens != null) {
-      listeners.forEach(listener -> listener.replaceTokens(tokens));
-      startWatchingTokens(broker, Objects.requireNonNull(config.security().tokensFile()));
-    }
+    startWatchingFiles(broker, namespaces, tokens);
     LoggerFactory.getLogger(BrokerServer.class)
         .info(
             "Broker {} in rack {} listens on {}, with PID {} and data directory {}",
@@ -152,19 +147,25 @@ public final class BrokerServer {
     }
   }
 
-  private void startWatchingTokens(Broker broker, Path file) {
-    FileWatcher.startWatching(
-        List.of(file),
-        () -> {
-          TokenTable tokens = TokensFile.readTokens(file);
-          NamespaceFile namespaces = new NamespaceFile(config.dataDirectory());
-          namespaces.requireSameNamespaces(tokens);
-          broker.replaceTokens(tokens);
-          namespaces.addNamespaces(tokens);
-          listeners.forEach(listener -> listener.replaceTokens(tokens));
-          LoggerFactory.getLogger(BrokerServer.class)
-              .info("Loaded {} tokens from {}", tokens.getTokenCount(), file);
-        });
+  private void startWatchingFiles(
+      Broker broker, NamespaceFile namespaces, @Nullable TokenTable tokens) {
+    List<FileWatcher> watchers = new ArrayList<>();
+    Optional.ofNullable(config.security().tlsWatcher()).ifPresent(watchers::add);
+    if (tokens != null) {
+      listeners.forEach(listener -> listener.replaceTokens(tokens));
+      Path file = Objects.requireNonNull(config.security().tokensFile());
+      TokenLoader loader =
+          new TokenLoader(
+              file,
+              namespaces,
+              tokens,
+              newTokens -> {
+                broker.replaceTokens(newTokens);
+                listeners.forEach(listener -> listener.replaceTokens(newTokens));
+              });
+      watchers.add(FileWatcher.startWatching(List.of(file), loader));
+    }
+    broker.setRefusedFileCheck(() -> watchers.stream().anyMatch(FileWatcher::hasRefusedFiles));
   }
 
   /** A replay takes at most half of the cores, which leaves the others to live records. */

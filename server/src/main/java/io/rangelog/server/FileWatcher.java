@@ -23,14 +23,23 @@ public final class FileWatcher {
     void loadFiles() throws IOException;
   }
 
+  private volatile boolean hasRefusedFiles;
+
   private FileWatcher() {}
 
   /** The first poll always loads, since the files may have changed after the caller read them. */
-  public static void startWatching(List<Path> files, Loader loader) {
-    Thread.ofPlatform().name("file-watcher").daemon().start(() -> pollFiles(files, loader));
+  public static FileWatcher startWatching(List<Path> files, Loader loader) {
+    FileWatcher watcher = new FileWatcher();
+    Thread.ofPlatform().name("file-watcher").daemon().start(() -> watcher.pollFiles(files, loader));
+    return watcher;
   }
 
-  private static void pollFiles(List<Path> files, Loader loader) {
+  /** Returns whether the latest load has failed. */
+  public boolean hasRefusedFiles() {
+    return hasRefusedFiles;
+  }
+
+  private void pollFiles(List<Path> files, Loader loader) {
     List<Optional<ByteBuffer>> loadedContents = List.of();
     List<Optional<ByteBuffer>> previousContents = List.of();
     int failureCount = 0;
@@ -53,6 +62,7 @@ public final class FileWatcher {
                 .error("The previous contents of {} stay in use: {}", files, e.toString());
           }
         }
+        hasRefusedFiles = failureCount > 0;
       }
       previousContents = contents;
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());

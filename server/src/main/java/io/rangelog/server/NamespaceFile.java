@@ -1,28 +1,34 @@
 package io.rangelog.server;
 
 import io.rangelog.broker.security.Grant;
-import io.rangelog.broker.security.Right;
 import io.rangelog.broker.security.TokenTable;
+import io.rangelog.runtime.file.TextFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The file in the data directory that lists the namespace of every token name that has had the
  * right to produce. The stored producer IDs depend on it, so a backup must remember it without the
- * tokens file.
+ * tokens file. A directory with data but without the file has served only clients without tokens.
  */
 final class NamespaceFile {
   private static final Logger LOG = LoggerFactory.getLogger(NamespaceFile.class);
-  private static final String NO_NAMESPACE = "none";
+
+  /** Stands for the clients without a token. Any new token may be that of one of them. */
+  private static final String ANONYMOUS_NAME = "*";
+
+  private static final Map<String, String> ANONYMOUS_ENTRY =
+      Map.of(ANONYMOUS_NAME, Grant.NO_NAMESPACE);
 
   private final Path file;
 
@@ -30,45 +36,101 @@ final class NamespaceFile {
     file = dataDirectory.resolve("token-namespaces");
   }
 
+  /**
+   * Returns the tokens with which the broker starts, and records their namespaces. It leaves out
+   * those whose namespace has changed, so that one such line cannot keep every broker from
+   * restarting. It must precede the creation of the storage.
+   *
+   * @param tokens null without a tokens file
+   * @throws IllegalArgumentException if no producer could continue, or if turning tokens on or off
+   *     changes any namespace
+   */
+  @Nullable TokenTable selectStartTokens(@Nullable TokenTable tokens) throws IOException {
+    if (tokens == null) {
+      recordAnonymousClients();
+      return null;
+    }
+    // Release 0.2.0 did not write the file, and its tokens file has no namespaces.
+    if (tokens.supportsIsolation()
+        && !Files.exists(file)
+        && Files.exists(file.resolveSibling("manifest"))) {
+      writeNamespaces(ANONYMOUS_ENTRY);
+    }
+    Map<String, String> stored = readNamespaces();
+    TokenTable accepted = tokens.filterTokens(grant -> findConflict(stored, grant).isEmpty());
+    if (stored.equals(ANONYMOUS_ENTRY) || listNamespaces(accepted).isEmpty()) {
+      requireSameNamespaces(tokens);
+    }
+    addNamespaces(accepted);
+    return accepted;
+  }
+
   /** Throws {@link IllegalArgumentException} if a name in {@code tokens} had another namespace. */
   void requireSameNamespaces(TokenTable tokens) throws IOException {
-    Map<String, String> storedNamespaces = readNamespaces();
-    listNamespaces(tokens)
-        .forEach(
-            (name, namespace) -> {
-              String stored = storedNamespaces.getOrDefault(name, namespace);
-              if (!stored.equals(namespace)) {
-                throw new IllegalArgumentException(
-                    ("the namespace of token '%s' must stay %s, but is %s: its producers' retries would be stored twice."
-                            + " Use the original tokens file, or give the token a new name."
-                            + " If its producers will resend no earlier record, you can delete its line from %s")
-                        .formatted(name, stored, namespace, file));
-              }
-            });
+    Map<String, String> stored = readNamespaces();
+    for (Grant grant : tokens.listGrants()) {
+      Optional<String> conflict = findConflict(stored, grant);
+      if (conflict.isPresent()) {
+        throw new IllegalArgumentException(conflict.get());
+      }
+    }
+  }
+
+  void addNamespaces(TokenTable tokens) throws IOException {
+    addEntries(listNamespaces(tokens));
+  }
+
+  private void recordAnonymousClients() throws IOException {
+    if (!Files.exists(file)) {
+      return;
+    }
+    if (!Set.of(Grant.NO_NAMESPACE).containsAll(readNamespaces().values())) {
+      throw new IllegalArgumentException(
+          ("the data directory has producer IDs in the namespaces of tokens, whose retries would be stored twice without --tokens-file."
+                  + " Pass the original tokens file. If no producer will resend an earlier record, you can delete %s")
+              .formatted(file));
+    }
+    addEntries(ANONYMOUS_ENTRY);
+  }
+
+  private Optional<String> findConflict(Map<String, String> stored, Grant grant) {
+    String namespace = grant.formatNamespace();
+    String expected =
+        stored.getOrDefault(grant.name(), stored.getOrDefault(ANONYMOUS_NAME, namespace));
+    if (!grant.canProduce() || expected.equals(namespace)) {
+      return Optional.empty();
+    }
+    String remedy =
+        stored.containsKey(grant.name())
+            ? "Use the original tokens file, or give the token a new name."
+                + " If its producers will resend no earlier record, you can delete its line from"
+            : "The cluster has had producers without tokens, so create the token with --no-isolation."
+                + " If none of them will resend an earlier record, you can delete the line '* none' from";
+    return Optional.of(
+        "the namespace of token '%s' must stay %s, but is %s: its producers' retries would be stored twice. %s %s"
+            .formatted(grant.name(), expected, namespace, remedy, file));
   }
 
   /** A full disk must not prevent a start or a revocation, so a failed write is only logged. */
-  void addNamespaces(TokenTable tokens) throws IOException {
+  private void addEntries(Map<String, String> entries) throws IOException {
     Map<String, String> namespaces = readNamespaces();
-    int storedCount = namespaces.size();
-    namespaces.putAll(listNamespaces(tokens));
-    if (namespaces.size() == storedCount) {
+    if (Files.exists(file) && namespaces.keySet().containsAll(entries.keySet())) {
       return;
     }
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".new");
+    entries.forEach(namespaces::putIfAbsent);
     try {
-      Files.write(
-          temporaryFile,
-          namespaces.entrySet().stream()
-              .map(entry -> entry.getKey() + " " + entry.getValue())
-              .toList(),
-          StandardOpenOption.CREATE,
-          StandardOpenOption.TRUNCATE_EXISTING,
-          StandardOpenOption.SYNC);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      writeNamespaces(namespaces);
     } catch (IOException e) {
       LOG.warn("Cannot write {}; the next start or change of the tokens file tries again", file, e);
     }
+  }
+
+  private void writeNamespaces(Map<String, String> namespaces) throws IOException {
+    TextFiles.replaceText(
+        file,
+        namespaces.entrySet().stream()
+            .map(entry -> entry.getKey() + " " + entry.getValue() + "\n")
+            .collect(Collectors.joining()));
   }
 
   private Map<String, String> readNamespaces() throws IOException {
@@ -88,8 +150,8 @@ final class NamespaceFile {
   private static Map<String, String> listNamespaces(TokenTable tokens) {
     Map<String, String> namespaces = new TreeMap<>();
     for (Grant grant : tokens.listGrants()) {
-      if (!grant.getPatterns(Right.PRODUCE).isEmpty()) {
-        namespaces.put(grant.name(), Objects.toString(grant.isolation().namespace(), NO_NAMESPACE));
+      if (grant.canProduce()) {
+        namespaces.put(grant.name(), grant.formatNamespace());
       }
     }
     return namespaces;

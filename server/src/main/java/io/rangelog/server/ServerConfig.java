@@ -28,9 +28,10 @@ public record ServerConfig(
   public record DiskDelays(
       Duration fsyncDelay, Optional<Path> fsyncDelayFile, Duration writeDelayPerMebibyte) {}
 
-  /** {@code tls} and {@code caFile} are null without TLS, and {@code tokensFile} without tokens. */
+  /** The first three components are null without TLS, and {@code tokensFile} without tokens. */
   public record Security(
       @Nullable TlsContext tls,
+      @Nullable FileWatcher tlsWatcher,
       @Nullable Path caFile,
       @Nullable Path tokensFile,
       ClientLimits clientLimits) {}

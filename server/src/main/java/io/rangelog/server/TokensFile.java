@@ -3,10 +3,11 @@ package io.rangelog.server;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.runtime.file.TextFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /** Reads and replaces a tokens file. Each error names the file. */
 public final class TokensFile {
@@ -28,17 +29,32 @@ public final class TokensFile {
     }
   }
 
-  /** Replaces the file atomically, and keeps its owner and permissions. */
+  /** Replaces the file atomically. Only the owner can read a new one. */
   public static void replaceText(Path file, String text) throws IOException {
-    Path target = file.toRealPath();
-    Path temporaryFile = target.resolveSibling(target.getFileName() + ".tmp");
-    Files.copy(
-        target,
-        temporaryFile,
-        StandardCopyOption.COPY_ATTRIBUTES,
-        StandardCopyOption.REPLACE_EXISTING);
-    Files.writeString(
-        temporaryFile, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      TextFiles.replaceText(
+          file,
+          text,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } catch (IOException e) {
+      throw new IOException("cannot write tokens file " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Excludes other commands that change the file, until the result is closed. */
+  public static FileChannel lockFile(Path file) throws IOException {
+    Path target = Files.exists(file) ? file.toRealPath() : file;
+    FileChannel channel =
+        FileChannel.open(
+            target.resolveSibling("." + target.getFileName() + ".lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    try {
+      channel.lock();
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 }

@@ -1,10 +1,16 @@
 package io.rangelog.server;
 
+import static io.rangelog.server.TestTokens.formatIsolatedLine;
+import static io.rangelog.server.TestTokens.formatLine;
+import static io.rangelog.server.TestTokens.listGrants;
+import static io.rangelog.server.TestTokens.parseLines;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.protocol.Tokens;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +28,64 @@ class NamespaceFileTest {
     file.requireSameNamespaces(createTable("billing-2", "b"));
     assertThatThrownBy(() -> file.requireSameNamespaces(createTable("billing", "b")))
         .hasMessageContainingAll("'billing' must stay billing:", "token-namespaces");
+  }
+
+  @Test
+  void startLeavesOutOnlyTheTokenWhoseNamespaceHasChanged() throws IOException {
+    String otherLine = formatLine("other", "produce=*");
+    NamespaceFile file = new NamespaceFile(directory);
+    file.selectStartTokens(parseLines(otherLine, formatLine("scanner", "produce=*")));
+
+    TokenTable tokens =
+        file.selectStartTokens(parseLines(otherLine, formatIsolatedLine("scanner", "produce=*")));
+
+    assertThat(listGrants(tokens)).containsExactly("other produce=*");
+  }
+
+  @Test
+  void producersWithoutTokensGetNoNamespaceUntilTheOperatorAllowsIt() throws IOException {
+    NamespaceFile file = new NamespaceFile(directory);
+    file.selectStartTokens(null);
+    Files.createFile(directory.resolve("manifest"));
+    String sharedLine = formatLine("ops", "produce=*");
+    TokenTable isolated = parseLines(sharedLine, formatIsolatedLine("scanner", "produce=*"));
+
+    assertThatThrownBy(() -> file.selectStartTokens(isolated))
+        .hasMessageContainingAll("'scanner' must stay none", "--no-isolation", "'* none'");
+    file.selectStartTokens(parseLines(sharedLine, formatIsolatedLine("billing", "consume=*")));
+    assertThatThrownBy(() -> file.requireSameNamespaces(isolated))
+        .hasMessageContaining("'scanner' must stay none");
+
+    Path path = directory.resolve("token-namespaces");
+    Files.writeString(path, Files.readString(path).replace("* none\n", ""));
+    assertThat(file.selectStartTokens(isolated).getTokenCount()).isEqualTo(2);
+  }
+
+  @Test
+  void directoryWithANamespaceDoesNotStartWithoutTokens() throws IOException {
+    NamespaceFile file = new NamespaceFile(directory);
+    file.selectStartTokens(createTable("billing", "a"));
+
+    assertThatThrownBy(() -> file.selectStartTokens(null)).hasMessageContaining("--tokens-file");
+  }
+
+  @Test
+  void startWithoutTokensIsRememberedAfterTokensWithoutNamespaces() throws IOException {
+    NamespaceFile file = new NamespaceFile(directory);
+    file.selectStartTokens(parseLines(formatLine("ops", "produce=*")));
+    file.selectStartTokens(null);
+
+    assertThatThrownBy(() -> file.selectStartTokens(createTable("billing", "a")))
+        .hasMessageContaining("--no-isolation");
+  }
+
+  @Test
+  void clusterThatAlwaysHadTokensAcceptsItsFirstProducerLater() throws IOException {
+    NamespaceFile file = new NamespaceFile(directory);
+    file.selectStartTokens(parseLines(formatLine("ops", "cluster-admin")));
+    Files.createFile(directory.resolve("manifest"));
+
+    assertThat(file.selectStartTokens(createTable("billing", "a")).getTokenCount()).isOne();
   }
 
   private static TokenTable createTable(String name, String keyDigit) {

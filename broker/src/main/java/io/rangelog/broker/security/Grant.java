@@ -2,6 +2,7 @@ package io.rangelog.broker.security;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /**
@@ -17,6 +18,8 @@ public record Grant(
     boolean clusterAdmin,
     Isolation isolation,
     Quotas quotas) {
+  public static final String NO_NAMESPACE = "none";
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,63}");
 
   public Grant {
@@ -54,6 +57,15 @@ public record Grant(
 
   public List<String> getPatterns(Right right) {
     return patternsByRight.getOrDefault(right, List.of());
+  }
+
+  public boolean canProduce() {
+    return !getPatterns(Right.PRODUCE).isEmpty();
+  }
+
+  /** Returns the namespace as a tokens file has it, or {@link #NO_NAMESPACE}. */
+  public String formatNamespace() {
+    return Objects.toString(isolation.namespace(), NO_NAMESPACE);
   }
 
   boolean allowsAllTopics(Right right) {

@@ -9,9 +9,9 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +26,8 @@ public final class TokenTable {
   private static final Pattern VERSION_2_HEADER =
       Pattern.compile(Tokens.VERSION_2_HEADER_PREFIX + "([0-9a-f]{64})");
 
+  private final String header;
+
   /** Null in version 1. */
   private final byte @Nullable [] namespaceKey;
 
@@ -34,6 +36,7 @@ public final class TokenTable {
   private long hash;
 
   private TokenTable(String header) {
+    this.header = header;
     Matcher matcher = VERSION_2_HEADER.matcher(header);
     if (matcher.matches()) {
       namespaceKey = HexFormat.of().parseHex(matcher.group(1));
@@ -52,7 +55,7 @@ public final class TokenTable {
    * @throws IllegalArgumentException with the line number, but without the line's text
    */
   public static TokenTable parse(String text) {
-    List<String> lines = text.lines().map(line -> line.replaceFirst("#.*", "").strip()).toList();
+    List<String> lines = stripComments(text);
     String header = lines.stream().filter(line -> !line.isEmpty()).findFirst().orElse("");
     TokenTable table = new TokenTable(header);
     for (int index = lines.indexOf(header) + 1; index < lines.size(); index++) {
@@ -64,11 +67,44 @@ public final class TokenTable {
         throw new IllegalArgumentException("line " + (index + 1) + ": " + e.getMessage(), e);
       }
     }
-    SortedMap<String, String> textsByHash = new TreeMap<>();
-    table.grantsByHash.forEach(
-        (tokenHash, grant) -> textsByHash.put(tokenHash, GrantFormat.formatForHash(grant)));
-    table.hash = Hashes.hashKey(textsByHash.toString().getBytes(UTF_8));
-    return table;
+    return table.computeHash();
+  }
+
+  /** Returns the table of the tokens whose grants pass {@code filter}. */
+  public TokenTable filterTokens(Predicate<Grant> filter) {
+    TokenTable table = new TokenTable(header);
+    grantsByHash.forEach(
+        (tokenHash, grant) -> {
+          if (filter.test(grant)) {
+            table.addGrant(tokenHash, grant);
+          }
+        });
+    return table.computeHash();
+  }
+
+  /**
+   * Returns this table's tokens with the rights that they have in {@code text}, which may be
+   * invalid. A token without a line is revoked. One keeps its grant if its line is invalid, changes
+   * its name or namespace, or lets it begin to produce. A text without any token's hash changes
+   * nothing.
+   */
+  public TokenTable applyEdits(String text) {
+    Map<String, String> linesByHash = new HashMap<>();
+    for (String line : stripComments(text)) {
+      HASH.matcher(line).results().forEach(match -> linesByHash.put(match.group(), line));
+    }
+    if (linesByHash.isEmpty()) {
+      return this;
+    }
+    TokenTable table = new TokenTable(header);
+    grantsByHash.forEach(
+        (tokenHash, grant) -> {
+          String line = linesByHash.get(tokenHash);
+          if (line != null) {
+            table.addGrant(tokenHash, selectEditedGrant(grant, line));
+          }
+        });
+    return table.computeHash();
   }
 
   /** Returns the line that gives {@code grant} to {@code token}. It holds only the token's hash. */
@@ -127,19 +163,45 @@ public final class TokenTable {
   }
 
   private static void requireSameNamespace(@Nullable Grant earlier, Grant grant) {
-    ProducerNamespace namespace = grant.isolation().namespace();
-    if (earlier != null && !Objects.equals(earlier.isolation().namespace(), namespace)) {
+    if (earlier != null && !earlier.formatNamespace().equals(grant.formatNamespace())) {
       throw new IllegalArgumentException(
           ("the namespace of token '%s' must stay %s, but is %s: its producers' retries would be"
                   + " stored twice")
-              .formatted(
-                  grant.name(),
-                  Objects.toString(earlier.isolation().namespace(), "none"),
-                  Objects.toString(namespace, "none")));
+              .formatted(grant.name(), earlier.formatNamespace(), grant.formatNamespace()));
     }
   }
 
+  private Grant selectEditedGrant(Grant grant, String line) {
+    try {
+      Grant edited = parseLine(line).getValue();
+      requireSameNamespace(grant, edited);
+      // Nothing has checked the namespace of a token that could not produce.
+      boolean gainsProduce = edited.canProduce() && !grant.canProduce();
+      return edited.name().equals(grant.name()) && !gainsProduce ? edited : grant;
+    } catch (IllegalArgumentException _) {
+      return grant;
+    }
+  }
+
+  private static List<String> stripComments(String text) {
+    return text.lines().map(line -> line.replaceFirst("#.*", "").strip()).toList();
+  }
+
+  private TokenTable computeHash() {
+    SortedMap<String, String> textsByHash = new TreeMap<>();
+    grantsByHash.forEach(
+        (tokenHash, grant) -> textsByHash.put(tokenHash, GrantFormat.formatForHash(grant)));
+    hash = Hashes.hashKey(textsByHash.toString().getBytes(UTF_8));
+    return this;
+  }
+
   private void addLine(String line) {
+    Map.Entry<String, Grant> entry = parseLine(line);
+    addGrant(entry.getKey(), entry.getValue());
+  }
+
+  /** Returns the token's hash and its grant. */
+  private Map.Entry<String, Grant> parseLine(String line) {
     List<String> fields = List.of(line.split("\\s+", -1));
     if (fields.size() < 2 || !HASH.matcher(fields.get(1)).matches()) {
       throw new IllegalArgumentException(
@@ -151,7 +213,11 @@ public final class TokenTable {
     if (!supportsIsolation() && !grant.hasOnlyRights()) {
       throw createVersionError();
     }
-    if (grantsByHash.put(fields.get(1), grant) != null) {
+    return Map.entry(fields.get(1), grant);
+  }
+
+  private void addGrant(String tokenHash, Grant grant) {
+    if (grantsByHash.put(tokenHash, grant) != null) {
       throw new IllegalArgumentException("an earlier line has the same hash");
     }
     requireSameNamespace(lastGrantsByName.put(grant.name(), grant), grant);

@@ -11,6 +11,7 @@ import io.rangelog.cli.admin.ByteSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -52,15 +53,13 @@ final class GrantOptions {
 
   @Option(
       names = "--namespace",
-      paramLabel = "NAMESPACE",
-      description = "Only tokens of one namespace share their producer IDs (default: NAME).")
+      paramLabel = "TOKEN",
+      description = "Share the producer IDs of the token with this name.")
   private @Nullable String namespaceName;
 
-  // It keeps the producer IDs and groups of a token of 0.2.0. It is off because two services with
-  // one
-  // producer ID then lose records, so turn it on only to replace such a token, or before an upgrade
-  // is
-  // finalized (journal/switches.md).
+  // It keeps the producer IDs and groups of a token of 0.2.0, or of clients without tokens. It is
+  // off because two services with one producer ID then lose records, so turn it on only to continue
+  // such a service, or before an upgrade is finalized (journal/switches.md).
   @Option(
       names = "--no-isolation",
       description = "Allow all groups, and share producer IDs with all tokens without a namespace.")
@@ -78,16 +77,28 @@ final class GrantOptions {
       description = "Bytes per second from each broker (default: 0, no limit).")
   private @Nullable String consumeRate;
 
-  Grant createGrant(String name, TokenTable tokens) {
-    return new Grant(
-        name,
-        Map.of(
-            Right.PRODUCE, producePatterns,
-            Right.CONSUME, consumePatterns,
-            Right.ADMIN, adminPatterns),
-        clusterAdmin,
-        new Isolation(selectGroupPatterns(name, tokens), selectNamespace(name, tokens)),
-        selectQuotas(tokens.findGrantByName(name)));
+  Grant createGrant(String name, TokenTable tokens, NamespaceHistory history) {
+    Grant grant =
+        new Grant(
+            name,
+            Map.of(
+                Right.PRODUCE, producePatterns,
+                Right.CONSUME, consumePatterns,
+                Right.ADMIN, adminPatterns),
+            clusterAdmin,
+            new Isolation(
+                selectGroupPatterns(name, tokens), selectNamespace(name, tokens, history)),
+            selectQuotas(tokens.findGrantByName(name)));
+    String expected = history.findNamespace(name).orElse(grant.formatNamespace());
+    if (!expected.equals(grant.formatNamespace())) {
+      throw new IllegalArgumentException(
+          "the name '%s' has the namespace %s, and with another its producers' retries would be stored twice: pass %s, or choose another name"
+              .formatted(
+                  name,
+                  expected,
+                  expected.equals(Grant.NO_NAMESPACE) ? "--no-isolation" : "--namespace " + name));
+    }
+    return grant;
   }
 
   private Quotas selectQuotas(@Nullable Grant rotated) {
@@ -101,15 +112,42 @@ final class GrantOptions {
             : ByteSizes.parseSize("--consume-rate", consumeRate));
   }
 
-  private @Nullable ProducerNamespace selectNamespace(String name, TokenTable tokens) {
+  private @Nullable ProducerNamespace selectNamespace(
+      String name, TokenTable tokens, NamespaceHistory history) {
     if (namespaceName != null) {
-      return tokens.deriveNamespace(namespaceName);
+      return selectSharedNamespace(name, namespaceName, tokens, history);
     }
     if (omitsIsolation) {
       return null;
     }
     Grant rotated = tokens.findGrantByName(name);
-    return rotated == null ? tokens.deriveNamespace(name) : rotated.isolation().namespace();
+    if (rotated != null) {
+      return rotated.isolation().namespace();
+    }
+    ProducerNamespace namespace = tokens.deriveNamespace(name);
+    Optional<String> user = history.findUser(namespace.toString());
+    if (user.isPresent()) {
+      throw new IllegalArgumentException(
+          "token '%1$s' uses the namespace '%2$s': choose another name, or pass --namespace %1$s to share its producer IDs"
+              .formatted(user.get(), name));
+    }
+    return namespace;
+  }
+
+  private static @Nullable ProducerNamespace selectSharedNamespace(
+      String name, String sharedName, TokenTable tokens, NamespaceHistory history) {
+    Optional<String> known = history.findNamespace(sharedName);
+    if (known.isPresent()) {
+      return known.get().equals(Grant.NO_NAMESPACE)
+          ? null
+          : tokens.deriveNamespace(known.get().replaceFirst(":.*", ""));
+    }
+    ProducerNamespace namespace = tokens.deriveNamespace(sharedName);
+    if (!sharedName.equals(name) && !history.containsNamespace(namespace.toString())) {
+      throw new IllegalArgumentException(
+          "--namespace names no token and no namespace of the file. If that token was deleted, create it again first");
+    }
+    return namespace;
   }
 
   private List<String> selectGroupPatterns(String name, TokenTable tokens) {

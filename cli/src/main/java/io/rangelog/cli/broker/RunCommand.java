@@ -57,7 +57,11 @@ final class RunCommand implements Callable<Integer> {
                 options.getFsyncDelayFile(),
                 options.getWriteDelayPerMebibyte()),
             new ServerConfig.Security(
-                tls, security.getCaFile(), security.getTokensFile(), clientLimits),
+                tls,
+                security.getTlsWatcher(),
+                security.getCaFile(),
+                security.getTokensFile(),
+                clientLimits),
             archive
                 .openStore()
                 .map(

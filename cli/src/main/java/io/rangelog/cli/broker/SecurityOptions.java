@@ -74,6 +74,8 @@ final class SecurityOptions {
           "Incomplete requests and unread responses of one client (default: 128 MiB with the default heap).")
   private @Nullable Long maxBufferedBytes;
 
+  private @Nullable FileWatcher tlsWatcher;
+
   /** Throws unless {@code listenAddress} is loopback, secured, or allowed by {@code --insecure}. */
   void requireProtection(String listenAddress) {
     HostAndPort address = HostAndPort.parse(listenAddress);
@@ -139,10 +141,17 @@ final class SecurityOptions {
       }
       throw e;
     }
-    FileWatcher.startWatching(
-        List.of(certificate, key, ca),
-        () -> tls.replaceCertificates(TlsContext.createForBroker(certificate, key, ca, address)));
+    tlsWatcher =
+        FileWatcher.startWatching(
+            List.of(certificate, key, ca),
+            () ->
+                tls.replaceCertificates(TlsContext.createForBroker(certificate, key, ca, address)));
     return tls;
+  }
+
+  /** Returns null unless {@link #loadTls} has returned a context. */
+  @Nullable FileWatcher getTlsWatcher() {
+    return tlsWatcher;
   }
 
   @Nullable Path getTokensFile() {

@@ -7,11 +7,9 @@ import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.protocol.Tokens;
 import io.rangelog.server.TokensFile;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -21,9 +19,6 @@ import picocli.CommandLine.Parameters;
 /** {@code rangelog token}. */
 @Command(name = "token", description = "Creates and lists client tokens.")
 public final class TokenCommand {
-  private static final FileAttribute<?> OWNER_ONLY =
-      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-
   private final StandardStreams streams;
 
   static final class FileOption {
@@ -50,20 +45,34 @@ public final class TokenCommand {
       @Mixin FileOption file,
       @Mixin GrantOptions options)
       throws IOException {
-    SecureRandom random = new SecureRandom();
-    boolean exists = Files.exists(file.path);
-    String text = exists ? TokensFile.readText(file.path) : Tokens.createFileHeader(random);
-    TokenTable tokens = TokensFile.parseText(file.path, text);
-    String token = Tokens.createToken(random);
-    Grant grant = options.createGrant(name, tokens);
-    String line = (text.endsWith("\n") ? "" : "\n") + TokenTable.formatLine(token, grant) + "\n";
-    // The brokers would refuse the whole file for one conflicting line.
-    TokensFile.parseText(file.path, text + line);
-    if (!exists) {
-      Files.createFile(file.path, OWNER_ONLY);
+    try (FileChannel _ = TokensFile.lockFile(file.path)) {
+      addToken(name, file.path, options);
     }
-    Files.writeString(file.path, exists ? line : text + line, StandardOpenOption.APPEND);
-    streams.printLine(token);
+  }
+
+  private void addToken(String name, Path file, GrantOptions options) throws IOException {
+    SecureRandom random = new SecureRandom();
+    boolean exists = Files.exists(file);
+    String text = exists ? TokensFile.readText(file) : Tokens.createFileHeader(random);
+    TokenTable tokens = TokensFile.parseText(file, text);
+    String token = Tokens.createToken(random);
+    NamespaceHistory history = new NamespaceHistory(text, tokens);
+    Grant grant = options.createGrant(name, tokens, history);
+    String newText = history.addComments(grant) + TokenTable.formatLine(token, grant) + "\n";
+    // The brokers would refuse the file for one conflicting line.
+    TokensFile.parseText(file, newText);
+    TokensFile.replaceText(file, newText);
+    try {
+      streams.printLine(token);
+    } catch (IOException e) {
+      // Nobody has the token, and its line would turn a repeated command into a rotation.
+      if (exists) {
+        TokensFile.replaceText(file, text);
+      } else {
+        Files.delete(file);
+      }
+      throw e;
+    }
     if (tokens.findGrantByName(name) != null) {
       streams
           .error()
@@ -86,17 +95,20 @@ public final class TokenCommand {
           "Converts a tokens file to version 2, and changes no token. Run it once, after `cluster"
               + " finalize-upgrade`, and copy the result to every broker.")
   void upgradeFile(@Mixin FileOption file) throws IOException {
-    String text = TokensFile.readText(file.path);
-    if (TokensFile.parseText(file.path, text).supportsIsolation()) {
-      streams.error().println(file.path + " already has version 2.");
-      return;
+    try (FileChannel _ = TokensFile.lockFile(file.path)) {
+      String text = TokensFile.readText(file.path);
+      TokenTable tokens = TokensFile.parseText(file.path, text);
+      if (tokens.supportsIsolation()) {
+        streams.error().println(file.path + " already has version 2.");
+        return;
+      }
+      // Only blank lines and comments precede the header.
+      String newText =
+          text.replaceFirst(
+              "(?m)^[^#\\r\\n]*" + Tokens.VERSION_1_HEADER,
+              Tokens.createFileHeader(new SecureRandom()));
+      TokensFile.replaceText(file.path, new NamespaceHistory(newText, tokens).addComments());
     }
-    // Only blank lines and comments precede the header.
-    TokensFile.replaceText(
-        file.path,
-        text.replaceFirst(
-            "(?m)^[^#\\r\\n]*" + Tokens.VERSION_1_HEADER,
-            Tokens.createFileHeader(new SecureRandom())));
     streams
         .error()
         .println(file.path + " now holds a secret key. Back it up, and let only brokers read it.");

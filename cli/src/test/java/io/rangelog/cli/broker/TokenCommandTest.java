@@ -4,8 +4,13 @@ import static io.rangelog.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.cli.CommandResult;
+import io.rangelog.cli.Main;
+import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.server.TokensFile;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -55,6 +60,7 @@ class TokenCommandTest {
   @Test
   void conflictingTokenIsRefusedAndChangesNothing() throws IOException {
     runToken("create a.eu").requireSuccess();
+    runToken("create b").requireSuccess();
     String text = Files.readString(file);
 
     runToken("create a").requireFailure("INVALID_ARGUMENT", "overlap");
@@ -86,6 +92,85 @@ class TokenCommandTest {
     runToken("create new").requireSuccess();
     assertThat(listTokens()).startsWith("old produce=a", "old", "shared", "old");
     assertThat(listTokens().getLast()).contains("namespace=new:");
+  }
+
+  @Test
+  void namespaceOptionSharesTheNamespaceOfTheNamedToken() {
+    runToken("create scanner").requireSuccess();
+    runToken("create renamed --namespace=scanner").requireSuccess();
+    runToken("create shared --no-isolation").requireSuccess();
+
+    runToken("create second --namespace=renamed").requireSuccess();
+    assertThat(listTokens().getLast()).contains("namespace=scanner:");
+    runToken("create third --namespace=shared").requireSuccess();
+    assertThat(listTokens().getLast()).isEqualTo("third groups=third,third.*");
+    runToken("create fourth --namespace=scaner").requireFailure("INVALID_ARGUMENT", "no token");
+  }
+
+  @Test
+  void newNameDoesNotGetANamespaceThatIsInUse() throws IOException {
+    runToken("create scanner").requireSuccess();
+    runToken("create depot --namespace=scanner").requireSuccess();
+    deleteLines("scanner");
+
+    runToken("create scanner").requireFailure("INVALID_ARGUMENT", "token 'depot' uses");
+
+    runToken("create scanner --namespace=depot").requireSuccess();
+    assertThat(listTokens()).hasSize(2).allMatch(line -> line.contains("namespace=scanner:"));
+  }
+
+  @Test
+  void deletedNameIsCreatedAgainOnlyWithItsNamespace() throws IOException {
+    Files.writeString(file, "version 1\n" + RELEASED_LINE);
+    runToken("upgrade").requireSuccess();
+    runToken("create scanner").requireSuccess();
+    runToken("create depot --produce=a --namespace=scanner").requireSuccess();
+    for (String name : List.of("old", "scanner", "depot")) {
+      deleteLines(name);
+    }
+
+    runToken("create old").requireFailure("INVALID_ARGUMENT", "pass --no-isolation");
+    runToken("create depot").requireFailure("INVALID_ARGUMENT", "pass --namespace depot");
+
+    runToken("create old --no-isolation").requireSuccess();
+    runToken("create depot --namespace=depot").requireSuccess();
+    assertThat(listTokens().getLast()).contains("namespace=scanner:");
+  }
+
+  @Test
+  void creationNeverWritesToTheFileThatBrokersRead() throws IOException {
+    runToken("create a").requireSuccess();
+    String expected = Files.readString(file);
+    Path originalInode = Files.createLink(file.resolveSibling("link"), file);
+
+    runToken("create b").requireSuccess();
+
+    assertThat(originalInode).hasContent(expected);
+    assertThat(listTokens()).hasSize(2);
+  }
+
+  @Test
+  void tokenThatCannotBePrintedLeavesNoLine() throws IOException {
+    runToken("create a").requireSuccess();
+    String expected = Files.readString(file);
+    OutputStream closedOutput = OutputStream.nullOutputStream();
+    closedOutput.close();
+    StandardStreams streams =
+        new StandardStreams(
+            InputStream.nullInputStream(),
+            closedOutput,
+            new PrintStream(OutputStream.nullOutputStream()));
+
+    assertThat(Main.executeCommand(streams, "token", "create", "b", "--tokens-file=" + file))
+        .isNotZero();
+
+    assertThat(file).hasContent(expected);
+  }
+
+  private void deleteLines(String name) throws IOException {
+    Files.write(
+        file,
+        Files.readAllLines(file).stream().filter(line -> !line.startsWith(name + " ")).toList());
   }
 
   private List<String> listTokens() {

@@ -71,6 +71,7 @@ public final class HealthReports {
       case COMMITS_SLOW -> "commits";
       case LINK_SATURATED -> "link";
       case DELIVERY_SATURATED -> "delivery";
+      case FILE_REFUSED -> "files";
       case DESCRIPTORS_LOW -> "descriptors";
       case PRODUCER_IDS_EXHAUSTED -> "producers";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";

@@ -3,12 +3,16 @@ package io.rangelog.runtime.file;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 
-/** Reads the small text files that users write. */
+/** Reads and replaces the small text files that users edit. */
 public final class TextFiles {
   private static final int MAX_FILE_BYTES = 16 << 20;
 
@@ -34,6 +38,33 @@ public final class TextFiles {
       return text.replaceFirst("^\ufeff", "");
     } catch (CharacterCodingException e) {
       throw new IllegalArgumentException(description + " is not UTF-8 text: save it as UTF-8", e);
+    }
+  }
+
+  /**
+   * Replaces or creates {@code file} atomically and durably. An existing file keeps its owner and
+   * permissions, and a new one gets {@code attributes}. The caller excludes concurrent calls.
+   */
+  public static void replaceText(Path file, String text, FileAttribute<?>... attributes)
+      throws IOException {
+    boolean exists = Files.exists(file);
+    Path target = exists ? file.toRealPath() : file.toAbsolutePath();
+    Path temporaryFile = target.resolveSibling(target.getFileName() + ".tmp");
+    Files.deleteIfExists(temporaryFile);
+    try {
+      if (exists) {
+        Files.copy(target, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES);
+      } else {
+        Files.createFile(temporaryFile, attributes);
+      }
+      Files.writeString(
+          temporaryFile, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+      Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    try (FileChannel directory = FileChannel.open(target.resolveSibling("."))) {
+      directory.force(true);
     }
   }
 }

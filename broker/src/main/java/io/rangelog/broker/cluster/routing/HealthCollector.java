@@ -72,17 +72,16 @@ public final class HealthCollector {
         Finding.Kind.DESCRIPTORS_LOW,
         listLiveBrokerIds(brokers, BrokerLoad::shortOfDescriptors),
         "short of file descriptors: close unused consumers, or raise ulimit -n");
-    List<Integer> saturatedIds =
-        listLiveBrokerIds(brokers, load -> load.checks().getDeliverySaturated());
-    if (!saturatedIds.isEmpty()) {
-      health
-          .addAdvisoriesBuilder()
-          .setKind(Finding.Kind.DELIVERY_SATURATED)
-          .setShard(ClusterView.ROOT_GROUP)
-          .addAllMissingBrokerIds(saturatedIds)
-          .setError(
-              "lagging consumers wait for delivery threads: if this lasts, add brokers or cores");
-    }
+    addAdvisory(
+        health,
+        Finding.Kind.DELIVERY_SATURATED,
+        listLiveBrokerIds(brokers, load -> load.checks().getDeliverySaturated()),
+        "lagging consumers wait for delivery threads: if this lasts, add brokers or cores");
+    addAdvisory(
+        health,
+        Finding.Kind.FILE_REFUSED,
+        listLiveBrokerIds(brokers, load -> load.checks().getHasRefusedFile()),
+        "the tokens file or a TLS file is not in use: correct the error that the broker has logged");
     for (Impairment impairment : Impairment.values()) {
       if (impairment != Impairment.NONE) {
         addFinding(
@@ -113,13 +112,24 @@ public final class HealthCollector {
   private static void addFinding(
       Health.Builder health, Finding.Kind kind, List<Integer> brokerIds, String error) {
     if (!brokerIds.isEmpty()) {
-      health
-          .addFindingsBuilder()
-          .setKind(kind)
-          .setShard(ClusterView.ROOT_GROUP)
-          .addAllMissingBrokerIds(brokerIds)
-          .setError(error);
+      health.addFindings(createFinding(kind, brokerIds, error));
     }
+  }
+
+  private static void addAdvisory(
+      Health.Builder health, Finding.Kind kind, List<Integer> brokerIds, String error) {
+    if (!brokerIds.isEmpty()) {
+      health.addAdvisories(createFinding(kind, brokerIds, error));
+    }
+  }
+
+  private static Finding createFinding(Finding.Kind kind, List<Integer> brokerIds, String error) {
+    return Finding.newBuilder()
+        .setKind(kind)
+        .setShard(ClusterView.ROOT_GROUP)
+        .addAllMissingBrokerIds(brokerIds)
+        .setError(error)
+        .build();
   }
 
   private ControlResponse combineResponses() {

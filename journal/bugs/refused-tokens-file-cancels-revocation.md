@@ -1,0 +1,21 @@
+# A refused tokens file cancelled its revocations
+
+Independent model testers found this (`rights/06`, `upgrade/07`).
+
+**How it showed.** An operator deleted a leaked token without a namespace, and created its name again. The leaked token kept working at the health `ok`, and no broker could restart.
+
+**Cause.** The new line got the default namespace, and brokers remember each name's namespace. They refused the whole file, with its deletion, and only logged that.
+
+**Fix.**
+
+- A refused file still deletes and edits the tokens in use (`TokenLoader`, `TokenTable.applyEdits`). It adds none, and a text without any hash changes nothing, so an invalid file otherwise keeps the old contents.
+- The health has the advisory `files` while a broker refuses its tokens file or a TLS file.
+- A starting broker leaves out a token whose namespace has changed. It still refuses a file that `token list` refuses, and one that leaves no producing token.
+- `token create` and `token upgrade` record each unusual namespace in a comment, and `token create` refuses to give that name another. A comment keeps the file valid for 0.3.0.
+
+Serving the new token with the remembered namespace was rejected, because a broker with a new disk remembers none, and would map the same ID differently.
+
+**Tests.** `TokenLoaderTest`, `NamespaceFileTest#startLeavesOutOnlyTheTokenWhoseNamespaceHasChanged`, `TokenCommandTest#deletedNameIsCreatedAgainOnlyWithItsNamespace` and `RecreatedTokensIT`.
+The cases now end at the refusal of `token create`, so only that last test covers the brokers' part on real processes.
+
+**Cost.** One field of the gossip, which 0.3.0 ignores. A broker that restarts on a refused file accepts its other new tokens, which the running brokers do not, and then counts as impaired until the file is corrected.

@@ -1,0 +1,18 @@
+# Securing a cluster stored its producers' retries twice
+
+Independent model testers found this (`rights/02`, `commits/01`).
+
+**How it showed.** After the documented switch from plaintext to tokens, a repeated `produce` stored all its records again.
+
+**Cause.** A namespace maps a producer ID to another one. `token-namespaces` compared only token names, and a plaintext broker neither wrote nor read it.
+
+**Fix.** A data directory with data but without that file has had clients without tokens, which the file then records as `* none`. That also covers directories of 0.3.0.
+While the line exists, a producing token with a namespace is refused: at the switch by refusing the start, and later like any refused tokens file. A directory with a namespace does not start without tokens.
+Each error names the safe way, and the line to delete once no producer will resend.
+
+Looking a retry up under both IDs was rejected. It would let a token's records be dropped for another service's rows, which is what namespaces prevent.
+
+**Tests.** The four tests of `NamespaceFileTest` from `producersWithoutTokensGetNoNamespaceUntilTheOperatorAllowsIt` on.
+
+**Cost.** After a switch, isolating a producer takes an edit on each broker. A secured directory of 0.3.0 that never had a producing token has no such file either, so it needs the same edit before its first one.
+A broker whose disk is replaced forgets the line. It then counts as impaired if it accepts a file that most others refuse.

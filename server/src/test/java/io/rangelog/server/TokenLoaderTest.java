@@ -1,0 +1,80 @@
+package io.rangelog.server;
+
+import static io.rangelog.server.TestTokens.formatFile;
+import static io.rangelog.server.TestTokens.formatIsolatedLine;
+import static io.rangelog.server.TestTokens.formatLine;
+import static io.rangelog.server.TestTokens.listGrants;
+import static io.rangelog.server.TestTokens.parseLines;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.rangelog.broker.security.TokenTable;
+import io.rangelog.protocol.Tokens;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TokenLoaderTest {
+  private static final String OPS_LINE = formatLine("ops", "consume=* cluster-admin");
+  private static final String LEAKED_LINE = formatLine("scanner", "produce=*");
+
+  @TempDir private Path directory;
+  private TokenTable tokens = parseLines(OPS_LINE, LEAKED_LINE);
+  private TokenLoader loader;
+
+  @BeforeEach
+  void createLoader() throws IOException {
+    NamespaceFile namespaces = new NamespaceFile(directory);
+    namespaces.addNamespaces(tokens);
+    loader =
+        new TokenLoader(directory.resolve("tokens"), namespaces, tokens, table -> tokens = table);
+  }
+
+  @Test
+  void leakedTokenIsRevokedAlthoughItsReplacementHasAnotherNamespace() throws IOException {
+    String replacement =
+        formatIsolatedLine("scanner", "produce=*")
+            .replace(Tokens.hashToken("scanner"), Tokens.hashToken("new"));
+
+    assertThat(loadRefusedText(formatFile(OPS_LINE, replacement)))
+        .containsExactly("ops consume=* cluster-admin");
+  }
+
+  @Test
+  void invalidFileEditsAndRevokesTokensButAddsNone() throws IOException {
+    String text =
+        formatFile(
+            formatLine("ops", "consume=a"),
+            "# " + LEAKED_LINE,
+            formatLine("new", "consume=*"),
+            "invalid line");
+
+    assertThat(loadRefusedText(text)).containsExactly("ops consume=a");
+  }
+
+  @Test
+  void invalidLineOrFileKeepsItsTokens() throws IOException {
+    List<String> expected = listGrants(tokens);
+
+    for (String text :
+        List.of(
+            "",
+            formatFile("invalid line"),
+            OPS_LINE + "\n" + LEAKED_LINE,
+            formatFile(formatLine("ops", "consmue=*"), LEAKED_LINE),
+            formatFile(formatLine("ops", "produce=*"), LEAKED_LINE, "invalid line"),
+            formatFile(OPS_LINE, formatIsolatedLine("scanner", "produce=*")))) {
+      assertThat(loadRefusedText(text)).as(text).isEqualTo(expected);
+    }
+  }
+
+  private List<String> loadRefusedText(String text) throws IOException {
+    Files.writeString(directory.resolve("tokens"), text);
+    assertThatIllegalArgumentException().isThrownBy(loader::loadFiles);
+    return listGrants(tokens);
+  }
+}
