@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,11 @@ public final class LocalClients {
   /** Must precede the start of the listeners. */
   void setBroker(Broker startedBroker) {
     broker = startedBroker;
+  }
+
+  /** Returns whether this broker knows that its cluster has {@code version}. */
+  public boolean isFeatureEnabled(FeatureVersion version) {
+    return Objects.requireNonNull(broker).getFeatures().isEnabled(version);
   }
 
   /**

@@ -14,6 +14,7 @@ import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
+import io.rangelog.protocol.proto.SequenceQuery;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.EventLoop;
 import java.util.Collection;
@@ -38,6 +39,7 @@ public final class BarrierRequester {
   private final ConnectionPool connections;
   private final Map<Long, Barrier> barriers = new LinkedHashMap<>();
   private final Map<Long, Runnable> commitCallbacks = new HashMap<>();
+  private final Map<Long, Consumer<BarrierResponse>> sequenceCallbacks = new HashMap<>();
   private long nextRequestId = 1;
 
   BarrierRequester(LoopContext context, ControlClient control, ConnectionPool connections) {
@@ -135,6 +137,29 @@ public final class BarrierRequester {
     return () -> commitCallbacks.remove(request.getRequestId());
   }
 
+  /** As {@link #requestAnyCommit}, but passes each response to {@code query}. */
+  Runnable requestSequences(
+      long topicId,
+      SequenceQuery query,
+      Collection<String> leaderAddresses,
+      Consumer<BarrierResponse> onResponse) {
+    BarrierRequest request = createRequest(topicId).toBuilder().setSequenceQuery(query).build();
+    sequenceCallbacks.put(request.getRequestId(), onResponse);
+    leaderAddresses.forEach(address -> connections.getOrConnect(address).sendBarrier(request));
+    return () -> sequenceCallbacks.remove(request.getRequestId());
+  }
+
+  static Set<String> listLeaders(Routes routes, IntervalSet intervals) {
+    Set<String> leaderAddresses = new LinkedHashSet<>();
+    for (Routes.Run run : routes.getRunsList()) {
+      IntervalSet runIntervals = IntervalSet.of(HashInterval.fromProto(run.getInterval()));
+      if (!run.getLeaderAddress().isEmpty() && !intervals.intersect(runIntervals).isEmpty()) {
+        leaderAddresses.add(run.getLeaderAddress());
+      }
+    }
+    return leaderAddresses;
+  }
+
   void handleResponse(BarrierResponse response) {
     if (response.getPosition() < 0) {
       throw new MalformedDataException(
@@ -144,6 +169,7 @@ public final class BarrierRequester {
     if (barrier != null) {
       barrier.addAnswer(IntervalSet.fromProto(response.getIntervalsList()), response.getPosition());
     }
+    sequenceCallbacks.getOrDefault(response.getRequestId(), unused -> {}).accept(response);
     Runnable onCommitted = commitCallbacks.remove(response.getRequestId());
     if (onCommitted != null) {
       onCommitted.run();
@@ -199,14 +225,8 @@ public final class BarrierRequester {
       if (finished) {
         return;
       }
-      Set<String> leaderAddresses = new LinkedHashSet<>();
-      for (Routes.Run run : routes.getRunsList()) {
-        IntervalSet runIntervals = IntervalSet.of(HashInterval.fromProto(run.getInterval()));
-        if (!run.getLeaderAddress().isEmpty() && !unanswered.intersect(runIntervals).isEmpty()) {
-          leaderAddresses.add(run.getLeaderAddress());
-        }
-      }
-      leaderAddresses.forEach(address -> connections.getOrConnect(address).sendBarrier(request));
+      listLeaders(routes, unanswered)
+          .forEach(address -> connections.getOrConnect(address).sendBarrier(request));
       retryTimer = context.loop().schedule(backoff.computeNextDelayNanos(), this::refreshRoutes);
     }
 

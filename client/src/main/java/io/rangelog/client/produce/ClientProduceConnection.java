@@ -202,7 +202,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   void sendBarrier(BarrierRequest request) {
     if (open) {
-      connection.send(FrameType.BARRIER_REQUEST, request);
+      connection.send(
+          request.hasSequenceQuery() ? FrameType.LEADER_PROBE : FrameType.BARRIER_REQUEST, request);
     } else {
       unsentBarriers.add(request);
     }

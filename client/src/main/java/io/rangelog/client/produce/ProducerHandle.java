@@ -16,6 +16,7 @@ import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -181,9 +182,21 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl, Ba
     }
   }
 
-  static final class Sequenced extends ProducerHandle implements SequencedProducer {
+  static final class Sequenced extends ProducerHandle implements SequencedProducer, SequenceAccess {
     Sequenced(Sender sender, ProducerSendState state) {
       super(sender, state);
+    }
+
+    @Override
+    public CompletableFuture<StoredSequences> lookUpSequences(long endSequence, Duration timeout) {
+      return super.sender.submitLookup(super.state, endSequence, timeout.toNanos());
+    }
+
+    @Override
+    public void retireSequences(long firstSequence, long lastSequence) {
+      SpanSet retired = new SpanSet();
+      retired.add(firstSequence, lastSequence);
+      super.state.retiredSequences = retired;
     }
 
     @Override

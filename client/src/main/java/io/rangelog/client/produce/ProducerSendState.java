@@ -42,7 +42,10 @@ final class ProducerSendState {
   /** See {@link SendTimeoutControl#excludeQueueTime}. */
   volatile boolean excludesQueueTime;
 
-  private final ProducerId id;
+  /** See {@link SequenceAccess#retireSequences}. A set is never changed once it is here. */
+  volatile @Nullable SpanSet retiredSequences;
+
+  final ProducerId id;
   private final ProducerSequences sequences = new ProducerSequences();
   private final SendOrderList unresolvedRecords = new SendOrderList();
   private long nextAutomaticSequence;
@@ -176,7 +179,12 @@ final class ProducerSendState {
 
   private SpanSet collectSpans(boolean includeAll) {
     updateReportEpoch();
-    return sequences.collectSpans(includeAll);
+    SpanSet spans = sequences.collectSpans(includeAll);
+    SpanSet retired = retiredSequences;
+    if (retired != null) {
+      spans.addAll(retired);
+    }
+    return spans;
   }
 
   /** Completes {@code future} when all records below {@code endSendIndex} are resolved. */

@@ -16,6 +16,7 @@ import io.rangelog.protocol.Linger;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.SequenceQuery;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class Sender implements Ticker.Listener {
 
   private final LoopContext context;
   private final EventLoop loop;
+  private final ControlClient control;
   private final PendingCalls calls;
   private final long sendTimeoutNanos;
   private final SendTimeoutClock timeoutClock = new SendTimeoutClock();
@@ -63,6 +65,7 @@ public final class Sender implements Ticker.Listener {
   public Sender(LoopContext context, ControlClient control, PendingCalls calls) {
     this.context = context;
     this.loop = context.loop();
+    this.control = control;
     this.calls = calls;
     this.lingerPolicy = new LingerPolicy(loop.getMonotonicNanos(), loop::getWallClockNanos);
     this.sendTimeoutNanos = context.config().sendTimeout().toNanos();
@@ -186,6 +189,20 @@ public final class Sender implements Ticker.Listener {
           dispatchBufferedRecords();
           producer.addFlush(epoch, unresolvedRecords.getNextSendIndex(), future, reportsFailure);
         });
+  }
+
+  CompletableFuture<StoredSequences> submitLookup(
+      ProducerSendState producer, long endSequence, long timeoutNanos) {
+    SequenceQuery query =
+        SequenceQuery.newBuilder()
+            .setProducerIdHigh(producer.id.high())
+            .setProducerIdLow(producer.id.low())
+            .setEndSequence(endSequence)
+            .build();
+    return calls.submitCall(
+        future ->
+            new SequenceLookup(barriers, control, producer.topic, query, future)
+                .startLookup(timeoutNanos));
   }
 
   private <T> CompletableFuture<T> submitCreation(

@@ -19,7 +19,9 @@ import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -259,6 +261,16 @@ final class TopicSender {
         .map(Route::address)
         .distinct()
         .toList();
+  }
+
+  /** Returns the last known leaders of {@code intervals}. */
+  Set<String> listLeaders(IntervalSet intervals) {
+    Set<String> addresses = new LinkedHashSet<>();
+    for (HashInterval interval : intervals) {
+      routes.listRoutes(interval).forEach(route -> addresses.add(route.address()));
+    }
+    addresses.remove("");
+    return addresses;
   }
 
   /** Fails the newest waiting records of unavailable intervals, and returns the bytes freed. */

@@ -5,6 +5,8 @@ import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceSt
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import java.util.List;
@@ -32,6 +34,23 @@ final class ScopeMap {
       scopes.put(
           HashInterval.fromProto(scope.getInterval()), scope.toBuilder().clearSources().build());
     }
+  }
+
+  /** Returns the IDs under which the records of {@code intervals} are deduplicated. */
+  List<ProducerId> listIds(ProducerId producerId, IntervalSet intervals) {
+    IntervalMap<Long> masks = new IntervalMap<>();
+    masks.put(intervals, 0L);
+    if (scopes != null) {
+      for (HashInterval interval : intervals) {
+        scopes
+            .getEntries(interval)
+            .forEach(entry -> masks.put(entry.interval(), entry.value().getIdMask()));
+      }
+    }
+    return masks.getEntries().stream()
+        .map(entry -> producerId.withMask(entry.value()))
+        .distinct()
+        .toList();
   }
 
   /**

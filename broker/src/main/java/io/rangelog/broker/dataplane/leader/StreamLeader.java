@@ -6,6 +6,7 @@ import io.rangelog.broker.dataplane.producerstate.loss.ScopeRebuilder;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceStatus;
+import io.rangelog.broker.dataplane.producerstate.table.SequencePages;
 import io.rangelog.broker.dataplane.replica.ReplicaRole;
 import io.rangelog.broker.dataplane.replica.StreamReplica;
 import io.rangelog.broker.proto.LeaderStatus;
@@ -17,8 +18,10 @@ import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.Marker;
+import io.rangelog.protocol.proto.SequencePage;
 import io.rangelog.runtime.LatencyStage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -267,6 +270,13 @@ public final class StreamLeader implements ReplicaRole {
     barrierCallbacks.add(onCommitted);
     addUncommittedBytes(HEAP_BYTES_PER_BARRIER_REQUEST);
     requestFlush(/* lingerNanos= */ 0);
+  }
+
+  /** After a barrier for {@code intervals}, the page has their earlier records (I5). */
+  public SequencePage readSequences(
+      ProducerId producerId, long endSequence, IntervalSet intervals) {
+    return SequencePages.readPage(
+        producerTable, operations.getScopes().listIds(producerId, intervals), endSequence);
   }
 
   @Override

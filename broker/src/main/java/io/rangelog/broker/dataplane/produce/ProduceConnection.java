@@ -4,6 +4,7 @@ import io.rangelog.broker.dataplane.common.ClientHeartbeat;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.leader.IncomingRecord;
 import io.rangelog.broker.dataplane.leader.RecordSender;
+import io.rangelog.broker.dataplane.leader.StreamLeader;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
@@ -12,6 +13,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
+import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireVersion;
@@ -22,6 +24,8 @@ import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.protocol.proto.SequencePage;
+import io.rangelog.protocol.proto.SequenceQuery;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -339,16 +343,33 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     TopicRouter router = findRouter(type, request.getTopicId());
     if (router != null) {
       router.appendBarriers(
-          (intervals, position) ->
-              connection.send(
-                  FrameType.BARRIER_RESPONSE,
-                  BarrierResponse.newBuilder()
-                      .setRequestId(request.getRequestId())
-                      .addAllIntervals(intervals.toProto())
-                      .setPosition(type == FrameType.BARRIER_REQUEST ? position : 0)
-                      .build()));
+          leader ->
+              (intervals, position) -> {
+                BarrierResponse.Builder response =
+                    BarrierResponse.newBuilder()
+                        .setRequestId(request.getRequestId())
+                        .addAllIntervals(intervals.toProto());
+                if (type == FrameType.BARRIER_REQUEST) {
+                  response.setPosition(position);
+                } else if (request.hasSequenceQuery()) {
+                  response.setSequencePage(
+                      readSequences(leader, request.getSequenceQuery(), intervals));
+                }
+                connection.send(FrameType.BARRIER_RESPONSE, response.build());
+              });
       service.applyBackpressure(this, request.getTopicId());
     }
+  }
+
+  /** A client sees only the producers of its own namespace. */
+  private SequencePage readSequences(
+      StreamLeader leader, SequenceQuery query, IntervalSet intervals) {
+    ProducerId producerId =
+        ProducerId.fromHash(query.getProducerIdHigh(), query.getProducerIdLow());
+    return leader.readSequences(
+        applyNamespace(new ProducerSummary(producerId, 0, new SpanSet())).producerId(),
+        query.getEndSequence(),
+        intervals);
   }
 
   /** A forbidden topic looks absent. The client then asks for routes, and learns the cause. */

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -93,10 +94,10 @@ final class TopicRouter implements LeaderListener {
     return 0;
   }
 
-  void appendBarriers(ObjLongConsumer<IntervalSet> onCommitted) {
+  void appendBarriers(Function<StreamLeader, ObjLongConsumer<IntervalSet>> createCallback) {
     for (StreamLeader leader : leaders) {
       if (!leader.isStalled()) {
-        leader.appendBarrier(onCommitted);
+        leader.appendBarrier(createCallback.apply(leader));
       }
     }
   }
