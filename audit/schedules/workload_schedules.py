@@ -7,7 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from cluster import Broker, log_step, start_brokers, truncate_file
+from cluster import Broker, log_step, poll_until, start_brokers, truncate_file
 from disk_schedules import LONG_OUTAGE_SECONDS
 from random_schedules import end_faults
 
@@ -130,11 +130,16 @@ def run_workload_in_rack_cuts(
 ):
     """RECORDS_PER_SECOND SECONDS HEALTH_SECONDS `audit record` while each rack is cut for 20 s."""
     brokers = cluster.add_brokers(9)
+    is_repair_late = False
     with record_history(cluster, records_per_second, duration_seconds) as start_phase:
         for rack_index in range(3):
             start_phase(f"rack-{rack_index}-partition")
             cluster.partition_network(*brokers[rack_index::3])
             time.sleep(20)
             cluster.heal_network()
-            cluster.wait_until_healthy(int(health_timeout_seconds))
+            is_repair_late = not poll_until(cluster.is_healthy, int(health_timeout_seconds))
+            if is_repair_late:
+                break
             time.sleep(5)
+    # The history is checked first, so that a late repair hides no violation.
+    assert not is_repair_late, f"the health was not ok within {health_timeout_seconds} s of a cut"

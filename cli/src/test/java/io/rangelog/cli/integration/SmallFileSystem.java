@@ -1,7 +1,7 @@
 package io.rangelog.cli.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -10,7 +10,7 @@ import java.nio.file.Path;
 
 /**
  * A tmpfs in the mount namespace of a child process, which ends with this object. It needs no root,
- * but it needs unprivileged user namespaces. The calling test is skipped without them.
+ * but it needs unprivileged user namespaces.
  */
 final class SmallFileSystem implements AutoCloseable {
   private static final String SCRIPT =
@@ -34,7 +34,7 @@ final class SmallFileSystem implements AutoCloseable {
             .redirectErrorStream(true)
             .start();
     String output = process.inputReader(UTF_8).readLine();
-    assumeTrue("mounted".equals(output), "cannot mount a tmpfs in a user namespace: " + output);
+    assertThat(output).as("output of mounting a tmpfs in a user namespace").isEqualTo("mounted");
     root = Path.of("/proc/" + process.pid() + "/root" + path);
   }
 
