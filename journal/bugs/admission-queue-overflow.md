@@ -17,7 +17,7 @@ With those two changes no broker halted, but 2,000 such clients got only 495 of 
 `ClientAccounts`, so each was evicted before it was complete. `FramePacer` now lets 32 MiB of large frames be read at a time, and the others wait in their sockets. A permit ends after 1 s, so a stalled
 sender cannot keep it. The same load then ran at about 40 records per second, near the 50 MiB/s of its disks. With 2 GB waiting, 774 sends still reached their timeout.
 
-**Tests.** `FramePacerTest`, `MemoryLimitTest#requestsOfManyConnectionsAreRejectedAboveTheQueueLimit` and `FrameDecoderTest#abandonedDecoderFreesItsFrameAndCompletesNoOther`.
+**Tests.** `FramePacerTest`, `PacedUploadTest`, `MemoryLimitTest#requestsOfManyConnectionsAreRejectedAboveTheQueueLimit` and `FrameDecoderTest#abandonedDecoderFreesItsFrameAndCompletesNoOther`.
 
 **Cost.** A large frame takes a lock and a timer. Above the hard limit, records cross the network more than once. A client that is rejected for 3 s treats the keys as unavailable, so a full send buffer
 then fails sends with `KEY_UNAVAILABLE` instead of blocking them.

@@ -10,7 +10,7 @@ had been constant for longest. A preallocated frame has a constant size, so that
 **Fix.** A permit also reserves its frame's memory for as long as the frame receives 4 KiB in 3 s, and that progress counts as a change for the order of eviction. The reservations take at most three quarters of the total limit,
 and a client reserves no more than it leaves free. A permit that simply lasted while its frame advanced would have let one slow client block the large frames of all others.
 
-**Tests.** `FramePacerTest`: `framesThatOutlastTheirTurnsDoNotEvictEachOther` and `slowFramesReserveAtMostWhatTheirClientLeavesFree`.
+**Tests.** `PacedUploadTest#framesThatOutlastTheirTurnsDoNotEvictEachOther` and `FramePacerTest#slowFramesReserveAtMostWhatTheirClientLeavesFree`.
 
 **Cost.** While 96 MiB of one client's frames, or 192 MiB of many clients' frames, arrive slowly, further requests of 64 KiB or more wait, except as described below. A frame that stalls for 3 s can still be evicted.
 
@@ -25,7 +25,7 @@ and a client reserves no more than it leaves free. A permit that simply lasted w
 **Fix.** A frame has priority if it has at most 256 KiB, or if its connection's previous paced frame completed within its turn. Priority frames wait in a queue of their own, and use a separate pool of 16 MiB when the shared pool is exhausted.
 The queues are served round-robin, so neither starves the other. The limits of `ClientAccounts`, which bound the memory, are unchanged. Serving the smallest frame first was rejected: it starves large frames, and does not help a fast producer of large batches.
 
-**Tests.** `FramePacerTest`: `slowFramesDoNotBlockAFastConnectionOfTheSameClient` and `priorityFramesBypassSlowFramesUpToThePoolLimitWithoutStarvingThem`.
+**Tests.** `PacedUploadTest#slowFramesDoNotBlockAFastConnectionOfTheSameClient` and `FramePacerTest#priorityFramesBypassSlowFramesUpToThePoolLimitWithoutStarvingThem`.
 
 **What remains (from reading).** A frame above 256 KiB still waits behind the slow ones if it is its connection's first paced frame, or follows one that took more than 1 s. Hundreds of slow frames of at most 256 KiB can exhaust both pools.
 `FramePacerTest#firstLargeFrameOfAConnectionBypassesSlowFramesOfItsClient` shows the first wait at the pacer, and is expected to fail.

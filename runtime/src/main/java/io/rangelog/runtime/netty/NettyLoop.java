@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A thread whose pass is: read sockets, run due timers, run tasks, write sockets. */
-final class NettyLoop implements EventLoop {
+class NettyLoop implements EventLoop {
   /** Bounds how long tasks that queue further tasks can delay the next I/O pass. */
   private static final long FOLLOW_UP_TASK_BUDGET_NANOS = 200_000;
 
