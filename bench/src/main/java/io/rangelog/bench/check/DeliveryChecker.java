@@ -6,9 +6,11 @@ import io.rangelog.bench.check.Violations.Kind;
 import io.rangelog.bench.driver.RecordBytes;
 import io.rangelog.protocol.IntervalSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -30,12 +32,19 @@ public final class DeliveryChecker {
     final SequenceSet delivered;
     // Only a record below this sequence can be the late side of an inversion.
     private long highestGapSequence;
+    // The repeats of each sequence, less its refused commits. No value is 0.
+    private final Map<Long, Integer> unexplainedRepeatCounts = new HashMap<>();
 
     private LaneProgress(Lane lane, long excludedBelow, long requiredFrom) {
       this.lane = lane;
       this.excludedBelow = excludedBelow;
       this.requiredFrom = requiredFrom;
       this.delivered = SequenceSet.createBelow(excludedBelow);
+    }
+
+    private void addUnexplainedRepeats(long sequence, int count) {
+      unexplainedRepeatCounts.merge(
+          sequence, count, (first, second) -> first + second == 0 ? null : first + second);
     }
   }
 
@@ -57,8 +66,6 @@ public final class DeliveryChecker {
   private long deliveryCount;
   private boolean defersDuplicateCheck;
   private long redeliveryCount;
-  private long permittedRedeliveryCount;
-  private String firstRedelivery = "";
   private String lastResume = "never restarted";
 
   public DeliveryChecker(
@@ -84,9 +91,7 @@ public final class DeliveryChecker {
   /** Checks a record for which {@code stamp} was just read successfully. */
   public void checkDelivery(Stamp stamp, RecordBytes record) {
     deliveryCount++;
-    int laneIndex = stamp.getLaneId() - firstLaneId;
-    LaneProgress progress =
-        laneIndex >= 0 && laneIndex < progressByLane.length ? progressByLane[laneIndex] : null;
+    LaneProgress progress = findProgress(stamp);
     if (progress == null) {
       violations.add(Kind.OUTSIDE_SLICE, () -> describeDelivery(stamp, record));
       return;
@@ -97,8 +102,9 @@ public final class DeliveryChecker {
         addSuspicion(progress, Kind.BEFORE_START, stamp, record, "from before its start position");
       } else if (!defersDuplicateCheck) {
         violations.add(Kind.DUPLICATE, () -> describeDelivery(stamp, record));
-      } else if (redeliveryCount++ == 0) {
-        firstRedelivery = describeDelivery(stamp, record);
+      } else {
+        redeliveryCount++;
+        progress.addUnexplainedRepeats(sequence, 1);
       }
       return;
     }
@@ -146,19 +152,27 @@ public final class DeliveryChecker {
     defersDuplicateCheck = true;
   }
 
-  public synchronized void permitRedeliveries(long recordCount) {
-    permittedRedeliveryCount += recordCount;
+  /** Permits one repeat of the record with {@code stamp}, whose commit was refused. */
+  public synchronized void permitRedelivery(Stamp stamp) {
+    LaneProgress progress = findProgress(stamp);
+    if (progress != null) {
+      progress.addUnexplainedRepeats(stamp.getSequence(), -1);
+    }
   }
 
   synchronized void checkRedeliveries() {
-    if (redeliveryCount > permittedRedeliveryCount) {
-      violations.add(
-          Kind.DUPLICATE,
-          redeliveryCount - permittedRedeliveryCount,
-          () ->
-              String.format(
-                  "%s, the first of %d repeats; refused commits explain only %d",
-                  firstRedelivery, redeliveryCount, permittedRedeliveryCount));
+    for (LaneProgress progress : ownLanes) {
+      progress.unexplainedRepeatCounts.forEach(
+          (sequence, count) -> {
+            if (count > 0) {
+              violations.add(
+                  Kind.DUPLICATE,
+                  count,
+                  () ->
+                      "%s received sequence %d of lane %d again without a refused commit of it"
+                          .formatted(describeWorker(), sequence, progress.lane.getId()));
+            }
+          });
     }
   }
 
@@ -193,6 +207,11 @@ public final class DeliveryChecker {
 
   synchronized String describeWorker() {
     return workerName + " (" + deliveryCount + " deliveries; " + lastResume + ")";
+  }
+
+  private @Nullable LaneProgress findProgress(Stamp stamp) {
+    int laneIndex = stamp.getLaneId() - firstLaneId;
+    return laneIndex >= 0 && laneIndex < progressByLane.length ? progressByLane[laneIndex] : null;
   }
 
   private void addGap(LaneProgress progress, Stamp stamp, RecordBytes record) {

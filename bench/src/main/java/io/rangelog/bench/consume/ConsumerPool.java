@@ -243,9 +243,13 @@ public final class ConsumerPool implements AutoCloseable {
             "service-" + plan.checkerIndex(),
             group.hasStableNames() ? "worker-" + workerIndex : "",
             group.commitInterval(),
-            recordCount ->
+            record -> {
+              Stamp stamp = new Stamp(scenario.topics().get(plan.topicIndex()).valueFormat());
+              if (stamp.read(record)) {
                 Objects.requireNonNull(checkersByIndex.get(plan.checkerIndex()))
-                    .permitRedeliveries(recordCount));
+                    .permitRedelivery(stamp);
+              }
+            });
     return _ -> topic.joinGroup(clientIndex, plan.slice(), member, prefetchBytes);
   }
 

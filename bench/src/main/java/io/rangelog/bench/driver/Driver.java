@@ -7,7 +7,7 @@ import io.rangelog.protocol.IntervalSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /** The clients of one system under test. Thread-safe; calls block and throw unchecked errors. */
 public interface Driver extends AutoCloseable {
@@ -59,14 +59,14 @@ public interface Driver extends AutoCloseable {
    * One worker of a consumer group.
    *
    * @param workerName empty for the client's default
-   * @param refusedCommitListener receives the count of processed records whose commit was refused,
-   *     and which the group may therefore deliver again
+   * @param refusedCommitListener receives each processed record whose commit was refused, and which
+   *     the group may therefore deliver again
    */
   record GroupMember(
       String groupName,
       String workerName,
       Duration commitInterval,
-      LongConsumer refusedCommitListener) {}
+      Consumer<RecordBytes> refusedCommitListener) {}
 
   /** Where a consumer starts. */
   sealed interface StartPoint {

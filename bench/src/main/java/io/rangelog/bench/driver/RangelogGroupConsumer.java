@@ -3,6 +3,8 @@ package io.rangelog.bench.driver;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,9 +20,8 @@ final class RangelogGroupConsumer implements DriverConsumer {
   private final Driver.GroupMember member;
   private final Executor commitTimer;
   private final RecordBytes view = new RecordBytes();
+  private final List<GroupBatch> uncommittedBatches = new ArrayList<>();
   private @Nullable GroupBatch batch;
-  private @Nullable GroupBatch uncommittedBatch;
-  private long uncommittedRecordCount;
   private volatile @Nullable Throwable commitFailure;
 
   RangelogGroupConsumer(GroupConsumer consumer, Driver.GroupMember member) {
@@ -65,24 +66,23 @@ final class RangelogGroupConsumer implements DriverConsumer {
   }
 
   private synchronized void addProcessedBatch(GroupBatch processed) {
-    if (uncommittedBatch == null) {
+    if (uncommittedBatches.isEmpty()) {
       commitTimer.execute(this::commitProcessedBatches);
-    } else if (uncommittedBatch.getGeneration() != processed.getGeneration()) {
+    } else if (uncommittedBatches.getLast().getGeneration() != processed.getGeneration()) {
       // The worker may have been replaced, which only a commit of the earlier batch shows.
       commitProcessedBatches();
     }
-    uncommittedBatch = processed;
-    uncommittedRecordCount += processed.getRecordCount();
+    uncommittedBatches.add(processed);
   }
 
   private synchronized void commitProcessedBatches() {
-    if (uncommittedBatch == null) {
+    if (uncommittedBatches.isEmpty()) {
       return;
     }
-    long recordCount = uncommittedRecordCount;
+    List<GroupBatch> batches = List.copyOf(uncommittedBatches);
     CompletableFuture<?> _ =
         consumer
-            .commitAsync(uncommittedBatch)
+            .commitAsync(batches.getLast())
             .whenComplete(
                 (isStored, failure) -> {
                   if (failure != null) {
@@ -90,10 +90,14 @@ final class RangelogGroupConsumer implements DriverConsumer {
                   }
                   // A close fails the commits that the cluster has not answered in time.
                   if (failure != null || !isStored) {
-                    member.refusedCommitListener().accept(recordCount);
+                    batches.forEach(this::reportRefusedBatch);
                   }
                 });
-    uncommittedBatch = null;
-    uncommittedRecordCount = 0;
+    uncommittedBatches.clear();
+  }
+
+  private void reportRefusedBatch(GroupBatch refused) {
+    RangelogConsumer.passRecords(
+        refused, refused.getRecordCount(), new RecordBytes(), member.refusedCommitListener());
   }
 }

@@ -129,11 +129,16 @@ class DeliveryCheckerTest {
     Consumer<DeliveryChecker> refuseOneCommit =
         checker -> {
           checker.deferDuplicateCheck();
-          checker.permitRedeliveries(1);
+          Stamp stamp = new Stamp(ValueFormat.RANDOM);
+          stamp.setFields(0, record.sequence(), record.predecessor(), 0, 0);
+          checker.permitRedelivery(stamp);
         };
 
     assertThat(runChecker(List.of(record), List.of(record, record), refuseOneCommit)).isEmpty();
     assertThat(runChecker(List.of(record), List.of(record, record, record), refuseOneCommit))
+        .containsExactly(Kind.DUPLICATE);
+    Sent other = new Sent(1, 1, Stamp.NO_PREDECESSOR, SendOutcome.ACKNOWLEDGED);
+    assertThat(runChecker(List.of(record, other), List.of(record, other, other), refuseOneCommit))
         .containsExactly(Kind.DUPLICATE);
   }
 

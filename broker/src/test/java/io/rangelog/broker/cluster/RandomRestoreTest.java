@@ -52,8 +52,9 @@ class RandomRestoreTest {
       List<SimulatedDisk.Snapshot> backups =
           cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
       for (TestBroker broker : cluster.brokers) {
-        // A majority on new machines counts as restored, so only one disk moves.
-        if (!killsBeforeBackup && broker.getBrokerId() == round) {
+        // A majority on new machines counts as restored, so only a minority moves.
+        int index = Math.floorMod(broker.getBrokerId() - round, cluster.brokers.size());
+        if (!killsBeforeBackup && 2 * (index + 1) < cluster.brokers.size()) {
           changeMachine(broker, random);
         } else if (random.nextInt(4) <= 1) {
           broker.disk.losePower();

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SliceLayoutTest {
+  private static final double MAX_IMBALANCE = 0.125;
+
   @Test
   void joinMovesOnlyTheShareOfTheNewWorker() {
     SliceLayout layout = createLayout(6, 16);
@@ -39,7 +41,7 @@ class SliceLayoutTest {
 
     List<IntervalSet> after = layout.rebalanceSlices(before, IntervalSet.ALL);
 
-    assertPartition(after, 0.126);
+    assertPartition(after, MAX_IMBALANCE);
     assertThat(IntStream.range(0, 7)).allMatch(i -> after.get(i).containsAll(before.get(i)));
     assertThat(after).filteredOn(slice -> !before.contains(slice)).hasSize(4);
   }
@@ -55,7 +57,7 @@ class SliceLayoutTest {
     for (List<IntervalSet> slices : List.of(joined, before.subList(0, 199))) {
       List<IntervalSet> after = layout.rebalanceSlices(slices, IntervalSet.ALL);
 
-      assertPartition(after, 0.13);
+      assertPartition(after, MAX_IMBALANCE);
       assertThat(after.subList(0, 199))
           .filteredOn(slice -> !before.contains(slice))
           .hasSizeBetween(1, 8);
@@ -92,8 +94,8 @@ class SliceLayoutTest {
           new ArrayList<>(
               layout.defragmentSlices(layout.rebalanceSlices(slices, IntervalSet.ALL), 0));
 
-      assertPartition(slices, 0.13);
-      assertPartition(layout.alignSlices(slices), 0.13);
+      assertPartition(slices, MAX_IMBALANCE);
+      assertPartition(layout.alignSlices(slices), MAX_IMBALANCE);
       assertThat(slices.stream().mapToInt(slice -> slice.getIntervals().size()).sum())
           .isLessThanOrEqualTo(4 * (64 + slices.size()));
     }
@@ -117,8 +119,9 @@ class SliceLayoutTest {
     IntervalSet union = IntervalSet.EMPTY;
     for (IntervalSet slice : slices) {
       assertThat(union.intersect(slice)).isEmpty();
-      assertThat(SliceLayout.computeKeyShare(slice) * slices.size())
-          .isCloseTo(1, within(maxImbalance));
+      // A slice consists of whole units, each of which has 2^-16 of the keys.
+      assertThat(SliceLayout.computeKeyShare(slice))
+          .isCloseTo(1.0 / slices.size(), within(maxImbalance / slices.size() + 0x1p-16));
       union = union.union(slice);
     }
     assertThat(union).isEqualTo(IntervalSet.ALL);

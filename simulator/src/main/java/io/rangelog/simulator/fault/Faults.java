@@ -400,7 +400,7 @@ public final class Faults {
   private Scope stepClock(BrokerHost target, long durationNanos) {
     long stepNanos =
         Draws.drawNanos(random, 10, MAX_CLOCK_STEP_MILLIS) * (random.nextBoolean() ? 1 : -1);
-    history.addClockStep(stepNanos);
+    history.addClockStep(stepNanos, scheduler.getNowNanos() + durationNanos);
     target.stepClock(stepNanos);
     scheduler.schedule(durationNanos, () -> target.stepClock(-stepNanos));
     // A wrong wall clock excuses no delay.

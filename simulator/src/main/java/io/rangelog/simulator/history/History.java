@@ -29,6 +29,7 @@ public final class History {
   private final Set<String> declaredHosts = new HashSet<>();
   private boolean lossAccepted;
   private long maxClockLeadNanos;
+  private long clockStepEndNanos = Long.MIN_VALUE;
   private int maxSpanCount = Integer.MAX_VALUE;
 
   /** Creates a record with the next ID. Records of one producer must be created in send order. */
@@ -120,7 +121,8 @@ public final class History {
     maxSpanCount = spanCount;
   }
 
-  public void addClockStep(long stepNanos) {
+  public void addClockStep(long stepNanos, long endNanos) {
+    clockStepEndNanos = Math.max(clockStepEndNanos, endNanos);
     // After a step back, earlier append times are ahead too.
     maxClockLeadNanos += Math.abs(stepNanos);
   }
@@ -128,6 +130,11 @@ public final class History {
   /** Returns an upper bound of the lead that clock steps may have given to append times. */
   public long getMaxClockLeadNanos() {
     return maxClockLeadNanos;
+  }
+
+  /** Returns whether any broker's clock has been wrong at or after {@code nanos}. */
+  public boolean hasClockStepSince(long nanos) {
+    return clockStepEndNanos >= nanos;
   }
 
   public boolean isLossAccepted() {

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * lags, and begins a new {@link Read} when its cursor has expired.
  */
 final class Reader implements Application {
+  /** Bounds how long a corrected clock still takes part in the median of its peers. */
+  private static final long CLOCK_SAMPLE_AGE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   /** The stages of a run, in order. */
   enum Stage {
     RUNNING,
@@ -114,7 +117,8 @@ final class Reader implements Application {
 
   /** Ends a read whose cursor has expired, or whose start time a slow clock has made ambiguous. */
   void handleFailure(SliceWorker.Context current, Throwable failure) {
-    if (!isRefusedForClockStep(current.read(), failure, "a leader's clock is behind")) {
+    if (!isRefusedForClockStep(current.read(), failure, "a leader's clock is behind")
+        || !history.hasClockStepSince(current.read().getStartedNanos() - CLOCK_SAMPLE_AGE_NANOS)) {
       ClientSession.requireCode(failure, ErrorCode.CURSOR_EXPIRED);
       current.read().markExpired(current.session().getNowNanos());
     }
