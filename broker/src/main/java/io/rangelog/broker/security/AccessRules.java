@@ -3,6 +3,7 @@ package io.rangelog.broker.security;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.protocol.proto.TopicList;
@@ -55,7 +56,10 @@ final class AccessRules {
                     request.getGroupRequest().getGroupName(),
                     requireOnTarget(request, Right.CONSUME));
             case DESCRIBE, LIST_GROUPS -> requireOnTarget(request, Right.CONSUME, Right.ADMIN);
-            case RESET, DELETE, SKIP -> requireOnTarget(request, Right.ADMIN);
+            case DELETE -> requireOnTarget(request, Right.ADMIN);
+            case RESET, SKIP ->
+                new Requirement.Both(
+                    requireOnTarget(request, Right.ADMIN), requireOnTarget(request, Right.CONSUME));
             case BODY_NOT_SET -> new Requirement.NoRule();
           };
       case BODY_NOT_SET -> new Requirement.NoRule();
@@ -141,23 +145,49 @@ final class AccessRules {
     };
   }
 
+  /** Returns {@code response} without what only a consumer may learn about the records' keys. */
+  static ControlResponse removeKeyHashes(ControlResponse response) {
+    ControlResponse.Builder builder = response.toBuilder();
+    for (GroupSummary.Builder group : builder.getGroupResponseBuilder().getGroupsBuilderList()) {
+      group.clearFailingKeys();
+      group.getPendingSkipsBuilderList().forEach(GroupSummary.PendingSkip.Builder::clearKeyHash);
+    }
+    return builder.build();
+  }
+
   private static Health filterHealth(Grant grant, Health health) {
-    List<Health.Finding> findings =
-        health.getFindingsList().stream()
-            .filter(
-                finding ->
-                    grant.clusterAdmin()
-                        || finding.getTopicName().isEmpty()
-                        || isVisible(grant, finding.getTopicName()))
-            .toList();
-    return health.toBuilder().clearFindings().addAllFindings(findings).build();
+    if (grant.clusterAdmin() || Stream.of(Right.values()).anyMatch(grant::allowsAllTopics)) {
+      return health;
+    }
+    return health.toBuilder()
+        .clearFindings()
+        .addAllFindings(filterFindings(grant, health.getFindingsList()))
+        .clearAdvisories()
+        .addAllAdvisories(filterFindings(grant, health.getAdvisoriesList()))
+        .build();
+  }
+
+  private static List<Health.Finding> filterFindings(Grant grant, List<Health.Finding> findings) {
+    return findings.stream()
+        .filter(
+            finding -> finding.getTopicName().isEmpty() || isVisible(grant, finding.getTopicName()))
+        .map(AccessRules::removeObjectKeys)
+        .toList();
+  }
+
+  /** An error of the store may quote the key of any topic's object, which has the topic's name. */
+  private static Health.Finding removeObjectKeys(Health.Finding finding) {
+    return finding.getKind() == Health.Finding.Kind.ARCHIVE_FAILING
+            && finding.getTopicName().isEmpty()
+        ? finding.toBuilder().setError("a token with cluster-admin sees the cause").build()
+        : finding;
   }
 
   static boolean isVisible(Grant grant, String topicName) {
     return Stream.of(Right.values()).anyMatch(right -> grant.allowsTopic(right, topicName));
   }
 
-  private static Requirement requireOnTarget(ControlRequest request, Right... rights) {
+  static Requirement requireOnTarget(ControlRequest request, Right... rights) {
     if (request.hasTopicName()) {
       return new Requirement.OnTopic(request.getTopicName(), List.of(rights));
     }

@@ -63,6 +63,7 @@ final class ChangeLog {
       case Requirement.ClusterAdmin _ -> true;
       case Requirement.OnTopic onTopic -> onTopic.rights().equals(ADMIN_ONLY);
       case Requirement.OnTopicId onTopicId -> onTopicId.rights().equals(ADMIN_ONLY);
+      case Requirement.Both both -> isAdministrative(both.first());
       case Requirement.AnyToken _, Requirement.InGroup _, Requirement.NoRule _ -> false;
     };
   }

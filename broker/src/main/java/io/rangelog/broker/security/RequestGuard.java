@@ -31,47 +31,68 @@ record RequestGuard(
                   .formatted(grant.name(), PendingBytes.MAX_BYTES)));
       return;
     }
-    checkRequirement(
-        AccessRules.getRequirement(request),
-        request,
+    Consumer<ControlResponse> finishRequest =
         response -> {
           pendingBytes.releaseBytes(grant.name(), sizeBytes);
           ChangeLog.describeChange(grant, request, response).ifPresent(LOG::info);
           responder.accept(AccessRules.filterResponse(grant, response));
-        });
+        };
+    checkRequirement(
+        AccessRules.getRequirement(request),
+        request,
+        () -> router.accept(request, response -> checkKeyHashes(request, response, finishRequest)),
+        finishRequest);
+  }
+
+  private void checkKeyHashes(
+      ControlRequest request, ControlResponse response, Consumer<ControlResponse> responder) {
+    if (response.getGroupResponse().getGroupsCount() == 0) {
+      responder.accept(response);
+      return;
+    }
+    checkRequirement(
+        AccessRules.requireOnTarget(request, Right.CONSUME),
+        request,
+        () -> responder.accept(response),
+        _ -> responder.accept(AccessRules.removeKeyHashes(response)));
   }
 
   private void checkRequirement(
-      Requirement requirement, ControlRequest request, Consumer<ControlResponse> responder) {
+      Requirement requirement,
+      ControlRequest request,
+      Runnable onAllowed,
+      Consumer<ControlResponse> responder) {
     switch (requirement) {
-      case Requirement.AnyToken _ -> router.accept(request, responder);
+      case Requirement.AnyToken _ -> onAllowed.run();
       case Requirement.ClusterAdmin _ -> {
         if (grant.clusterAdmin()) {
-          router.accept(request, responder);
+          onAllowed.run();
         } else {
           responder.accept(createDenial("lacks the cluster-admin right"));
         }
       }
       case Requirement.OnTopic(String topicName, List<Right> rights) -> {
         if (rights.stream().anyMatch(right -> grant.allowsTopic(right, topicName))) {
-          router.accept(request, responder);
+          onAllowed.run();
         } else {
           responder.accept(createTopicDenial(topicName, rights));
         }
       }
       case Requirement.OnTopicId(long topicId, List<Right> rights) -> {
         if (rights.stream().anyMatch(grant::allowsAllTopics)) {
-          router.accept(request, responder);
+          onAllowed.run();
         } else {
           names.resolveName(
               topicId,
-              name -> checkRequirement(new Requirement.OnTopic(name, rights), request, responder),
+              name ->
+                  checkRequirement(
+                      new Requirement.OnTopic(name, rights), request, onAllowed, responder),
               responder);
         }
       }
       case Requirement.InGroup(String groupName, Requirement onTopic) -> {
         if (grant.isolation().allowsGroup(groupName)) {
-          checkRequirement(onTopic, request, responder);
+          checkRequirement(onTopic, request, onAllowed, responder);
         } else {
           responder.accept(
               createDenial(
@@ -79,6 +100,12 @@ record RequestGuard(
                       .formatted(grant.isolation().groupPatterns(), truncateName(groupName))));
         }
       }
+      case Requirement.Both(Requirement first, Requirement second) ->
+          checkRequirement(
+              first,
+              request,
+              () -> checkRequirement(second, request, onAllowed, responder),
+              responder);
       case Requirement.NoRule _ ->
           responder.accept(
               createDenial(

@@ -18,6 +18,8 @@ sealed interface Requirement {
   /** {@code onTopic}, and a group that matches the token's patterns. */
   record InGroup(String groupName, Requirement onTopic) implements Requirement {}
 
+  record Both(Requirement first, Requirement second) implements Requirement {}
+
   /** No token may send the request. */
   record NoRule() implements Requirement {}
 }

@@ -10,6 +10,7 @@ import io.rangelog.protocol.proto.ControlRequest.BodyCase;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicState;
@@ -69,8 +70,8 @@ class RequestGuardTest {
     "WATCH, CONSUME",
     "DESCRIBE, CONSUME ADMIN",
     "LIST_GROUPS, CONSUME ADMIN",
-    "RESET, ADMIN",
-    "SKIP, ADMIN",
+    "RESET, none",
+    "SKIP, none",
     "DELETE, ADMIN",
     "BODY_NOT_SET, none",
   })
@@ -99,6 +100,34 @@ class RequestGuardTest {
     assertThat(isForwarded(grant, request)).isEqualTo(allowsOtherGroup);
   }
 
+  @ParameterizedTest
+  @CsvSource({"RESET", "SKIP"})
+  void movingAGroupNeedsBothRightsOnItsTopic(GroupRequest.BodyCase body) {
+    ControlRequest.Builder request = ControlRequest.newBuilder();
+    setEmptyField(request.getGroupRequestBuilder(), body.getNumber());
+
+    assertThat(isForwarded(createAdminGrant(), request.setTopicId(PARCELS_ID))).isTrue();
+    assertThat(isForwarded(createAdminGrant(), request.setTopicId(ORDERS_ID))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, true", "8, false"})
+  void onlyAConsumerLearnsKeyHashesFromAGroup(long topicId, boolean canConsume) {
+    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicId(topicId);
+    request.getGroupRequestBuilder().getDescribeBuilder();
+    ControlResponse.Builder response = ControlResponse.newBuilder();
+    GroupSummary.Builder group = response.getGroupResponseBuilder().addGroupsBuilder();
+    group.addPendingSkipsBuilder().setKeyHash(42);
+    group.addFailingKeysBuilder().getIntervalBuilder().setFirst(42).setLast(42);
+    assertThat(isForwarded(createAdminGrant(), request)).isTrue();
+
+    forwardedResponders.getFirst().accept(response.build());
+
+    GroupSummary received = responses.getLast().getGroupResponse().getGroups(0);
+    assertThat(received.getPendingSkips(0).getKeyHash()).isEqualTo(canConsume ? 42 : 0);
+    assertThat(received.getFailingKeysCount()).isEqualTo(canConsume ? 1 : 0);
+  }
+
   @Test
   void modesAndStopChecksNeedTheClusterAdminRight() {
     ControlRequest.Builder stopCheck =
@@ -117,11 +146,24 @@ class RequestGuardTest {
     assertThat(isForwarded(grant, createRequest(BodyCase.GET_HEALTH))).isTrue();
     Health.Builder health = Health.newBuilder();
     List.of("parcels", "orders", "")
-        .forEach(name -> health.addFindingsBuilder().setTopicName(name));
+        .forEach(
+            name -> {
+              health.addFindingsBuilder().setTopicName(name);
+              health
+                  .addAdvisoriesBuilder()
+                  .setKind(Health.Finding.Kind.ARCHIVE_FAILING)
+                  .setTopicName(name)
+                  .setError("cannot write topics/" + (name.isEmpty() ? "orders" : name));
+            });
     forwardedResponders.getFirst().accept(ControlResponse.newBuilder().setHealth(health).build());
     assertThat(responses.getLast().getHealth().getFindingsList())
         .map(Health.Finding::getTopicName)
         .containsExactly("parcels", "");
+    assertThat(responses.getLast().getHealth().getAdvisoriesList())
+        .hasSize(2)
+        .asString()
+        .contains("topics/parcels")
+        .doesNotContain("orders");
   }
 
   @Test
@@ -161,6 +203,11 @@ class RequestGuardTest {
 
     forwardedResponders.getFirst().accept(ControlResponse.getDefaultInstance());
     assertThat(isForwarded(grant, request)).isTrue();
+  }
+
+  private static Grant createAdminGrant() {
+    return new Grant(
+        "app", Map.of(Right.ADMIN, List.of("*"), Right.CONSUME, List.of("parcels")), false);
   }
 
   private boolean isForwarded(Grant grant, ControlRequest.Builder request) {
