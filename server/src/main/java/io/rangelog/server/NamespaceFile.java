@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,10 @@ final class NamespaceFile {
 
   private static final Map<String, String> ANONYMOUS_ENTRY =
       Map.of(ANONYMOUS_NAME, Grant.NO_NAMESPACE);
+
+  private static final Pattern LINE =
+      Pattern.compile(
+          "(?<entry>(?<name>[\\w.*-]+) (?<namespace>none|[\\w.-]+:[0-9a-f]{16}))(?: (?<checksum>\\S+))?");
 
   private final Path file;
 
@@ -103,9 +109,9 @@ final class NamespaceFile {
     String remedy =
         stored.containsKey(grant.name())
             ? "Use the original tokens file, or give the token a new name."
-                + " If its producers will resend no earlier record, you can delete its line from"
+                + " If its producers will resend no earlier record, you can delete its lines from"
             : "The cluster has had producers without tokens, so create the token with --no-isolation."
-                + " If none of them will resend an earlier record, you can delete the line '* none' from";
+                + " If none of them will resend an earlier record, you can delete the lines that start with '* none' from";
     return Optional.of(
         "the namespace of token '%s' must stay %s, but is %s: its producers' retries would be stored twice. %s %s"
             .formatted(grant.name(), expected, namespace, remedy, file));
@@ -114,10 +120,10 @@ final class NamespaceFile {
   /** A full disk must not prevent a start or a revocation, so a failed write is only logged. */
   private void addEntries(Map<String, String> entries) throws IOException {
     Map<String, String> namespaces = readNamespaces();
-    if (Files.exists(file) && namespaces.keySet().containsAll(entries.keySet())) {
+    entries.forEach(namespaces::putIfAbsent);
+    if (readText().equals(formatNamespaces(namespaces))) {
       return;
     }
-    entries.forEach(namespaces::putIfAbsent);
     try {
       writeNamespaces(namespaces);
     } catch (IOException e) {
@@ -125,26 +131,51 @@ final class NamespaceFile {
     }
   }
 
+  /**
+   * Writes each entry twice, so that one damaged byte loses none. The second copy has a checksum,
+   * and release 0.3.0 reads only the first.
+   */
   private void writeNamespaces(Map<String, String> namespaces) throws IOException {
-    TextFiles.replaceText(
-        file,
-        namespaces.entrySet().stream()
-            .map(entry -> entry.getKey() + " " + entry.getValue() + "\n")
-            .collect(Collectors.joining()));
+    TextFiles.replaceText(file, formatNamespaces(namespaces));
+  }
+
+  private static String formatNamespaces(Map<String, String> namespaces) {
+    StringBuilder plainLines = new StringBuilder();
+    StringBuilder checkedLines = new StringBuilder();
+    namespaces.forEach(
+        (name, namespace) -> {
+          String entry = name + " " + namespace;
+          plainLines.append(entry).append('\n');
+          checkedLines.append(entry).append(' ').append(computeChecksum(entry)).append('\n');
+        });
+    return plainLines + "\n\n" + checkedLines;
   }
 
   private Map<String, String> readNamespaces() throws IOException {
     Map<String, String> namespaces = new TreeMap<>();
-    if (Files.exists(file)) {
-      // This character set decodes any damaged byte.
-      for (String line : Files.readAllLines(file, StandardCharsets.ISO_8859_1)) {
-        String[] fields = line.split(" ", -1);
-        if (fields.length == 2) {
-          namespaces.put(fields[0], fields[1]);
-        }
+    for (String line : readText().lines().toList()) {
+      Matcher matcher = LINE.matcher(line);
+      if (!matcher.matches()) {
+        continue;
+      }
+      if (matcher.group("checksum") == null) {
+        namespaces.putIfAbsent(matcher.group("name"), matcher.group("namespace"));
+      } else if (matcher.group("checksum").equals(computeChecksum(matcher.group("entry")))) {
+        namespaces.put(matcher.group("name"), matcher.group("namespace"));
       }
     }
     return namespaces;
+  }
+
+  private String readText() throws IOException {
+    // This character set decodes any damaged byte.
+    return Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
+  }
+
+  private static String computeChecksum(String entry) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(entry.getBytes(StandardCharsets.ISO_8859_1));
+    return "%08x".formatted(checksum.getValue());
   }
 
   private static Map<String, String> listNamespaces(TokenTable tokens) {

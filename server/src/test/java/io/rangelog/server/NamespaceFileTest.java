@@ -57,7 +57,7 @@ class NamespaceFileTest {
         .hasMessageContaining("'scanner' must stay none");
 
     Path path = directory.resolve("token-namespaces");
-    Files.writeString(path, Files.readString(path).replace("* none\n", ""));
+    Files.writeString(path, Files.readString(path).replaceAll("\\* none.*\n", ""));
     assertThat(file.selectStartTokens(isolated).getTokenCount()).isEqualTo(2);
   }
 
@@ -86,6 +86,35 @@ class NamespaceFileTest {
     Files.createFile(directory.resolve("manifest"));
 
     assertThat(file.selectStartTokens(createTable("billing", "a")).getTokenCount()).isOne();
+  }
+
+  @Test
+  void noFlippedBitRefusesTheRightNamespaceOrAllowsAnother() throws IOException {
+    NamespaceFile file = new NamespaceFile(directory);
+    TokenTable tokens = createTable("billing", "a");
+    file.addNamespaces(tokens);
+    Path path = directory.resolve("token-namespaces");
+    byte[] original = Files.readAllBytes(path);
+
+    for (int bitIndex = 0; bitIndex < original.length * Byte.SIZE; bitIndex++) {
+      byte[] damaged = original.clone();
+      damaged[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      Files.write(path, damaged);
+
+      file.requireSameNamespaces(tokens);
+      assertThatThrownBy(
+              () -> file.requireSameNamespaces(createTable("billing", "b")), "bit %d", bitIndex)
+          .hasMessageContaining("must stay");
+    }
+  }
+
+  @Test
+  void readsTheFileOfThePreviousRelease() throws IOException {
+    Files.writeString(directory.resolve("token-namespaces"), "billing none\n");
+
+    assertThatThrownBy(
+            () -> new NamespaceFile(directory).selectStartTokens(createTable("billing", "a")))
+        .hasMessageContaining("must stay none");
   }
 
   private static TokenTable createTable(String name, String keyDigit) {
