@@ -130,6 +130,15 @@ class MaintenanceTest {
   }
 
   @SeededTest
+  void lastBrokerOfARackIsKeptAlsoWhileItIsDown(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(4).start();
+    run.getBroker(1).crash();
+    run.runFor(Duration.ofSeconds(10));
+
+    assertRefused(run, 1, "has no other broker that is alive and active");
+  }
+
+  @SeededTest
   void drainOutlastsARestartDelaysNoRecordAndCanBeUndone(long seed) {
     ScriptedRun run = new RunBuilder(seed).start();
     int drainedId = run.getCoordinatorId();

@@ -70,9 +70,7 @@ public final class ModeRules {
       case ACTIVE -> Optional.empty();
       case DRAINED -> findDrainRefusal(broker, others);
       case DECOMMISSIONING ->
-          isLeaving
-              ? Optional.empty()
-              : findDecommissionRefusal(broker.getEndpoint(), isAlive.test(brokerId), others);
+          isLeaving ? Optional.empty() : findDecommissionRefusal(broker.getEndpoint(), others);
       case DECOMMISSIONED ->
           isLeaving ? Optional.empty() : refuseTransition(broker, request.getMode());
       case UNRECOGNIZED ->
@@ -97,7 +95,7 @@ public final class ModeRules {
   }
 
   private static Optional<Failure> findDecommissionRefusal(
-      BrokerEndpoint broker, boolean isAlive, List<BrokerEndpoint> others) {
+      BrokerEndpoint broker, List<BrokerEndpoint> others) {
     if (others.size() < REPLICA_COUNT) {
       return refuse(
           StatusCode.INSUFFICIENT_REDUNDANCY,
@@ -109,8 +107,8 @@ public final class ModeRules {
                   others.stream().map(BrokerEndpoint::getBrokerId).toList()));
     }
     List<String> racks = others.stream().map(BrokerEndpoint::getRack).distinct().toList();
-    // The rack of a dead broker has no usable copy that the decommission could remove.
-    if (isAlive && racks.size() < REPLICA_COUNT && !racks.contains(broker.getRack())) {
+    // A dead broker counts too: its removal would end the health's report of the missing rack.
+    if (racks.size() < REPLICA_COUNT && !racks.contains(broker.getRack())) {
       return refuse(
           StatusCode.INSUFFICIENT_REDUNDANCY,
           "cannot decommission broker %d: rack '%s' has no other broker that is alive and active, so replicas would span only the racks %s; add a broker to that rack or to a new one first"
