@@ -38,6 +38,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Group {{ $labels.group }} of topic {{ $labels.topic }} is over 5 minutes behind.
+      - alert: RangelogGroupMetricsMissing
+        expr: absent(up{job="rangelog-groups"} == 1)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No group's lag is known, because the job rangelog-groups gets no metrics.
       - alert: RangelogBrokerDelayed
         expr: rangelog_delay_seconds > 0.1
         for: 5m

@@ -93,3 +93,9 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="RangelogLossUnacknowledged",alertstate="firing"})', eval_time: 1470s}
       - {expr: 'count(ALERTS{alertname="RangelogLossUnacknowledged",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="rangelog-groups"}', values: 1x19 0x20}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="RangelogGroupMetricsMissing",alertstate="firing"})', eval_time: 1470s}
+      - {expr: 'count(ALERTS{alertname="RangelogGroupMetricsMissing",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}

@@ -11,7 +11,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Prints a report as JSON, or the same fields as aligned text with one table per array. */
+/**
+ * Prints a report as JSON, or the same fields as aligned text with one table per array of objects.
+ */
 public final class ReportOptions {
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
@@ -31,7 +33,7 @@ public final class ReportOptions {
     StringBuilder tables = new StringBuilder();
     for (Map.Entry<String, JsonNode> field : report.properties()) {
       JsonNode value = field.getValue();
-      if (!value.isArray()) {
+      if (!value.isArray() || (!value.isEmpty() && !value.get(0).isObject())) {
         scalarRows.add(List.of(field.getKey(), formatCell(value)));
       } else if (!value.isEmpty()) {
         List<List<String>> rows = new ArrayList<>();

@@ -163,6 +163,10 @@ final class LagProbe {
         Duration age = createUpperBound().duration();
         result.complete(
             new Lag(age, /* exact= */ false, Optional.of(Duration.ZERO), /* expired= */ true));
+      } else if (e.getCode() == ErrorCode.ARCHIVE_DAMAGED
+          || e.getCode() == ErrorCode.RESOURCE_EXHAUSTED) {
+        // Records that cannot be read must not fail a list of all groups.
+        result.complete(createUpperBound());
       } else {
         result.completeExceptionally(e);
       }

@@ -5,6 +5,8 @@ import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Findings;
@@ -44,6 +46,20 @@ class ArchiveLossTest {
     cluster.runForSeconds(15);
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
     assertThat(cluster.getHealth().getFindingsList()).isEmpty();
+  }
+
+  @SeededTest
+  void groupWhoseCursorIsInADamagedObjectIsListedWithAnUpperBound(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    releaseRecord(cluster, 0);
+    RangelogClient client = cluster.createClient();
+    GroupOptions options = GroupOptions.createDefault().withStart(StartPosition.earliest());
+    cluster.await(cluster.await(client.joinGroupAsync(TOPIC, "abandoned", options)).closeAsync());
+    cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
+
+    assertThat(cluster.await(client.getGroupAdmin().listGroupsAsync(TOPIC)))
+        .singleElement()
+        .returns(false, group -> group.lag().exact());
   }
 
   @SeededTest
