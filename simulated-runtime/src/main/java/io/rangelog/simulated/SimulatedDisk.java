@@ -107,6 +107,21 @@ public final class SimulatedDisk {
     return new Snapshot(copyDurableState(durableEntries));
   }
 
+  /**
+   * Copies the durable state with the machine's state directory. The result boots that image, which
+   * a broker cannot tell from a reboot.
+   */
+  public Runnable takeMachineImage() {
+    Snapshot snapshot = takeSnapshot();
+    Map<Long, long[]> memoryByDiskId = new TreeMap<>();
+    persistentMemoryByDiskId.forEach((id, values) -> memoryByDiskId.put(id, values.clone()));
+    return () -> {
+      restoreSnapshot(snapshot);
+      moveToNewMachine();
+      memoryByDiskId.forEach((id, values) -> persistentMemoryByDiskId.put(id, values.clone()));
+    };
+  }
+
   /** Crashes the process and returns the disk to an earlier state. */
   public void restoreSnapshot(Snapshot snapshot) {
     crashProcess();

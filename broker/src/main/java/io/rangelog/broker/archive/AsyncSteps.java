@@ -3,8 +3,10 @@ package io.rangelog.broker.archive;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -25,6 +27,21 @@ public final class AsyncSteps {
         Stream.generate(() -> runRemaining(iterator, step))
             .limit(maxConcurrentCount)
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Like {@link #runForEach}, and returns the results in the order of {@code items}. */
+  public static <T, R> CompletableFuture<List<R>> mapEach(
+      Collection<T> items, int maxConcurrentCount, Function<T, CompletableFuture<R>> step) {
+    List<CompletableFuture<R>> results = new ArrayList<>();
+    return runForEach(
+            items,
+            maxConcurrentCount,
+            item -> {
+              CompletableFuture<R> result = step.apply(item);
+              results.add(result);
+              return result;
+            })
+        .thenApply(_ -> results.stream().map(CompletableFuture::resultNow).toList());
   }
 
   /** Runs {@code call} on {@code loop}, and completes the result on {@code resultLoop}. */

@@ -1,5 +1,10 @@
 package io.rangelog.broker.archive;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import io.rangelog.archive.ArchiveWriter;
 import io.rangelog.archive.PackedObject;
 import io.rangelog.archive.StoreClient;
@@ -7,7 +12,9 @@ import io.rangelog.archive.proto.ArchiveManifest;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.BackupExtent;
 import io.rangelog.broker.proto.BackupTail;
+import io.rangelog.broker.proto.ImportRecord;
 import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.broker.proto.SeriesHeader;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.RestoreFromArchive;
@@ -15,6 +22,7 @@ import io.rangelog.runtime.EventLoop;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -37,7 +45,8 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
    * A series, which may have no restore point yet.
    *
    * @param branch differs between clusters that were restored from the same data directories, and
-   *     thus share an ID. Only the numbers of one branch are in the order of time.
+   *     thus share an ID
+   * @param generation as in {@code ArchiveGenerations.getDirectoryRestoreId}
    */
   public record Series(long number, long branch, int generation) {}
 
@@ -74,11 +83,21 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
                 HexFormat.fromHexDigits(key.group(3))));
   }
 
-  public CompletableFuture<?> publishSeries(Series series) {
-    return writeObject(
-        "%s%016x-%08x"
-            .formatted(getIndexPrefix(series.number()), series.branch(), series.generation()),
-        new byte[1]);
+  public CompletableFuture<?> publishSeries(Series series, SeriesHeader header) {
+    return writeObject(getIndexKey(series), PackedObject.encodeSingleFrame(header.toByteArray()));
+  }
+
+  /** Returns no header if it is damaged, or if release 0.3.0 has written the series. */
+  public CompletableFuture<Optional<SeriesHeader>> readHeader(Series series) {
+    return readIfIntact(getIndexKey(series), SeriesHeader.parser());
+  }
+
+  public CompletableFuture<?> writeImportRecord(ImportRecord record) {
+    return writeObject(getImportKey(), PackedObject.encodeSingleFrame(record.toByteArray()));
+  }
+
+  public CompletableFuture<Optional<ImportRecord>> readImportRecord() {
+    return readIfIntact(getImportKey(), ImportRecord.parser());
   }
 
   /** Returns the latest first. */
@@ -87,6 +106,10 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
         getPrefix(series) + "points/",
         POINT_KEY,
         key -> new PointKey(key.group(), HexFormat.fromHexDigitsToLong(key.group(1))));
+  }
+
+  public static boolean isPointOfSeries(String pointKey, long series) {
+    return pointKey.contains("/%014x/points/".formatted(series));
   }
 
   /** {@code number} rises with each call for one series. */
@@ -137,17 +160,52 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
     return ArchiveWriter.writeManifest(createClient(), manifest);
   }
 
-  /** Deletes one series, or with 0 the whole backup of a cluster that no longer exists. */
+  /** Deletes a series that this cluster has retired. */
   public CompletableFuture<Integer> deleteSeries(long series) {
     return createClient()
         .submit(
             store -> {
-              if (series == 0) {
-                store.deleteObject(getClusterKey());
-                return ArchiveStore.deleteKeys(store, getPrefix());
-              }
               ArchiveStore.deleteKeys(store, getIndexPrefix(series));
               return ArchiveStore.deleteKeys(store, getPrefix(series));
+            });
+  }
+
+  /**
+   * Deletes the branch of {@code last}, whose cluster no longer exists. Each series stays listed
+   * until its objects are gone, and {@code last} until the end, so that a repetition finds the
+   * rest.
+   */
+  public CompletableFuture<?> deleteBranch(Series last) {
+    return listSeries()
+        .thenCompose(
+            all ->
+                AsyncSteps.runForEach(
+                    all.stream()
+                        .filter(series -> series.branch() == last.branch())
+                        .sorted(Comparator.comparing(last::equals))
+                        .toList(),
+                    1,
+                    series ->
+                        createClient()
+                            .submit(
+                                store -> {
+                                  ArchiveStore.deleteKeys(store, getPrefix(series.number()));
+                                  store.deleteObject(getIndexKey(series));
+                                  return true;
+                                })));
+  }
+
+  /** Deletes what belongs to no series, if no cluster with this ID has one left. */
+  public CompletableFuture<Boolean> deleteRemainderIfUnlisted() {
+    return createClient()
+        .submit(
+            store -> {
+              boolean isUnlisted = store.listKeys(getPrefix() + "series/").isEmpty();
+              if (isUnlisted) {
+                ArchiveStore.deleteKeys(store, getPrefix());
+                store.deleteObject(getClusterKey());
+              }
+              return isUnlisted;
             });
   }
 
@@ -164,6 +222,17 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
               archive.requireAnyMarker(store);
               return true;
             });
+  }
+
+  private <T extends Message> CompletableFuture<Optional<T>> readIfIntact(
+      String key, Parser<T> parser) {
+    return PackedObject.readSingleFrame(createClient(), key)
+        .thenApply(bytes -> Optional.of(Messages.parse(parser, bytes)))
+        .exceptionallyCompose(
+            failure ->
+                ArchiveStore.isDamage(failure)
+                    ? completedFuture(Optional.empty())
+                    : failedFuture(failure));
   }
 
   private StoreClient createClient() {
@@ -188,6 +257,15 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   private String getIndexPrefix(long series) {
     return "%sseries/%014x/".formatted(getPrefix(), series);
+  }
+
+  private String getIndexKey(Series series) {
+    return "%s%016x-%08x"
+        .formatted(getIndexPrefix(series.number()), series.branch(), series.generation());
+  }
+
+  private String getImportKey() {
+    return getPrefix() + "import";
   }
 
   /** Returns the matching keys in descending order. */

@@ -45,13 +45,23 @@ public record ArchiveGenerations(List<ArchiveGeneration> laterGenerations) {
    * Returns whether every restore since {@code generation} has taken the ownership of its source.
    */
   boolean isDeletable(int generation) {
-    return (generation == 0
-            || laterGenerations.stream().anyMatch(each -> each.getId() == generation))
+    return containsId(generation)
         && listSuccessors(generation).stream()
             .allMatch(each -> each.getSource().getRequest().getTakeOwnership());
   }
 
-  private List<ArchiveGeneration> listSuccessors(int generation) {
+  public boolean containsId(int generation) {
+    return generation == 0
+        || laterGenerations.stream().anyMatch(each -> each.getId() == generation);
+  }
+
+  /** Returns the generations as they were before {@code generation} started. */
+  public ArchiveGenerations selectPredecessors(int generation) {
+    return new ArchiveGenerations(
+        laterGenerations.stream().takeWhile(each -> each.getId() != generation).toList());
+  }
+
+  public List<ArchiveGeneration> listSuccessors(int generation) {
     return generation == 0
         ? laterGenerations
         : laterGenerations.stream().dropWhile(each -> each.getId() != generation).skip(1).toList();

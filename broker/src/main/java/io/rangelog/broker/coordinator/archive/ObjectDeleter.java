@@ -3,10 +3,13 @@ package io.rangelog.broker.coordinator.archive;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.backup.OwnershipGuard;
+import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveLedger;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
+import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.protocol.ShardIds;
 import java.util.HashSet;
 import java.util.Optional;
@@ -22,6 +25,7 @@ final class ObjectDeleter {
   private final Backups backups;
   private final LongSupplier unpinnedNanos;
   private final Set<ArchiveRef> runningDeletions = new HashSet<>();
+  private final OwnershipGuard ownership;
   private String error = "";
 
   /**
@@ -31,6 +35,7 @@ final class ObjectDeleter {
     this.services = services;
     this.backups = backups;
     this.unpinnedNanos = unpinnedNanos;
+    this.ownership = new OwnershipGuard(services, backups);
   }
 
   /** Returns why the latest deletion has failed, if it has. */
@@ -81,18 +86,28 @@ final class ObjectDeleter {
   }
 
   private CompletableFuture<?> deleteObjects(ArchiveDeletion deletion, ArchiveRef archive) {
-    ArchiveStore writer =
-        backups
-            .getArchive()
-            .selectWriter(
-                services.metadata().getArchiveLedger().getGenerations(), archive.getGeneration());
-    return deletion.getTopicName().isEmpty()
-        ? backups.runTask(
-            services.metadata().getShard(),
-            store ->
-                store.withArchive(writer).deleteSeries(ShardIds.getLocalId(archive.streamId())))
-        : writer.deleteArchive(
-            services.loop(), deletion.getTopicName(), deletion.getTopicId(), archive);
+    ArchiveGenerations generations = services.metadata().getArchiveLedger().getGenerations();
+    ArchiveStore writer = backups.getArchive().selectWriter(generations, archive.getGeneration());
+    Optional<RestoreSource> source = generations.findWriter(archive.getGeneration());
+    long series = ShardIds.getLocalId(archive.streamId());
+    return ownership.runIfOwned(
+        archive.getGeneration(),
+        () ->
+            backups.runTask(
+                ShardIds.getShard(archive.streamId()),
+                store -> {
+                  CompletableFuture<?> result;
+                  if (!deletion.getTopicName().isEmpty()) {
+                    result =
+                        writer.deleteArchive(
+                            store.loop(), deletion.getTopicName(), deletion.getTopicId(), archive);
+                  } else if (series == 0) {
+                    result = OwnershipGuard.deleteBackup(store, source.orElseThrow());
+                  } else {
+                    result = store.withArchive(writer).deleteSeries(series);
+                  }
+                  return result.thenApply(_ -> true);
+                }));
   }
 
   private void finishDeletion(ArchiveRef archive) {

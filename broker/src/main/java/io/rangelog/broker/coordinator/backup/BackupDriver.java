@@ -18,6 +18,7 @@ import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.BackupJob;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.broker.proto.SeriesHeader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public final class BackupDriver {
   private PointBase base;
   private JobTracker jobs;
   private RestorePoint lastPoint = RestorePoint.getDefaultInstance();
+  private SeriesHeader header = SeriesHeader.getDefaultInstance();
   private long series;
   private long branch;
   private long publishedSeries;
@@ -162,6 +164,7 @@ public final class BackupDriver {
           LOG.warn(
               "The archive has lost the backup of shard {}, which starts again",
               services.metadata().getShard());
+          series = 0;
           publishedSeries = 0;
           lastPoint = RestorePoint.getDefaultInstance();
           tails = new TailIndex();
@@ -178,17 +181,30 @@ public final class BackupDriver {
 
   /** Nothing may keep an old series from its retirement, so all that lasts is written again. */
   private void startSeries() {
-    proposeChange(
-        BackupChange.newBuilder().setStartSeries(BackupChange.StartSeries.getDefaultInstance()),
-        () -> {
-          series = ledger.getLiveSeries().lastKey();
-          branch = context.getRestoreId();
-          // Only a stream without records stays open for good.
-          tails.removeTails(tail -> tail.getLastRecordPosition() == 0);
-          snapshotsByTopic.values().forEach(SnapshotIndex::markOutdated);
-          base = new PointBase(services.metadata());
-          startRound(/* mayRepeat= */ true);
-        });
+    awaitResult(
+        backups.runTask(services.metadata().getShard(), SeriesGraph::loadHeaders),
+        published ->
+            proposeChange(
+                BackupChange.newBuilder()
+                    .setStartSeries(BackupChange.StartSeries.getDefaultInstance()),
+                () -> onSeriesStarted(published)));
+  }
+
+  private void onSeriesStarted(List<SeriesNode> published) {
+    series = ledger.getLiveSeries().lastKey();
+    branch = context.getRestoreId();
+    header =
+        SeriesHeaders.createHeader(
+            describeSeries(), ledger.getLiveSeries(), published, context.getBrokers());
+    // Only a stream without records stays open for good.
+    tails.removeTails(tail -> tail.getLastRecordPosition() == 0);
+    snapshotsByTopic.values().forEach(SnapshotIndex::markOutdated);
+    base = new PointBase(services.metadata());
+    startRound(/* mayRepeat= */ true);
+  }
+
+  private BackupStore.Series describeSeries() {
+    return new BackupStore.Series(series, branch, ledger.getGenerations().getDirectoryRestoreId());
   }
 
   private long getSeriesAgeNanos() {
@@ -283,10 +299,11 @@ public final class BackupDriver {
     boolean needsIndexes =
         publishedSeries != series
             || (lastPoint.getTopicsCount() == 0 && point.getTopicsCount() > 0);
-    BackupStore.Series target =
-        new BackupStore.Series(series, branch, ledger.getGenerations().getDirectoryRestoreId());
+    BackupStore.Series target = describeSeries();
+    SeriesHeader targetHeader = header;
     int number = ++pointNumber;
     RestorePoint.Builder timed = point.toBuilder().setTimeNanos(startTime.getWallClockNanos());
+    timed.setCommittedElapsedNanos(services.metadata().getElapsedNanos());
     timed.getShardBuilder().setElapsedNanos(services.getElapsedNanos());
     awaitResult(
         backups.runTask(
@@ -294,7 +311,9 @@ public final class BackupDriver {
             store ->
                 CompletableFuture.allOf(
                     store.writePoint(target.number(), number, timed),
-                    needsIndexes ? store.publishSeries(target) : completedFuture(true),
+                    needsIndexes
+                        ? store.publishSeries(target, targetHeader)
+                        : completedFuture(true),
                     needsIndexes && point.getTopicsCount() > 0
                         ? store.publishCluster()
                         : completedFuture(true))),

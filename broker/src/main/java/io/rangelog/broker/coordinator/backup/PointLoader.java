@@ -6,9 +6,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.archive.AsyncSteps;
 import io.rangelog.broker.archive.BackupStore;
+import io.rangelog.broker.coordinator.backup.SeriesGraph.Chain;
 import io.rangelog.broker.metadata.proto.BackupExtent;
 import io.rangelog.broker.proto.BackupIndex;
 import io.rangelog.broker.proto.BackupTail;
+import io.rangelog.broker.proto.ImportRecord;
 import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
@@ -18,10 +20,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -34,7 +34,12 @@ record PointLoader(BackupStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(PointLoader.class);
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
 
-  private record Branch(List<Long> series, long latestTimeNanos) {}
+  /**
+   * The point from which a restore starts.
+   *
+   * @param latestTimeNanos of the latest point of any cluster with the source's ID
+   */
+  record Selection(LoadedPoint loaded, long latestTimeNanos) {}
 
   static Stream<BackupExtent> listSnapshotExtents(RestorePoint point) {
     return point.getTopicsList().stream()
@@ -46,60 +51,35 @@ record PointLoader(BackupStore store) {
    * Returns the tails of the latest intact point of {@code series}, which has the highest first.
    */
   CompletableFuture<TailIndex> loadLatestTails(List<Long> series) {
-    return findPoint(series, Long.MAX_VALUE, key -> loadIndexes(key.key()))
+    return findFirst(
+            series.iterator(),
+            number ->
+                store
+                    .listPoints(number)
+                    .thenCompose(keys -> findIntact(keys.stream(), this::loadIndexes)))
         .thenApply(found -> found.map(LoadedPoint::tails).orElseGet(TailIndex::new));
   }
 
   /** Returns the latest intact point up to {@code maxTimeNanos} whose objects are still pinned. */
-  CompletableFuture<LoadedPoint> loadLatestPoint(RestoreFromArchive request, long maxTimeNanos) {
-    TreeMap<Long, Branch> branchesById = new TreeMap<>();
-    return store
-        .listSeries()
+  CompletableFuture<Selection> loadLatestPoint(RestoreFromArchive request, long maxTimeNanos) {
+    return SeriesGraph.loadGraph(store)
         .thenCompose(
-            series ->
-                AsyncSteps.runForEach(
-                    groupByBranch(series).entrySet(),
-                    1,
-                    branch ->
-                        findPoint(
-                                branch.getValue(),
-                                Long.MAX_VALUE,
-                                CompletableFuture::completedFuture)
-                            .thenAccept(
-                                latest ->
-                                    latest.ifPresent(
-                                        key ->
-                                            branchesById.put(
-                                                branch.getKey(),
-                                                new Branch(branch.getValue(), key.timeNanos()))))))
-        .thenCompose(
-            _ -> {
-              if (request.hasBranch()) {
-                branchesById.keySet().retainAll(Set.of(request.getBranch()));
-              }
-              requireSingleBranch(branchesById);
+            graph -> {
+              List<Chain> chains =
+                  graph.listChains(/* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE);
               return findFirst(
-                  branchesById.values().iterator(),
-                  branch ->
-                      loadPinnedPoint(branch.series(), branch.latestTimeNanos(), maxTimeNanos));
-            })
-        .thenApply(found -> found.orElseThrow(() -> createMissingPointError(maxTimeNanos)));
+                      ChainSelection.selectChain(chains, request).stream().iterator(),
+                      chain -> loadPinnedPoint(chain, maxTimeNanos))
+                  .thenApply(
+                      found ->
+                          new Selection(
+                              found.orElseThrow(() -> createMissingPointError(graph, maxTimeNanos)),
+                              graph.getLatestTimeNanos(_ -> true)));
+            });
   }
 
-  /** Only an operator knows which of them is a drill. */
-  private static void requireSingleBranch(Map<Long, Branch> branchesById) {
-    if (branchesById.size() > 1) {
-      throw new IllegalArgumentException(
-          "the source was also restored from its data directories, and 0 is the original; select "
-              + branchesById.entrySet().stream()
-                  .map(
-                      branch ->
-                          "--branch %d (until %s)"
-                              .formatted(
-                                  branch.getKey(),
-                                  Instant.EPOCH.plusNanos(branch.getValue().latestTimeNanos())))
-                  .collect(Collectors.joining(" or ")));
-    }
+  CompletableFuture<Optional<RestorePoint>> readLastPoint(SeriesNode node) {
+    return findIntact(node.points().stream(), store::readPoint);
   }
 
   /**
@@ -136,26 +116,36 @@ record PointLoader(BackupStore store) {
             });
   }
 
-  private CompletableFuture<Optional<LoadedPoint>> loadPinnedPoint(
-      List<Long> series, long latestTimeNanos, long maxTimeNanos) {
-    return findPoint(series, maxTimeNanos, key -> loadPoint(key.key()))
+  private CompletableFuture<Optional<LoadedPoint>> loadPinnedPoint(Chain chain, long maxTimeNanos) {
+    return findIntact(
+            chain.listPoints().filter(key -> key.timeNanos() <= maxTimeNanos), this::loadPoint)
         .thenApply(
             found ->
                 found.filter(
                     loaded ->
-                        latestTimeNanos - loaded.point().getTimeNanos()
+                        chain.getEnd().getLatestTimeNanos() - loaded.point().getTimeNanos()
                             <= loaded.point().getPinNanos()));
   }
 
-  private IllegalArgumentException createMissingPointError(long maxTimeNanos) {
+  private IllegalArgumentException createMissingPointError(SeriesGraph graph, long maxTimeNanos) {
     return new IllegalArgumentException(
-        "cluster %s has no usable restore point of shard %d%s"
+        "cluster %s has no usable restore point of shard %d%s%s"
             .formatted(
                 ClusterIds.formatId(store.archive().getClusterId()),
                 store.shard(),
                 maxTimeNanos == Long.MAX_VALUE
                     ? ""
-                    : " at " + Instant.EPOCH.plusNanos(maxTimeNanos)));
+                    : " at " + Instant.EPOCH.plusNanos(maxTimeNanos),
+                graph
+                    .findImportRecord()
+                    .map(ImportRecord::getRequest)
+                    .map(
+                        source ->
+                            "; the backup from before its own restore is at --from '%s' --source-cluster %s"
+                                .formatted(
+                                    source.getUri(),
+                                    ClusterIds.formatId(source.getSourceClusterId())))
+                    .orElse("")));
   }
 
   private CompletableFuture<LoadedPoint> loadIndexes(String key) {
@@ -193,53 +183,16 @@ record PointLoader(BackupStore store) {
     loaded.deletions().addAll(index.getDeletionsList());
   }
 
-  private static Map<Long, List<Long>> groupByBranch(List<BackupStore.Series> series) {
-    return series.stream()
-        .filter(each -> !hasOutdatedBranch(each, series))
-        .collect(
-            Collectors.groupingBy(
-                BackupStore.Series::branch,
-                TreeMap::new,
-                Collectors.mapping(BackupStore.Series::number, Collectors.toList())));
-  }
-
-  /** A restored shard may write a point before its coordinator has learned the new branch. */
-  private static boolean hasOutdatedBranch(
-      BackupStore.Series series, List<BackupStore.Series> all) {
-    return all.stream()
-            .anyMatch(
-                later ->
-                    later.number() > series.number()
-                        && later.generation() == series.generation()
-                        && later.branch() != series.branch())
-        && all.stream()
-            .anyMatch(
-                earlier ->
-                    earlier.number() < series.number()
-                        && earlier.branch() == series.branch()
-                        && earlier.generation() != series.generation());
-  }
-
-  /** Returns the result of {@code loader} for the latest point in which it finds no damage. */
-  private <T> CompletableFuture<Optional<T>> findPoint(
-      List<Long> series,
-      long maxTimeNanos,
-      Function<BackupStore.PointKey, CompletableFuture<T>> loader) {
+  /** Returns the result of {@code loader} for the first point in which it finds no damage. */
+  private static <T> CompletableFuture<Optional<T>> findIntact(
+      Stream<BackupStore.PointKey> keys, Function<String, CompletableFuture<T>> loader) {
     return findFirst(
-        series.iterator(),
-        number ->
-            store
-                .listPoints(number)
-                .thenCompose(
-                    keys ->
-                        findFirst(
-                            keys.stream().filter(key -> key.timeNanos() <= maxTimeNanos).iterator(),
-                            key ->
-                                loader
-                                    .apply(key)
-                                    .thenApply(Optional::of)
-                                    .exceptionallyCompose(
-                                        failure -> skipIfDamaged(key, failure)))));
+        keys.iterator(),
+        key ->
+            loader
+                .apply(key.key())
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> skipIfDamaged(key, failure)));
   }
 
   private static <T> CompletableFuture<Optional<T>> skipIfDamaged(

@@ -10,14 +10,18 @@ import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.RestoreSource;
+import io.rangelog.broker.proto.ImportRecord;
 import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,7 +37,7 @@ public final class RestoreSteps {
 
   // The point that was last requested.
   private RestoreFromArchive loadedRequest = RestoreFromArchive.getDefaultInstance();
-  private @Nullable CompletableFuture<LoadedPoint> load;
+  private @Nullable CompletableFuture<PointLoader.Selection> load;
   private long lastUseNanos;
 
   private @Nullable CompletableFuture<?> topicImport;
@@ -105,9 +109,16 @@ public final class RestoreSteps {
           createResponse(createProgress(source).setTopicCount(metadata.getTopics().size())));
     } else {
       awaitResult(
-          loadPoint(request, loader -> loader.loadPoint(source.getPointKey())),
+          loadPoint(
+              request,
+              loader ->
+                  loader
+                      .loadPoint(source.getPointKey())
+                      .thenApply(
+                          loaded ->
+                              new PointLoader.Selection(loaded, source.getLatestPointTimeNanos()))),
           responder,
-          loaded -> continueRestore(source, loaded, step, responder));
+          selection -> continueRestore(source, selection.loaded(), step, responder));
     }
   }
 
@@ -136,12 +147,17 @@ public final class RestoreSteps {
       awaitResult(
           loadPoint(request, loader -> loader.loadLatestPoint(request, maxTimeNanos)),
           responder,
-          loaded -> {
+          selection -> {
+            LoadedPoint loaded = selection.loaded();
             RestoreSource source =
                 RestoreSource.newBuilder()
                     .setRequest(request)
                     .setPointKey(loaded.key())
                     .setPointTimeNanos(loaded.point().getTimeNanos())
+                    .setLatestPointTimeNanos(
+                        context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
+                            ? selection.latestTimeNanos()
+                            : 0)
                     .build();
             Optional<String> mismatch = findMismatch(request, loaded.point());
             if (mismatch.isPresent()) {
@@ -183,6 +199,8 @@ public final class RestoreSteps {
     RestoreProgress.Builder progress = createProgress(source);
     if (metadata.getArchiveLedger().findRunningRestore().isEmpty()) {
       runStep(source.getRequest(), step, responder);
+    } else if (step == RestoreFromArchive.Step.LOCK) {
+      awaitResult(recordImport(source), responder, _ -> responder.accept(createResponse(progress)));
     } else if (step == RestoreFromArchive.Step.IMPORT_GROUPS) {
       context.importGroups(
           loaded.point().getGroups(), () -> responder.accept(createResponse(progress)));
@@ -209,6 +227,28 @@ public final class RestoreSteps {
       }
       responder.accept(createResponse(progress.setPending(true)));
     }
+  }
+
+  /**
+   * Withdraws the points of the empty shard, before any shard can write a point with topics. A
+   * locked shard starts no series.
+   */
+  private CompletableFuture<?> recordImport(RestoreSource source) {
+    Set<Long> numbers = new TreeSet<>(metadata.getArchiveLedger().getLiveSeries().keySet());
+    return backups.runTask(
+        metadata.getShard(),
+        store ->
+            store
+                .listSeries()
+                .thenCompose(
+                    published -> {
+                      published.forEach(series -> numbers.add(series.number()));
+                      return store.writeImportRecord(
+                          ImportRecord.newBuilder()
+                              .setRequest(source.getRequest())
+                              .addAllEarlierSeries(numbers)
+                              .build());
+                    }));
   }
 
   private Optional<String> findMismatch(RestoreFromArchive request, RestorePoint point) {
@@ -248,8 +288,9 @@ public final class RestoreSteps {
   }
 
   /** Repeated requests share one load, which may take longer than each of them. */
-  private CompletableFuture<LoadedPoint> loadPoint(
-      RestoreFromArchive request, Function<PointLoader, CompletableFuture<LoadedPoint>> task) {
+  private CompletableFuture<PointLoader.Selection> loadPoint(
+      RestoreFromArchive request,
+      Function<PointLoader, CompletableFuture<PointLoader.Selection>> task) {
     if (load == null || load.isCompletedExceptionally() || !request.equals(loadedRequest)) {
       loadedRequest = request;
       load =

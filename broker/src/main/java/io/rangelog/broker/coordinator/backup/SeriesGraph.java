@@ -1,0 +1,238 @@
+package io.rangelog.broker.coordinator.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangelog.broker.archive.AsyncSteps;
+import io.rangelog.broker.archive.BackupStore;
+import io.rangelog.broker.proto.ImportRecord;
+import io.rangelog.broker.proto.SeriesHeader;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * All series that the clusters with one ID have written for one shard. Their headers link them into
+ * <i>chains</i>, one for each copy of the cluster. Neither numbers nor times order linked series.
+ */
+final class SeriesGraph {
+  private static final int MAX_CONCURRENT_READ_COUNT = 8;
+
+  /**
+   * A series that no other continues, and the series from which it descends.
+   *
+   * @param nodes the end first, and then the others from the latest to the earliest
+   */
+  record Chain(List<SeriesNode> nodes) {
+    SeriesNode getEnd() {
+      return nodes.getFirst();
+    }
+
+    long getBranch() {
+      return getEnd().series().branch();
+    }
+
+    /** Returns the latest first. */
+    Stream<BackupStore.PointKey> listPoints() {
+      return nodes.stream().flatMap(node -> node.points().stream());
+    }
+  }
+
+  private final List<SeriesNode> nodes;
+  private final Optional<ImportRecord> importRecord;
+
+  /** The {@code committed_elapsed_nanos} of the last point of each series that may have forked. */
+  private final Map<Long, Long> lastElapsedNanosBySeries = new HashMap<>();
+
+  SeriesGraph(List<SeriesNode> nodes, Optional<ImportRecord> importRecord) {
+    this.nodes = nodes;
+    this.importRecord = importRecord;
+  }
+
+  static CompletableFuture<SeriesGraph> loadGraph(BackupStore store) {
+    return loadHeaders(store)
+        .thenCompose(nodes -> addPoints(store, nodes))
+        .thenCombine(store.readImportRecord(), SeriesGraph::new)
+        .thenCompose(graph -> graph.readLastPoints(new PointLoader(store)));
+  }
+
+  /** Returns the series without their points, the highest number first. */
+  static CompletableFuture<List<SeriesNode>> loadHeaders(BackupStore store) {
+    return store
+        .listSeries()
+        .thenCompose(
+            all ->
+                AsyncSteps.mapEach(
+                    all,
+                    MAX_CONCURRENT_READ_COUNT,
+                    series ->
+                        store
+                            .readHeader(series)
+                            .thenApply(
+                                header ->
+                                    new SeriesNode(
+                                        series,
+                                        header.orElse(SeriesHeader.getDefaultInstance()),
+                                        List.of()))));
+  }
+
+  Optional<ImportRecord> findImportRecord() {
+    return importRecord;
+  }
+
+  Optional<BackupStore.Series> findSeriesOfPoint(String pointKey) {
+    return nodes.stream()
+        .map(SeriesNode::series)
+        .filter(series -> BackupStore.isPointOfSeries(pointKey, series.number()))
+        .findFirst();
+  }
+
+  /** Returns the time of the latest point of the series that {@code filter} accepts, or 0. */
+  long getLatestTimeNanos(Predicate<BackupStore.Series> filter) {
+    return nodes.stream()
+        .filter(node -> filter.test(node.series()))
+        .flatMap(node -> node.points().stream())
+        .mapToLong(BackupStore.PointKey::timeNanos)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns the chains in the order of their branches.
+   *
+   * @param includesSuperseded keeps the series from before their cluster's {@code cluster restore}
+   *     where they compete with no other chain. That command may have run without a rollback.
+   */
+  List<Chain> listChains(boolean includesSuperseded) {
+    Map<Long, List<SeriesNode>> nodesByBranch = new TreeMap<>();
+    nodes.stream()
+        .filter(node -> !node.points().isEmpty() && !precedesImport(node))
+        .forEach(
+            node ->
+                nodesByBranch
+                    .computeIfAbsent(node.series().branch(), _ -> new ArrayList<>())
+                    .add(node));
+    List<Chain> chains = new ArrayList<>();
+    for (List<SeriesNode> branch : nodesByBranch.values()) {
+      List<SeriesNode> labelled = branch.stream().filter(node -> !hasOutdatedBranch(node)).toList();
+      List<Chain> completeChains = linkChains(labelled);
+      chains.addAll(
+          includesSuperseded && completeChains.size() == 1
+              ? completeChains
+              : linkChains(labelled.stream().filter(node -> !isSuperseded(node)).toList()));
+    }
+    return chains;
+  }
+
+  private static CompletableFuture<List<SeriesNode>> addPoints(
+      BackupStore store, List<SeriesNode> nodes) {
+    return AsyncSteps.mapEach(
+        nodes,
+        MAX_CONCURRENT_READ_COUNT,
+        node ->
+            store
+                .listPoints(node.getNumber())
+                .thenApply(points -> new SeriesNode(node.series(), node.header(), points)));
+  }
+
+  /** A series that shares a disk generation with its descendant needs no comparison. */
+  private CompletableFuture<SeriesGraph> readLastPoints(PointLoader loader) {
+    return AsyncSteps.runForEach(
+            nodes,
+            1,
+            node ->
+                listDescendants(node, nodes).allMatch(node::sharesDiskGeneration)
+                    ? completedFuture(true)
+                    : loader
+                        .readLastPoint(node)
+                        .thenAccept(
+                            found ->
+                                found.ifPresent(
+                                    point ->
+                                        lastElapsedNanosBySeries.put(
+                                            node.getNumber(), point.getCommittedElapsedNanos()))))
+        .thenApply(_ -> this);
+  }
+
+  private List<Chain> linkChains(List<SeriesNode> branch) {
+    List<SeriesNode> ends = branch.stream().filter(node -> !isContinued(node, branch)).toList();
+    Comparator<SeriesNode> timeOrder =
+        Comparator.comparingLong(SeriesNode::getLatestTimeNanos)
+            .thenComparingLong(SeriesNode::getNumber);
+    List<Chain> chains = new ArrayList<>();
+    for (SeriesNode end : ends) {
+      if (ends.stream()
+          .noneMatch(other -> mayBeSameCluster(end, other) && timeOrder.compare(other, end) > 0)) {
+        Comparator<SeriesNode> order =
+            Comparator.<SeriesNode>comparingLong(
+                    node -> end.hasHeader() ? node.header().getDepth() : 0)
+                .thenComparing(timeOrder);
+        Stream<SeriesNode> earlierNodes =
+            branch.stream()
+                .filter(node -> !node.equals(end))
+                .filter(
+                    node ->
+                        end.findAncestorLimit(node.getNumber()).isPresent()
+                            || mayBeSameCluster(end, node))
+                .sorted(order.reversed());
+        chains.add(new Chain(Stream.concat(Stream.of(end), earlierNodes).toList()));
+      }
+    }
+    return chains;
+  }
+
+  /** Only times can order the series of release 0.3.0, which have no headers. */
+  private static boolean mayBeSameCluster(SeriesNode first, SeriesNode second) {
+    return !first.hasHeader() || !second.hasHeader() || first.sharesDiskGeneration(second);
+  }
+
+  /** A series whose writer went on after its disks were copied is not continued by the copy. */
+  private boolean isContinued(SeriesNode node, List<SeriesNode> branch) {
+    long lastElapsedNanos = lastElapsedNanosBySeries.getOrDefault(node.getNumber(), 0L);
+    return listDescendants(node, branch)
+        .anyMatch(
+            descendant ->
+                descendant.sharesDiskGeneration(node)
+                    || lastElapsedNanos
+                        <= descendant.findAncestorLimit(node.getNumber()).orElseThrow());
+  }
+
+  private static Stream<SeriesNode> listDescendants(SeriesNode node, List<SeriesNode> candidates) {
+    return candidates.stream().filter(each -> each.findAncestorLimit(node.getNumber()).isPresent());
+  }
+
+  private boolean precedesImport(SeriesNode node) {
+    return importRecord
+        .filter(record -> record.getEarlierSeriesList().contains(node.getNumber()))
+        .isPresent();
+  }
+
+  private boolean isSuperseded(SeriesNode node) {
+    return nodes.stream()
+        .anyMatch(other -> other.header().getSupersededSeriesList().contains(node.getNumber()));
+  }
+
+  /** A restored shard may write a point before its coordinator has learned the new branch. */
+  private boolean hasOutdatedBranch(SeriesNode node) {
+    BackupStore.Series series = node.series();
+    List<BackupStore.Series> all = nodes.stream().map(SeriesNode::series).toList();
+    return all.stream()
+            .anyMatch(
+                later ->
+                    later.number() > series.number()
+                        && later.generation() == series.generation()
+                        && later.branch() != series.branch())
+        && all.stream()
+            .anyMatch(
+                earlier ->
+                    earlier.number() < series.number()
+                        && earlier.branch() == series.branch()
+                        && earlier.generation() != series.generation());
+  }
+}

@@ -1,0 +1,125 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
+import static io.rangelog.simulator.scripted.BackupSteps.listOfferedBranches;
+import static io.rangelog.simulator.scripted.BackupSteps.loseShardMembers;
+import static io.rangelog.simulator.scripted.BackupSteps.restoreCluster;
+import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
+import static io.rangelog.simulator.scripted.BackupSteps.takeMachineImages;
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.cluster.BrokerHost;
+import java.util.List;
+
+/** Which series a restore from the archive follows. */
+class BackupChainTest {
+  @SeededTest
+  void drillFromMachineImagesDoesNotHideTheLaterPointsOfItsOriginal(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    Runnable startDrill = takeMachineImages(cluster);
+    backUpRecord(cluster, 1);
+    startDrill.run();
+    cluster.runForSeconds(8);
+    cluster.declareRestore();
+    backUpRecord(cluster, 2);
+
+    restoreCluster(cluster, cluster.replaceCluster(3).setBranch(0));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void operatorSelectsAmongCopiesThatNeverDeclaredARestore(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    Runnable startDrill = takeMachineImages(cluster);
+    backUpRecord(cluster, 1);
+    cluster.runForSeconds(8);
+    startDrill.run();
+    backUpRecord(cluster, 2);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+
+    List<Long> branches =
+        listOfferedBranches(catchThrowable(() -> restoreCluster(cluster, request)));
+
+    assertThat(branches).hasSize(2);
+    restoreCluster(cluster, request.setBranch(branches.getFirst()));
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+    cluster.replaceCluster(3);
+    restoreCluster(cluster, request.setBranch(branches.getLast()));
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "2", DATA_LOST);
+  }
+
+  @SeededTest
+  void rebootOfAllMachinesLeavesOneChainAlthoughTheClocksGoBack(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.getBrokers().forEach(BrokerHost::losePower);
+    cluster.getBrokers().forEach(broker -> broker.stepClock(-60_000_000_000L));
+    cluster.getBrokers().forEach(BrokerHost::start);
+    backUpRecord(cluster, 1);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void needlessDeclarationOfARestoreKeepsTheEarlierPointsForATime(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    long beforeDeletionNanos = cluster.getWallClockNanos();
+    cluster.runForSeconds(1);
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.declareRestore();
+    cluster.runForSeconds(8);
+
+    restoreCluster(
+        cluster, cluster.replaceCluster(3).setBranch(0).setMaxTimeNanos(beforeDeletionNanos));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void pointsAfterTheLossOfARestoredShardAreUsed(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.runForSeconds(8);
+    restoreCluster(cluster, cluster.replaceCluster(8));
+    cluster.runForSeconds(8);
+    loseShardMembers(cluster);
+    cluster.await(
+        cluster.getAdmin().createTopicAsync(TOPIC, 1, TopicSettings.getDefaultInstance()));
+    backUpRecord(cluster, 0);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void pointFromBeforeTheOwnRestoreOfAClusterIsRefused(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    RestoreFromArchive.Builder first = cluster.replaceCluster(3);
+    cluster.runForSeconds(5);
+    restoreCluster(cluster, first);
+    RestoreFromArchive.Builder second = cluster.replaceCluster(3);
+
+    assertThatThrownBy(() -> restoreCluster(cluster, second))
+        .hasMessageContainingAll(
+            "no usable restore point", ClusterIds.formatId(first.getSourceClusterId()));
+
+    restoreCluster(cluster, first);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+}
