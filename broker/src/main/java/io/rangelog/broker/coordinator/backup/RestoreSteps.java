@@ -200,7 +200,17 @@ public final class RestoreSteps {
     if (metadata.getArchiveLedger().findRunningRestore().isEmpty()) {
       runStep(source.getRequest(), step, responder);
     } else if (step == RestoreFromArchive.Step.LOCK) {
-      awaitResult(recordImport(source), responder, _ -> responder.accept(createResponse(progress)));
+      // The brokers of a new cluster may not have marked their store yet.
+      ArchiveStore.deliverOutcome(
+          recordImport(source),
+          services.loop(),
+          _ -> responder.accept(createResponse(progress)),
+          failure ->
+              responder.accept(
+                  Responses.createFailure(
+                      StatusCode.UNAVAILABLE,
+                      "the restore waits for this cluster's archive: "
+                          + ArchiveStore.describeFailure(failure))));
     } else if (step == RestoreFromArchive.Step.IMPORT_GROUPS) {
       context.importGroups(
           loaded.point().getGroups(), () -> responder.accept(createResponse(progress)));
