@@ -105,6 +105,12 @@ class Cluster:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", httpx.URL(self.urls[broker_id]).port)) == 0
 
+    def open_connection(self, broker_id: int) -> ssl.SSLSocket:
+        url = httpx.URL(self.urls[broker_id])
+        context = ssl.create_default_context(cafile=self.ca_file)
+        connection = socket.create_connection((url.host, url.port or 443))
+        return context.wrap_socket(connection, server_hostname=url.host)
+
     def kill_brokers(self) -> None:
         for broker_id in range(3):
             with suppress(FileNotFoundError, ProcessLookupError):

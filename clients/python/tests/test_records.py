@@ -68,9 +68,10 @@ class ProducerTest(TopicTestCase):
 
         def lose_first_response(http: httpx.Client, method: str, url: str, **options: Any) -> Any:
             response = send_request(http, method, url, **options)
-            request_urls.append(url)
-            if len(request_urls) == 1:
-                raise httpx.ReadError("planted")
+            if options["content"]:
+                request_urls.append(url)
+                if len(request_urls) == 1:
+                    raise httpx.ReadError("planted")
             return response
 
         with mock.patch.object(httpx.Client, "request", lose_first_response):
@@ -97,12 +98,14 @@ class ProducerTest(TopicTestCase):
         self.assertRaisesRegex(rangelog.SendError, "CLOSED", producer.send, "c", "")
 
     def test_unanswered_send_has_an_unknown_outcome(self) -> None:
-        self.enterContext(mock.patch("rangelog._transport.FIRST_RESPONSE_TIMEOUT", 0.1))
-        self.cluster.signal_broker(2, signal.SIGSTOP)
-        self.addCleanup(self.cluster.signal_broker, 2, signal.SIGCONT)
         with self.assertRaisesRegex(rangelog.SendError, "NO_RESPONSE") as raised:
             with self.cluster.create_client(urls=self.cluster.urls[2], retry_timeout=0) as client:
-                client.create_producer(self.topic).send("k", "v")
+                producer = client.create_producer(self.topic)
+                producer.send("k", "first").wait_for_result()
+                self.enterContext(mock.patch("rangelog._transport.FIRST_RESPONSE_TIMEOUT", 0.1))
+                self.cluster.signal_broker(2, signal.SIGSTOP)
+                self.addCleanup(self.cluster.signal_broker, 2, signal.SIGCONT)
+                producer.send("k", "v")
         self.assertEqual(raised.exception.outcome, "UNKNOWN")
 
 

@@ -57,6 +57,7 @@ const TYPES_BY_CODE: [RegExp, typeof RangelogError][] = [
   [/^CURSOR_/, CursorError],
   [/^DATA_LOST$/, DataLostError],
   [/^(CLOSED|INTERNAL|OVERLOADED|RESOURCE_EXHAUSTED|TIMEOUT|TOPIC_REPLACED)$/, UnavailableError],
+  [/^WRONG_CLUSTER$/, UnavailableError],
 ];
 
 export function createError(response: ErrorResponse): RangelogError {

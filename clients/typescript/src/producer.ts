@@ -22,6 +22,7 @@ export interface SendOptions {
 }
 
 interface ProduceResponse {
+  topicId?: string;
   duplicateLines: number[];
   failures: (ErrorResponse & { lines: number[] })[];
 }
@@ -39,12 +40,14 @@ interface Batch {
 
 /**
  * Stores the records of each key in send order, and none twice. One request is in flight at a time,
- * and the records that are sent meanwhile form the next.
+ * and the records that are sent meanwhile form the next. It sends only to the topic that has the
+ * name at its first send.
  */
 export class Producer {
   readonly #hasOwnSequences: boolean;
   readonly #batches: Batch[] = [];
   #producerId: string;
+  #topicId: string | undefined;
   #nextSequence = 0;
   #sendCountSinceYield = 0;
   #unreportedError: SendError | undefined;
@@ -177,17 +180,24 @@ export class Producer {
     return batch;
   }
 
-  /** Reports any error as a failure of all lines. */
-  async #sendLines(batch: Batch, deadlineMillis: number): Promise<ProduceResponse> {
+  #postBody(origin: string, body: Buffer, timeoutMillis: number): Promise<ProduceResponse> {
     const request: Request = {
       method: "POST",
       path: ["topics", this.topic, "records"],
-      query: { producerId: this.#producerId },
-      body: batch.buffer.subarray(0, batch.sizeBytes),
+      query: { producerId: this.#producerId, topicId: this.#topicId },
+      body,
     };
+    return this.transport.sendRequest(origin, request, timeoutMillis);
+  }
+
+  /** Reports any error as a failure of all lines. */
+  async #sendLines(batch: Batch, deadlineMillis: number): Promise<ProduceResponse> {
+    const body = batch.buffer.subarray(0, batch.sizeBytes);
     let mayBeStored = false;
-    const postLines = (origin: string, timeoutMillis: number) =>
-      this.transport.sendRequest<ProduceResponse>(origin, request, timeoutMillis).catch((error) => {
+    const postLines = async (origin: string, timeoutMillis: number) => {
+      // No record is sent without the ID, so no late copy can reach a later topic.
+      this.#topicId ??= (await this.#postBody(origin, Buffer.alloc(0), timeoutMillis)).topicId;
+      return this.#postBody(origin, body, timeoutMillis).catch((error) => {
         // A retry of a failed line could store it after a later line of its key.
         if (error instanceof RangelogError && error.response.failures) {
           return error.response as ErrorResponse & ProduceResponse;
@@ -195,6 +205,7 @@ export class Producer {
         mayBeStored ||= hasCode(error, "NO_RESPONSE", "INTERNAL", "CLOSED");
         throw error;
       });
+    };
     const response = await this.transport
       .runWithFailover(postLines, deadlineMillis)
       .catch((error): ProduceResponse => {

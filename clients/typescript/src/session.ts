@@ -1,6 +1,15 @@
 import { hasCode, UnavailableError } from "./errors.js";
 import { FIRST_RESPONSE_TIMEOUT_MILLIS, type Request, type Transport } from "./transport.js";
 
+/** After an error with one of these codes, the session's broker no longer serves the worker. */
+const SESSION_END_CODES = [
+  "NO_RESPONSE",
+  "UNSUPPORTED_VERSION",
+  "WORKER_BUSY",
+  "WORKER_NOT_FOUND",
+  "WRONG_CLUSTER",
+];
+
 /** One membership in a group, through one broker. A timer sends its heartbeats. */
 export class Session {
   hasEnded = false;
@@ -24,12 +33,14 @@ export class Session {
     try {
       return await this.transport.sendRequest(this.origin, request, FIRST_RESPONSE_TIMEOUT_MILLIS);
     } catch (error) {
-      if (hasCode(error, "NO_RESPONSE", "WORKER_NOT_FOUND", "WORKER_BUSY")) {
+      if (hasCode(error, ...SESSION_END_CODES)) {
         this.#endSession();
       } else if (!hasCode(error, "STALE_BATCH")) {
         throw error;
       }
-      throw new UnavailableError(error.response, { cause: error });
+      // The failover would ascribe WRONG_CLUSTER to its own URL, not to the session's.
+      const code = error.code === "WRONG_CLUSTER" ? "WORKER_NOT_FOUND" : error.code;
+      throw new UnavailableError({ ...error.response, code }, { cause: error });
     }
   }
 

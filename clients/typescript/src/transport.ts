@@ -20,6 +20,8 @@ export interface ClientOptions {
    * journal/http-record-encoding.md.
    */
   compression?: boolean;
+  /** The only cluster that the client uses; by default, the first that answers. */
+  clusterId?: string | undefined;
   /** Receives the errors from which the client recovers by itself, for logging. */
   onRetry?: (error: unknown) => void;
 }
@@ -41,8 +43,11 @@ export const FIRST_RESPONSE_TIMEOUT_MILLIS = 5000;
 const MAX_RESPONSE_TIMEOUT_MILLIS = 80_000;
 const MAX_BACKOFF_MILLIS = 1000;
 const MESSAGE_PACK_TYPE = "application/vnd.msgpack";
+const CLUSTER_ID_HEADER = "rangelog-cluster-id";
+// How a broker of release 0.3 refuses the first parameter of a request that names its cluster.
+const OLD_BROKER_MESSAGE = "unknown parameter 'clusterId'";
 
-/** The connections of one client, with failover between brokers. */
+/** The connections of one client, with failover between the brokers of one cluster. */
 export class Transport {
   readonly retryTimeoutMillis: number;
   readonly onRetry: (error: unknown) => void;
@@ -50,6 +55,7 @@ export class Transport {
   readonly #agent: Agent;
   readonly #headers: Record<string, string>;
   #originIndex: number;
+  #clusterId: string | undefined;
 
   constructor(urls: readonly string[], options: ClientOptions) {
     const token = options.token?.trim() ?? "";
@@ -62,6 +68,10 @@ export class Transport {
     if (!/^[!-~]*$/.test(token)) {
       throw new TypeError("token must have only printable ASCII characters, and no whitespace");
     }
+    if (options.clusterId !== undefined && !/^[0-9a-f]{16}$/i.test(options.clusterId)) {
+      throw new TypeError(`clusterId must be 16 hexadecimal digits, but is ${options.clusterId}`);
+    }
+    this.#clusterId = options.clusterId?.toLowerCase();
     this.retryTimeoutMillis = options.retryTimeoutMillis ?? 60_000;
     this.onRetry = options.onRetry ?? (() => {});
     this.#origins = urls.map((url) => new URL(url).origin);
@@ -75,7 +85,10 @@ export class Transport {
   }
 
   async sendRequest<T>(origin: string, request: Request, timeoutMillis: number): Promise<T> {
-    const path = formatPath(request);
+    const path = formatPath({
+      ...request,
+      query: { clusterId: this.#clusterId, ...request.query },
+    });
     const target = `${request.method} ${origin}${path.split("?")[0]}`;
     const timeout = Math.ceil(timeoutMillis + (request.pollTimeoutMillis ?? 0));
     try {
@@ -89,6 +102,7 @@ export class Transport {
         bodyTimeout: timeout,
       });
       const bytes = Buffer.from(await body.arrayBuffer());
+      this.#bindCluster(origin, headers[CLUSTER_ID_HEADER]?.toString());
       const content = headers["content-encoding"] ? await promisify(gunzip)(bytes) : bytes;
       if (headers["content-type"] === MESSAGE_PACK_TYPE) {
         return decode(content, { useBigInt64: true }) as T;
@@ -96,6 +110,10 @@ export class Transport {
       const result = headers["content-type"] === "application/json" && JSON.parse(`${content}`);
       if (result && statusCode < 300) {
         return result;
+      }
+      if (`${result?.message}`.startsWith(OLD_BROKER_MESSAGE)) {
+        const message = `${target}: the broker is older than release 0.4`;
+        throw new UnavailableError({ code: "UNSUPPORTED_VERSION", message });
       }
       throw result?.code ? createError(result) : new Error(`status ${statusCode}`);
     } catch (cause) {
@@ -112,11 +130,15 @@ export class Transport {
     }
   }
 
-  /** Calls `attempt` with each broker in turn while it throws UnavailableError. */
+  /**
+   * Calls `attempt` with each broker in turn while it throws UnavailableError. Throws WRONG_CLUSTER
+   * once all URLs belong to other clusters.
+   */
   async runWithFailover<T>(
     attempt: (origin: string, timeoutMillis: number) => Promise<T>,
     deadlineMillis = performance.now() + this.retryTimeoutMillis,
   ): Promise<T> {
+    const foreignIndexes = new Set<number>();
     for (let attemptIndex = 0; ; attemptIndex++) {
       const originIndex = this.#originIndex;
       const backoffMillis = Math.min(20 * 2 ** attemptIndex, MAX_BACKOFF_MILLIS);
@@ -132,6 +154,14 @@ export class Transport {
           throw error;
         }
         this.#originIndex = (originIndex + 1) % this.#origins.length;
+        if (error.code === "WRONG_CLUSTER") {
+          foreignIndexes.add(originIndex);
+        } else {
+          foreignIndexes.delete(originIndex);
+        }
+        if (foreignIndexes.size === this.#origins.length) {
+          throw new RangelogError(error.response, { cause: error });
+        }
         if (performance.now() + backoffMillis >= deadlineMillis) {
           throw error;
         }
@@ -148,6 +178,15 @@ export class Transport {
 
   close(): Promise<void> {
     return this.#agent.destroy();
+  }
+
+  /** Only a request that began before the first response can reach another cluster. */
+  #bindCluster(origin: string, clusterId: string | undefined): void {
+    this.#clusterId ??= clusterId;
+    if (clusterId !== undefined && clusterId !== this.#clusterId) {
+      const message = `${origin} does not belong to cluster ${this.#clusterId}`;
+      throw new UnavailableError({ code: "WRONG_CLUSTER", message });
+    }
   }
 }
 

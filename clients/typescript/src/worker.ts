@@ -50,12 +50,23 @@ interface PollResponse {
   checkpoint?: CheckpointUpdate | undefined;
 }
 
+interface JoinResponse {
+  workerId: string;
+  groupId?: string;
+  generation?: string;
+}
+
 type BatchOrigin = Omit<PollResponse, "records"> & { session: Session };
 
-/** Joins again, through any broker, whenever its session has ended. Its polls must not overlap. */
+/**
+ * Joins the same group again, through any broker, whenever its session has ended. Its polls must not
+ * overlap.
+ */
 abstract class BaseWorker {
   readonly #origins = new WeakMap<GroupBatch, BatchOrigin>();
   #session: Session | undefined;
+  #groupId: string | undefined;
+  #maxGeneration = 0n;
   #isClosed = false;
 
   constructor(
@@ -133,6 +144,7 @@ abstract class BaseWorker {
         pollTimeoutMillis: timeoutMillis,
       });
       const batch = { records: records.map(createRecord), generation: BigInt(fields.generation) };
+      this.#recordGeneration(batch.generation);
       this.#origins.set(batch, { ...fields, session });
       return batch;
     } catch (error) {
@@ -140,6 +152,12 @@ abstract class BaseWorker {
         session.reportedLossId = error.response.batchId;
       }
       throw error;
+    }
+  }
+
+  #recordGeneration(generation: bigint): void {
+    if (generation > this.#maxGeneration) {
+      this.#maxGeneration = generation;
     }
   }
 
@@ -154,12 +172,15 @@ abstract class BaseWorker {
         sessionTimeout: `${sessionTimeoutMillis}ms`,
         processingTimeout: `${processingTimeoutMillis}ms`,
         checkpointStore: this instanceof TransactionalWorker,
+        ...(this.#groupId && { groupId: this.#groupId, generation: `${this.#maxGeneration}` }),
       };
-      const { workerId } = await this.transport.sendRequest<{ workerId: string }>(
+      const { workerId, groupId, generation } = await this.transport.sendRequest<JoinResponse>(
         origin,
         { method: "POST", path, body },
         timeoutMillis,
       );
+      this.#groupId = groupId;
+      this.#recordGeneration(BigInt(generation ?? 0));
       this.#session = new Session(
         this.transport,
         origin,

@@ -2,7 +2,11 @@
 
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
 import { afterEach, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import pg from "pg";
@@ -53,6 +57,11 @@ function assertExactPairs(records: readonly { key: unknown; value: unknown }[]):
   assert.deepEqual(sortByKey(records), sortByKey(PAIRS));
 }
 
+async function recreateTopic(): Promise<void> {
+  await admin.sendToAnyBroker({ method: "DELETE", path: ["topics", topic] });
+  await admin.sendToAnyBroker({ method: "POST", path: ["topics"], body: { name: topic } });
+}
+
 function producePairs(): Promise<void> {
   const producer = client.createProducer(topic);
   for (const { key, value } of PAIRS) {
@@ -95,12 +104,91 @@ test("a retry after a lost response stores nothing twice", async (context) => {
     await sendRequest.call(this, origin, request, 60_000);
     throw new UnavailableError({ code: "NO_RESPONSE", message: "planted" });
   }
-  const method = context.mock.method(Transport.prototype, "sendRequest", loseResponse, {
-    times: 1,
-  });
+  const method = context.mock.method(Transport.prototype, "sendRequest");
+  // The first request only learns the topic's ID.
+  method.mock.mockImplementationOnce(loseResponse, 1);
   await producePairs();
-  assert.equal(method.mock.callCount(), 1);
+  assert.equal(method.mock.callCount(), 3);
   assertExactPairs(await readRecords());
+});
+
+test("a client of another cluster stores and joins nothing", async () => {
+  const foreignClient = new Client(RANGELOG_URLS, { ...SECURITY, clusterId: "1".repeat(16) });
+  const send = foreignClient.createProducer(topic).send("k", "v");
+  await assert.rejects(send, { code: "WRONG_CLUSTER", outcome: "NOT_STORED" });
+  await assert.rejects(foreignClient.joinGroup(topic, "billing"), {
+    name: "RangelogError",
+    code: "WRONG_CLUSTER",
+  });
+  await foreignClient.close().catch(() => {});
+  assert.deepEqual(await readRecords(), []);
+});
+
+test("a client keeps its first cluster when another one takes the address", async (context) => {
+  let clusterId = "1".repeat(16);
+  let lineCount = 0;
+  const server = createServer(async (request, response) => {
+    const expectedId = new URL(`${request.url}`, "http://broker").searchParams.get("clusterId");
+    const isForeign = expectedId !== null && expectedId !== clusterId;
+    lineCount += isForeign ? 0 : (await text(request)).split("\n").length - 1;
+    const headers = { "content-type": "application/json", "rangelog-cluster-id": clusterId };
+    const body = isForeign
+      ? { code: "WRONG_CLUSTER", message: "" }
+      : { topicId: clusterId, duplicateLines: [], failures: [] };
+    response.writeHead(isForeign ? 421 : 200, headers).end(JSON.stringify(body));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const boundClient = new Client(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  context.after(() =>
+    boundClient
+      .close()
+      .catch(() => {})
+      .then(() => server.close()),
+  );
+  const producer = boundClient.createProducer(topic);
+  await producer.send("k", "first");
+
+  clusterId = "2".repeat(16);
+
+  await assert.rejects(producer.send("k", "second"), { code: "WRONG_CLUSTER" });
+  assert.equal(lineCount, 1);
+});
+
+test("a producer of a deleted topic does not write to its successor", async () => {
+  const producer = client.createProducer(topic);
+  await producer.send("k", "old");
+  await recreateTopic();
+
+  producer.send("k", "late");
+
+  await assert.rejects(producer.flush(), { code: "TOPIC_NOT_FOUND" });
+  assert.deepEqual(await readRecords(), []);
+});
+
+test("a replaced worker joins only its own group, and reports its generation", async (context) => {
+  const method = context.mock.method(Transport.prototype, "sendRequest");
+  const worker = await client.joinGroup(topic, "billing");
+  const listJoins = () =>
+    method.mock.calls.filter((call) => call.arguments[1].path.at(-1) === "workers");
+  async function removeWorker(): Promise<void> {
+    const join = listJoins().at(-1) ?? assert.fail("no join was sent");
+    const [origin, { path }] = join.arguments;
+    const { workerId } = (await join.result) as { workerId: string };
+    await admin.sendRequest(origin, { method: "DELETE", path: [...path, workerId] }, 60_000);
+  }
+  const { generation } = await worker.poll({ timeoutMillis: 0 });
+  await removeWorker();
+  await worker.poll({ timeoutMillis: 0 });
+  const rejoin = listJoins().at(-1)?.arguments[1].body as { generation: string };
+  assert.equal(rejoin.generation, `${generation}`);
+  await removeWorker();
+
+  await admin.sendToAnyBroker({ method: "DELETE", path: ["topics", topic, "groups", "billing"] });
+  await assert.rejects(worker.poll({ timeoutMillis: 0 }), { code: "GROUP_NOT_FOUND" });
+  await client.joinGroup(topic, "billing");
+  await assert.rejects(worker.poll({ timeoutMillis: 0 }), { code: "GROUP_NOT_FOUND" });
+  await recreateTopic();
+  await assert.rejects(worker.poll({ timeoutMillis: 0 }), { code: "TOPIC_NOT_FOUND" });
 });
 
 test("a named producer is deduplicated across restarts", async () => {

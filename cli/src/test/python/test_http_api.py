@@ -125,6 +125,40 @@ class ProduceTest(TopicTestCase):
         SECOND_BROKER.produce_records(self.topic, create_records(3, 3))
         self.assert_stored(create_records(3, 3))
 
+    def test_failed_line_stops_only_the_later_lines_of_its_key(self) -> None:
+        first, other, later = ({"key": key, "value": ""} for key in "aba")
+        oversized = {"key": "a", "value": "v" * 2**20}
+        with self.assertRaisesRegex(ApiError, "413 RECORD_TOO_LARGE") as raised:
+            FIRST_BROKER.produce_records(self.topic, [first, oversized, other, later])
+        failures = [
+            (f["code"], f["outcome"], f["lines"]) for f in raised.exception.body["failures"]
+        ]
+        self.assertEqual(failures[1:], [("PRODUCER_STOPPED", "NOT_STORED", [4])])
+        self.assert_stored([first, other])
+
+    def test_topic_id_selects_one_topic_of_a_name(self) -> None:
+        records = create_records(0, 3)
+        old_id = SECOND_BROKER.produce_records(self.topic, records)["topicId"]
+        self.assertEqual(old_id, FIRST_BROKER.send_request("GET", self.path)["id"])
+        FIRST_BROKER.send_request("DELETE", self.path)
+        self.create_topic()
+        new_id = SECOND_BROKER.produce_records(self.topic, [])["topicId"]
+        for broker in [FIRST_BROKER, SECOND_BROKER]:
+            with self.assertRaisesRegex(ApiError, "404 TOPIC_NOT_FOUND"):
+                broker.produce_records(self.topic, records, topicId=old_id)
+        SECOND_BROKER.produce_records(self.topic, records[:1], topicId=new_id)
+        self.assert_stored(records[:1])
+
+    def test_request_for_another_cluster_stores_nothing(self) -> None:
+        records = create_records(0, 2)
+        with FIRST_BROKER.opener.open(f"{FIRST_BROKER.base_url}/v1/topics") as response:
+            cluster_id = response.headers["Rangelog-Cluster-Id"]
+        for other_id, expected in [("1" * 16, "421 WRONG_CLUSTER"), ("1", "400 INVALID_ARGUMENT")]:
+            with self.assertRaisesRegex(ApiError, expected):
+                SECOND_BROKER.produce_records(self.topic, records[:1], clusterId=other_id)
+        SECOND_BROKER.produce_records(self.topic, records[1:], clusterId=cluster_id)
+        self.assert_stored(records[1:])
+
 
 class ConsumeTest(TopicTestCase):
     def test_poll_without_a_timeout_reaches_its_end(self) -> None:
@@ -404,6 +438,40 @@ class AdministrationTest(TopicTestCase):
         self.assertEqual(len(topic["ranges"]), 4)
         self.assertEqual(FIRST_BROKER.send_request("GET", "/v1/health")["unavailable"], [])
         self.assertGreater(FIRST_BROKER.send_request("GET", "/v1/cluster")["aliveBrokerCount"], 1)
+
+    def request_ticket(
+        self, broker: Client, method: str, path: str, body: Any, **query: Any
+    ) -> str:
+        with self.assertRaisesRegex(ApiError, "428 TICKET_REQUIRED") as raised:
+            broker.send_request(method, path, body, **query)
+        return str(raised.exception.body["ticket"])
+
+    def test_split_with_a_key_is_applied_once_although_its_response_is_lost(self) -> None:
+        request = ("POST", f"{self.path}/split", {"count": 2})
+        query = {"idempotencyKey": "split-1"}
+        for broker in [FIRST_BROKER, SECOND_BROKER]:
+            query["ticket"] = self.request_ticket(broker, *request, **query)
+            self.assertEqual(broker.send_request(*request, **query)["splitCount"], 2)
+
+    def test_late_copy_of_a_refused_deletion_with_a_key_deletes_nothing(self) -> None:
+        FIRST_BROKER.send_request("DELETE", self.path)
+        request = ("DELETE", self.path, None)
+        query = {"idempotencyKey": "delete-1"}
+        query["ticket"] = self.request_ticket(FIRST_BROKER, *request, **query)
+        with self.assertRaisesRegex(ApiError, "404 TOPIC_NOT_FOUND"):
+            SECOND_BROKER.send_request(*request, **query)
+        self.create_topic()
+
+        self.request_ticket(FIRST_BROKER, *request, **query)
+
+        self.assertIn(self.topic, FIRST_BROKER.send_request("GET", "/v1/topics")["topics"])
+
+    def test_key_that_is_used_for_another_change_does_not_suppress_it(self) -> None:
+        for retention in ["36h", "12h"]:
+            request = ("PATCH", self.path, {"retention": retention})
+            ticket = self.request_ticket(FIRST_BROKER, *request, idempotencyKey="k")
+            topic = FIRST_BROKER.send_request(*request, idempotencyKey="k", ticket=ticket)
+            self.assertEqual(topic["retention"], retention)
 
     def test_metrics_count_requests_by_status(self) -> None:
         with FIRST_BROKER.opener.open(f"{FIRST_BROKER.base_url}/metrics") as response:

@@ -2,7 +2,9 @@
 
 import logging
 import random
+import re
 import ssl
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
@@ -12,7 +14,7 @@ from urllib.parse import quote
 import httpx
 import msgpack
 
-from rangelog.errors import AccessError, UnavailableError, create_error
+from rangelog.errors import AccessError, RangelogError, UnavailableError, create_error
 
 T = TypeVar("T")
 
@@ -24,6 +26,9 @@ FIRST_RESPONSE_TIMEOUT = 5.0
 _MAX_RESPONSE_TIMEOUT = 80.0
 _MAX_BACKOFF = 1.0
 _MESSAGE_PACK_TYPE = "application/vnd.msgpack"
+_CLUSTER_ID_HEADER = "Rangelog-Cluster-Id"
+# How a broker of release 0.3 refuses the first parameter of a request that names its cluster.
+_OLD_BROKER_MESSAGE = "unknown parameter 'clusterId'"
 
 
 def format_duration(seconds: float) -> str:
@@ -42,7 +47,10 @@ def _is_untrusted_certificate(error: BaseException | None) -> bool:
 
 
 class Transport:
-    """The connections of one client. Thread-safe."""
+    """The connections of one client, to the configured cluster or the first that answers.
+
+    Thread-safe.
+    """
 
     def __init__(
         self,
@@ -51,6 +59,7 @@ class Transport:
         ca_file: str | PathLike[str] | None,
         retry_timeout: float,
         compression: bool,
+        cluster_id: str | None,
     ) -> None:
         token = token.strip() if token else None
         schemes = ("https://",) if token else ("https://", "http://")
@@ -60,7 +69,11 @@ class Transport:
             )
         if token and not all("!" <= character <= "~" for character in token):
             raise ValueError("token must have only printable ASCII characters, and no whitespace")
+        if cluster_id is not None and not re.fullmatch("[0-9a-fA-F]{16}", cluster_id):
+            raise ValueError(f"cluster_id must be 16 hexadecimal digits, but is {cluster_id!r}")
         self.retry_timeout = retry_timeout
+        self._cluster_id = cluster_id and cluster_id.lower()
+        self._binding_lock = threading.Lock()
         self._urls = [url.rstrip("/") for url in random.sample(urls, len(urls))]
         self._url_index = 0
         self._http = httpx.Client(
@@ -89,7 +102,7 @@ class Transport:
             response = self._http.request(
                 method,
                 url,
-                params=_omit_none(query or {}),
+                params=_omit_none({"clusterId": self._cluster_id, **(query or {})}),
                 content=body if isinstance(body, bytes) else None,
                 json=_omit_none(body) if isinstance(body, Mapping) else None,
                 timeout=timeout,
@@ -98,6 +111,7 @@ class Transport:
             if _is_untrusted_certificate(error):
                 raise AccessError("TLS_FAILED", f"{method} {url}: {error}") from error
             raise UnavailableError("NO_RESPONSE", f"{method} {url}: {error!r}") from error
+        self._bind_cluster(url, response.headers.get(_CLUSTER_ID_HEADER))
         content_type = response.headers.get("Content-Type")
         if content_type == _MESSAGE_PACK_TYPE:
             return msgpack.unpackb(response.content, use_list=False)
@@ -105,6 +119,10 @@ class Transport:
         if isinstance(result, dict) and response.is_success:
             return result
         if isinstance(result, dict) and {"code", "message"} <= result.keys():
+            if str(result["message"]).startswith(_OLD_BROKER_MESSAGE):
+                raise UnavailableError(
+                    "UNSUPPORTED_VERSION", f"{method} {url}: the broker is older than release 0.4"
+                )
             raise create_error(result)
         raise UnavailableError(
             "NO_RESPONSE", f"{method} {url}: status {response.status_code}, not from a broker"
@@ -114,15 +132,23 @@ class Transport:
         self, attempt: Callable[[str, float], T], deadline: float | None = None
     ) -> T:
         """Calls `attempt(api_url, timeout)` with each broker in turn while it raises
-        UnavailableError, until the monotonic time `deadline`."""
+        UnavailableError, until the monotonic time `deadline`. Raises WRONG_CLUSTER once all URLs
+        belong to other clusters."""
         deadline = deadline or time.monotonic() + self.retry_timeout
         timeout, backoff = FIRST_RESPONSE_TIMEOUT, 0.02
+        foreign_indexes: set[int] = set()
         while True:
             url_index = self._url_index
             try:
                 return attempt(self._urls[url_index] + "/v1", timeout)
             except UnavailableError as error:
                 self._url_index = (url_index + 1) % len(self._urls)
+                if error.code == "WRONG_CLUSTER":
+                    foreign_indexes.add(url_index)
+                else:
+                    foreign_indexes.discard(url_index)
+                if len(foreign_indexes) == len(self._urls):
+                    raise RangelogError(error.code, error.message, error.fields) from error
                 if time.monotonic() + backoff >= deadline:
                     raise
                 LOGGER.info("Retrying after %s", error)
@@ -150,6 +176,15 @@ class Transport:
 
     def close(self) -> None:
         self._http.close()
+
+    def _bind_cluster(self, url: str, cluster_id: str | None) -> None:
+        """Only a request that began before the first response can reach another cluster."""
+        with self._binding_lock:
+            self._cluster_id = self._cluster_id or cluster_id
+        if cluster_id not in (None, self._cluster_id):
+            raise UnavailableError(
+                "WRONG_CLUSTER", f"{url} does not belong to cluster {self._cluster_id}"
+            )
 
 
 def _omit_none(fields: Mapping[str, Any]) -> dict[str, Any]:

@@ -29,6 +29,7 @@ class Client:
         compression: Asks for gzip, which makes JSON events several times smaller. It is off
             because it doubles a broker's CPU time per record. Turn it on when the network is
             the limit. See journal/http-record-encoding.md.
+        cluster_id: The only cluster that the client uses; by default, the first that answers.
     """
 
     def __init__(
@@ -39,9 +40,12 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         retry_timeout: float = 60.0,
         compression: bool = False,
+        cluster_id: str | None = None,
     ) -> None:
         url_list = urls.replace(",", " ").split() if isinstance(urls, str) else urls
-        self._transport = Transport(url_list, token, ca_file, retry_timeout, compression)
+        self._transport = Transport(
+            url_list, token, ca_file, retry_timeout, compression, cluster_id
+        )
         self._resources: list[_Resource] = []
         self._lock = threading.Lock()
 

@@ -73,6 +73,7 @@ _TYPES_BY_CODE: dict[str, type[RangelogError]] = {
     "RESOURCE_EXHAUSTED": UnavailableError,
     "TIMEOUT": UnavailableError,
     "TOPIC_REPLACED": UnavailableError,
+    "WRONG_CLUSTER": UnavailableError,
 }
 
 

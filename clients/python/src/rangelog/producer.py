@@ -55,6 +55,7 @@ class Producer:
     """Stores the records of each key in send order, and none twice. Thread-safe.
 
     One request is in flight at a time, and the records that are sent meanwhile form the next.
+    It sends only to the topic that has the name at its first send.
     """
 
     def __init__(self, transport: Transport, topic: str, producer_id: str | None) -> None:
@@ -62,6 +63,7 @@ class Producer:
         self._path = format_path("topics", topic, "records")
         self._has_own_sequences = producer_id is None
         self._producer_id = _create_producer_id() if producer_id is None else producer_id
+        self._topic_id: str | None = None
         self._next_sequence = 0
         self._batches: deque[_Batch] = deque()
         self._unreported_error: SendError | None = None
@@ -157,16 +159,21 @@ class Producer:
                 self._condition.notify_all()
             batch.completion.set()
 
+    def _post_lines(self, api_url: str, timeout: float, body: bytes) -> Any:
+        query = {"producerId": self._producer_id, "topicId": self._topic_id}
+        url = api_url + self._path
+        return self._transport.send_request("POST", url, timeout, query=query, body=body)
+
     def _send_batch(self, batch: _Batch) -> None:
         may_be_stored = False
 
         def post_batch(api_url: str, timeout: float) -> Any:
             nonlocal may_be_stored
-            query = {"producerId": self._producer_id}
+            if self._topic_id is None:
+                # No record is sent without the ID, so no late copy can reach a later topic.
+                self._topic_id = self._post_lines(api_url, timeout, b"").get("topicId")
             try:
-                return self._transport.send_request(
-                    "POST", api_url + self._path, timeout, query=query, body=bytes(batch.body)
-                )
+                return self._post_lines(api_url, timeout, bytes(batch.body))
             except RangelogError as error:
                 # A retry of a failed line could store it after a later line of its key.
                 if "failures" in error.fields:

@@ -19,6 +19,15 @@ from rangelog.records import Record, RecordList
 Transaction = TypeVar("Transaction")
 DataLostHandler = Callable[[DataLostError], object]
 
+# After an error with one of these codes, the session's broker no longer serves the worker.
+_SESSION_END_CODES = {
+    "NO_RESPONSE",
+    "UNSUPPORTED_VERSION",
+    "WORKER_BUSY",
+    "WORKER_NOT_FOUND",
+    "WRONG_CLUSTER",
+}
+
 
 class _Session:
     """One membership in a group, through one broker. A thread sends its heartbeats."""
@@ -44,9 +53,11 @@ class _Session:
                 "POST", f"{self._worker_url}/{operation}", timeout, **arguments
             )
         except RangelogError as error:
-            if error.code in ("NO_RESPONSE", "WORKER_NOT_FOUND", "WORKER_BUSY"):
+            if error.code in _SESSION_END_CODES:
                 self.ended.set()
-                raise UnavailableError(error.code, error.message) from error
+                # The failover would ascribe WRONG_CLUSTER to its own URL, not to the session's.
+                code = "WORKER_NOT_FOUND" if error.code == "WRONG_CLUSTER" else error.code
+                raise UnavailableError(code, error.message) from error
             raise
 
     def leave_group(self) -> None:
@@ -88,7 +99,10 @@ class GroupBatch:
 
 
 class _BaseWorker:
-    """Joins again, through any broker, whenever its session has ended. Not thread-safe."""
+    """Joins the same group again, through any broker, whenever its session has ended.
+
+    Not thread-safe.
+    """
 
     def __init__(
         self,
@@ -104,6 +118,8 @@ class _BaseWorker:
         self._join_fields = {**join_fields, "sessionTimeout": format_duration(session_timeout)}
         self._on_data_lost = on_data_lost
         self._is_closed = False
+        self._group_id: str | None = None
+        self._max_generation = 0
         self._session = transport.run_with_failover(self._join_group)
 
     def poll(self, timeout: float = 5.0, max_records: int | None = None) -> GroupBatch:
@@ -158,7 +174,12 @@ class _BaseWorker:
     def _join_group(self, api_url: str, timeout: float) -> _Session:
         topic, name = self._group
         url = api_url + format_path("topics", topic, "groups", name, "workers")
-        response = self._transport.send_request("POST", url, timeout, body=self._join_fields)
+        body = dict(self._join_fields)
+        if self._group_id is not None:
+            body.update(groupId=self._group_id, generation=str(self._max_generation))
+        response = self._transport.send_request("POST", url, timeout, body=body)
+        self._group_id = response.get("groupId")
+        self._max_generation = max(self._max_generation, int(response.get("generation", 0)))
         return _Session(self._transport, f"{url}/{response['workerId']}", self._session_timeout)
 
     def _poll_session(self, timeout: float, query: Mapping[str, Any]) -> GroupBatch:
@@ -175,6 +196,7 @@ class _BaseWorker:
             if error.code == "STALE_BATCH":
                 raise UnavailableError(error.code, error.message) from error
             raise
+        self._max_generation = max(self._max_generation, int(response["generation"]))
         return GroupBatch(
             RecordList(response["records"]),
             int(response["generation"]),

@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ public final class Gateway implements AutoCloseable {
   private final SharedClientThreads clientThreads;
   private final HttpServer server;
   private final Api api;
+  private final Supplier<String> clusterId;
 
   /**
    * Binds {@code address}, and answers no request before {@link #start}.
@@ -51,6 +53,7 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     this.server = new HttpServer(address, tls, limits.createHttpLimits(), originPolicy);
     this.clientThreads = new SharedClientThreads("gateway", tls, this::abortClients);
+    this.clusterId = () -> clientConfigFactory.apply("").build().clusterId();
     ApiLimits apiLimits = limits.createApiLimits();
     this.api =
         new Api(
@@ -70,7 +73,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Serves the API, the console and {@code processRoutes}, for which no token is checked. */
   public void start(List<Route> processRoutes) {
-    List<Route> routes = new ArrayList<>(api.createRoutes());
+    List<Route> routes = new ArrayList<>(api.createRoutes(clusterId));
     routes.addAll(StaticFiles.createRoutes());
     processRoutes.forEach(route -> routes.add(route.toProbe()));
     server.serveRoutes(routes);

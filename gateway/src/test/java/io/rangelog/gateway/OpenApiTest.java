@@ -41,7 +41,7 @@ class OpenApiTest {
         new Api(
             RangelogClient::connect,
             new ApiLimits(1, 1, 1, 1, 1, Duration.ZERO, new SharedHeapBudget()))) {
-      assertThat(api.createRoutes())
+      assertThat(api.createRoutes(() -> ""))
           .map(
               (Route route) ->
                   formatOperation(route.method().name(), route.path(), route.queryParameters()))

@@ -32,7 +32,11 @@ final class Group {
   private static final int MAX_REWIND_COUNT = 16;
   private static final int MAX_REPLACED_RESET_COUNT = 16;
 
+  /** Stands for every group that was created before feature version 0.4. */
+  private static final long LEGACY_INSTANCE_ID = 1;
+
   private final GroupKey key;
+  private final long instanceId;
   private final LongSupplier generations;
   private final TreeMap<Long, GroupMember> workers = new TreeMap<>();
 
@@ -73,8 +77,9 @@ final class Group {
 
   private long keyChangeCount;
 
-  Group(GroupKey key, TopicCursor cursor, LongSupplier generations) {
+  Group(GroupKey key, long instanceId, TopicCursor cursor, LongSupplier generations) {
     this.key = key;
+    this.instanceId = instanceId;
     this.positionMap = cursor.positions();
     this.timeline = cursor.timeline();
     this.generations = generations;
@@ -83,7 +88,7 @@ final class Group {
   static Group fromSnapshot(GroupSnapshot.Group snapshot, LongSupplier generations) {
     TopicCursor cursor = CursorCodec.decode(snapshot.getCursor().toByteArray());
     GroupKey key = new GroupKey(snapshot.getTopicName(), cursor.topicId(), snapshot.getName());
-    Group group = new Group(key, cursor, generations);
+    Group group = new Group(key, snapshot.getInstanceId(), cursor, generations);
     group.usesCheckpointStore = snapshot.getUsesCheckpointStore();
     group.filter = snapshot.getAwaitsFilter() ? null : HeaderFilter.fromProto(snapshot.getFilter());
     group.resetGeneration = snapshot.getResetGeneration();
@@ -112,6 +117,7 @@ final class Group {
         .addAllSkips(skips.listSkips(IntervalSet.ALL))
         .setTopicName(key.topicName())
         .setName(key.name())
+        .setInstanceId(instanceId)
         .setCursor(encodePositions(positionMap))
         .setUsesCheckpointStore(usesCheckpointStore)
         .setResetGeneration(resetGeneration)
@@ -126,6 +132,11 @@ final class Group {
 
   GroupKey getKey() {
     return key;
+  }
+
+  /** Returns what separates this group from others of its name. It is never 0. */
+  long getInstanceId() {
+    return instanceId == 0 ? LEGACY_INSTANCE_ID : instanceId;
   }
 
   /** Returns the workers in the order of joining. */

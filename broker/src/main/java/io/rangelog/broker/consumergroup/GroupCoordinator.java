@@ -152,6 +152,9 @@ final class GroupCoordinator {
       GroupKey key, ControlRequest request, Consumer<GroupResponse.Builder> responder) {
     GroupRequest body = request.getGroupRequest();
     GroupChange.Builder change = key.createChange().setIdempotencyKey(request.getIdempotencyKey());
+    if (hasInstanceIds() && (body.hasJoin() || body.hasReset())) {
+      change.setInstanceId(request.getIdempotencyKey());
+    }
     Consumer<Outcome> outcomeResponder =
         outcome -> {
           if (outcome.isOk()) {
@@ -308,7 +311,12 @@ final class GroupCoordinator {
                 group
                     .createAssignment(worker, generation)
                     .setSupportsSkips(featureVersion.get().isAtLeast(FeatureVersion.V0_3))
+                    .setInstanceId(hasInstanceIds() ? group.getInstanceId() : 0)
                     .setEpochId(table.getGenerations().getEpochId()));
+  }
+
+  private boolean hasInstanceIds() {
+    return featureVersion.get().isAtLeast(FeatureVersion.V0_4);
   }
 
   private GroupResponse.Builder describeGroup(GroupKey key) {

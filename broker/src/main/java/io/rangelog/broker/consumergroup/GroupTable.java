@@ -96,7 +96,7 @@ final class GroupTable {
     }
     Outcome outcome =
         switch (change.getKindCase()) {
-          case JOIN -> joinGroup(key, group, idempotencyKey, change.getJoin());
+          case JOIN -> joinGroup(key, group, change);
           case HEARTBEAT -> applyHeartbeat(group, change.getHeartbeat());
           case RESET ->
               group == null && change.getCreatesGroup()
@@ -138,11 +138,17 @@ final class GroupTable {
     return Outcome.OK;
   }
 
-  private Outcome joinGroup(
-      GroupKey key, @Nullable Group existing, long joinKey, GroupRequest.Join join) {
+  private Outcome joinGroup(GroupKey key, @Nullable Group existing, GroupChange change) {
+    GroupRequest.Join join = change.getJoin();
     observeGeneration(existing, join.getMaxSeenGeneration());
     if (existing == null && join.getStartCursor().isEmpty()) {
       return Outcome.NOT_FOUND;
+    }
+    if (join.getInstanceId() != 0
+        && (existing == null || existing.getInstanceId() != join.getInstanceId())) {
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_NOT_FOUND,
+          "the group that this worker has joined no longer exists; another one may have its name");
     }
     Outcome capacity = usage.checkNewWorker();
     if (!capacity.isOk()) {
@@ -151,7 +157,11 @@ final class GroupTable {
     Group group =
         existing != null
             ? existing
-            : new Group(key, decodeCursor(join.getStartCursor()), generations::createGeneration);
+            : new Group(
+                key,
+                change.getInstanceId(),
+                decodeCursor(join.getStartCursor()),
+                generations::createGeneration);
     Outcome admission = existing == null ? usage.checkNewGroup(group) : checkNewWorker(group, join);
     if (!admission.isOk()) {
       return admission;
@@ -163,7 +173,8 @@ final class GroupTable {
     group.filter = HeaderFilter.fromProto(join.getFilter());
     usage.addWorkers(1);
     return Outcome.createJoined(
-        group.addWorker(joinKey, join.getWorkerName(), join.getSessionTimeoutMillis()));
+        group.addWorker(
+            change.getIdempotencyKey(), join.getWorkerName(), join.getSessionTimeoutMillis()));
   }
 
   /**
@@ -348,7 +359,12 @@ final class GroupTable {
 
   private Outcome createResetGroup(GroupKey key, GroupChange change) {
     GroupRequest.Reset reset = change.getReset();
-    Group group = new Group(key, decodeCursor(reset.getCursor()), generations::createGeneration);
+    Group group =
+        new Group(
+            key,
+            change.getInstanceId(),
+            decodeCursor(reset.getCursor()),
+            generations::createGeneration);
     Outcome admission = usage.checkNewGroup(group);
     if (!admission.isOk()) {
       return admission;

@@ -81,6 +81,7 @@ class GroupBalancerTest {
     Group group =
         new Group(
             new GroupKey("topic", 1, "group"),
+            /* instanceId= */ 0,
             new TopicCursor(1, 1, positionMap, Timeline.INITIAL),
             new AtomicLong()::incrementAndGet);
     group.addWorker(0, "worker", 3000);

@@ -327,7 +327,7 @@ class HttpIT {
           new Api(
               _ -> RangelogClient.connect(config),
               new ApiLimits(1, 1, 1 << 20, 1 << 20, 1 << 20, SEND_TIMEOUT, new SharedHeapBudget()));
-      server.serveRoutes(api.createRoutes());
+      server.serveRoutes(api.createRoutes(config::clusterId));
       caller = new HttpCaller(CLIENT, "http://127.0.0.1:" + server.getPort(), "");
     }
 

@@ -12,7 +12,6 @@ import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Producer;
 import io.rangelog.client.ProducerOptions;
-import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
@@ -26,10 +25,13 @@ import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.consume.StartTimeCheck;
 import io.rangelog.client.control.AdminClient;
 import io.rangelog.client.control.BrokerDiscovery;
+import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.group.GroupAdminClient;
 import io.rangelog.client.group.GroupContext;
 import io.rangelog.client.group.GroupJoiner;
+import io.rangelog.client.group.GroupMembership;
+import io.rangelog.client.group.JoinedWorker;
 import io.rangelog.client.produce.Sender;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.ProducerId;
@@ -57,7 +59,7 @@ import org.slf4j.LoggerFactory;
  * Assembles a client and owns its lifecycle. The first loop runs producers, admin calls and the
  * creation of consumers; consumers then fetch on all loops.
  */
-public final class DefaultClient implements RangelogClient {
+public final class DefaultClient implements GatewayClient {
   private static final Logger LOG = LoggerFactory.getLogger(DefaultClient.class);
 
   private record IoLoop(LoopContext context, ControlClient control) {}
@@ -68,9 +70,9 @@ public final class DefaultClient implements RangelogClient {
   private final Sender sender;
   private final NameResolver names;
   private final BrokerDiscovery discovery;
-  private final Admin admin;
+  private final AdminClient admin;
   private final GroupJoiner groupJoiner;
-  private final GroupAdmin groupAdmin;
+  private final GroupAdminClient groupAdmin;
   private final Runnable stopThreads;
   private final String defaultWorkerName;
   private final Set<ConsumerHandle> consumers = new LinkedHashSet<>();
@@ -198,7 +200,45 @@ public final class DefaultClient implements RangelogClient {
     Objects.requireNonNull(options, "options");
     GroupOptions namedOptions =
         options.workerName().isEmpty() ? options.withWorkerName(defaultWorkerName) : options;
-    return calls.submitCall(future -> groupJoiner.joinGroup(topic, group, namedOptions, future));
+    return calls.submitCall(
+        future ->
+            groupJoiner.joinGroup(
+                topic,
+                group,
+                namedOptions,
+                /* guard= */ null,
+                /* previous= */ null,
+                worker -> future.complete(worker.consumer()),
+                future::completeExceptionally));
+  }
+
+  @Override
+  public CompletableFuture<JoinedWorker> joinWorkerAsync(
+      String topic,
+      String group,
+      GroupOptions options,
+      CallGuard guard,
+      @Nullable GroupMembership previous) {
+    return calls.submitCall(
+        future ->
+            groupJoiner.joinGroup(
+                topic,
+                group,
+                options,
+                guard,
+                previous,
+                future::complete,
+                future::completeExceptionally));
+  }
+
+  @Override
+  public Admin createAdmin(CallGuard guard) {
+    return admin.withGuard(guard);
+  }
+
+  @Override
+  public GroupAdmin createGroupAdmin(CallGuard guard) {
+    return groupAdmin.withGuard(guard);
   }
 
   @Override

@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Maps admin calls to control requests. Thread-safe. */
 public final class AdminClient implements Admin {
@@ -47,6 +48,7 @@ public final class AdminClient implements Admin {
   private final ControlClient control;
   private final PendingCalls calls;
   private final Consumer<String> onTopicIdChange;
+  private final @Nullable CallGuard guard;
 
   /**
    * Creates the admin of a client.
@@ -58,10 +60,25 @@ public final class AdminClient implements Admin {
       ControlClient control,
       PendingCalls calls,
       Consumer<String> onTopicIdChange) {
+    this(context, control, calls, onTopicIdChange, /* guard= */ null);
+  }
+
+  private AdminClient(
+      LoopContext context,
+      ControlClient control,
+      PendingCalls calls,
+      Consumer<String> onTopicIdChange,
+      @Nullable CallGuard guard) {
     this.context = context;
     this.control = control;
     this.calls = calls;
     this.onTopicIdChange = onTopicIdChange;
+    this.guard = guard;
+  }
+
+  /** Returns an admin whose changes of topics have {@code newGuard}. */
+  public AdminClient withGuard(CallGuard newGuard) {
+    return new AdminClient(context, control, calls, onTopicIdChange, newGuard);
   }
 
   @Override
@@ -209,8 +226,9 @@ public final class AdminClient implements Admin {
 
   @Override
   public CompletableFuture<TopicState> alterTopicAsync(String topic, TopicSettings settings) {
-    return submitRequest(
+    return submitChange(
         createRequest(topic).setAlterTopic(AlterTopic.newBuilder().setSettings(settings)),
+        guard,
         ControlResponse::getTopicState);
   }
 
@@ -261,8 +279,9 @@ public final class AdminClient implements Admin {
   }
 
   private CompletableFuture<TopicState> submitTopicIdChange(ControlRequest.Builder request) {
-    return submitRequest(
+    return submitChange(
         request,
+        guard,
         response -> {
           onTopicIdChange.accept(request.getTopicName());
           return response.getTopicState();
@@ -271,10 +290,18 @@ public final class AdminClient implements Admin {
 
   private <T> CompletableFuture<T> submitRequest(
       ControlRequest.Builder request, Function<ControlResponse, T> getResult) {
+    return submitChange(request, /* changeGuard= */ null, getResult);
+  }
+
+  private <T> CompletableFuture<T> submitChange(
+      ControlRequest.Builder request,
+      @Nullable CallGuard changeGuard,
+      Function<ControlResponse, T> getResult) {
     return calls.submitCall(
         future ->
-            control.sendRequest(
+            control.sendChange(
                 request,
+                changeGuard,
                 response -> future.complete(getResult.apply(response)),
                 future::completeExceptionally));
   }
@@ -306,10 +333,11 @@ public final class AdminClient implements Admin {
     }
 
     void requestProgress() {
-      control.sendRequest(
+      control.sendChange(
           request,
+          request.hasProgressTopicId() ? null : guard,
           response -> {
-            request.setProgressTopicId(response.getForcedProgress().getTopicId());
+            request.clearTicket().setProgressTopicId(response.getForcedProgress().getTopicId());
             handleProgress(response.getForcedProgress().getRemainingCount());
           },
           future::completeExceptionally);

@@ -95,14 +95,26 @@ public final class ControlClient {
       ControlRequest.Builder request,
       Consumer<ControlResponse> onResponse,
       Consumer<RangelogException> onFailure) {
+    sendChange(request, /* guard= */ null, onResponse, onFailure);
+  }
+
+  /** Like {@link #sendRequest}. With {@code guard}, the request must be one that needs a ticket. */
+  public void sendChange(
+      ControlRequest.Builder request,
+      @Nullable CallGuard guard,
+      Consumer<ControlResponse> onResponse,
+      Consumer<RangelogException> onFailure) {
     if (closed) {
       return;
     }
     request.setRequestId(nextRequestId++);
+    if (guard != null) {
+      request.setIdempotencyKey(guard.getIdempotencyKey()).setTicket(guard.getTicket());
+    }
     if (request.getIdempotencyKey() == 0) {
       request.setIdempotencyKey(loop.getRandom().nextLong());
     }
-    Call call = new Call(request.build(), onResponse, onFailure);
+    Call call = new Call(request.build(), guard, onResponse, onFailure);
     calls.put(request.getRequestId(), call);
     call.startAttempt();
   }
@@ -170,6 +182,7 @@ public final class ControlClient {
 
   private final class Call {
     private ControlRequest request;
+    private final @Nullable CallGuard guard;
     private final Consumer<ControlResponse> onResponse;
     private final Consumer<RangelogException> onFailure;
     private final Backoff backoff = Backoff.createForRequests(loop);
@@ -193,9 +206,11 @@ public final class ControlClient {
 
     Call(
         ControlRequest request,
+        @Nullable CallGuard guard,
         Consumer<ControlResponse> onResponse,
         Consumer<RangelogException> onFailure) {
       this.request = request;
+      this.guard = guard;
       this.onResponse = onResponse;
       this.onFailure = onFailure;
       this.deadlineTimer =
@@ -245,8 +260,27 @@ public final class ControlClient {
       if (isPinnedToLink()) {
         lastError = "no response from " + source.address;
         source.sendRequest(request);
-      } else {
+      } else if (guard == null) {
         startAttempt();
+      } else {
+        link = null;
+        var unused =
+            guard
+                .checkTicket(ticket)
+                .thenAccept(isAllowed -> loop.execute(() -> applyTicketCheck(isAllowed)));
+      }
+    }
+
+    private void applyTicketCheck(boolean isAllowed) {
+      if (!calls.containsKey(request.getRequestId())) {
+        return;
+      }
+      if (isAllowed) {
+        startAttempt();
+      } else {
+        finish();
+        onFailure.accept(
+            new RangelogException(ErrorCode.CLOSED, "the request's caller has disconnected"));
       }
     }
 

@@ -9,6 +9,7 @@ import io.rangelog.client.GroupDescription;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
+import io.rangelog.client.control.CallGuard;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
@@ -35,10 +36,21 @@ public final class GroupAdminClient implements GroupAdmin {
 
   private final Admin admin;
 
-  public GroupAdminClient(GroupContext context, Admin admin) {
-    this.context = context;
+  private final @Nullable CallGuard guard;
 
+  public GroupAdminClient(GroupContext context, Admin admin) {
+    this(context, admin, /* guard= */ null);
+  }
+
+  private GroupAdminClient(GroupContext context, Admin admin, @Nullable CallGuard guard) {
+    this.context = context;
     this.admin = admin;
+    this.guard = guard;
+  }
+
+  /** Returns an admin whose changes have {@code newGuard}. */
+  public GroupAdminClient withGuard(CallGuard newGuard) {
+    return new GroupAdminClient(context, admin, newGuard);
   }
 
   @Override
@@ -187,8 +199,9 @@ public final class GroupAdminClient implements GroupAdmin {
     CompletableFuture<GroupResponse> future = new CompletableFuture<>();
     context
         .control()
-        .sendRequest(
+        .sendChange(
             group.createRequest(body),
+            body.hasDescribe() || body.hasListGroups() ? null : guard,
             response -> {
               if (response.getGroupResponse().getStatus() == GroupStatus.GROUP_STATUS_OK) {
                 future.complete(response.getGroupResponse());

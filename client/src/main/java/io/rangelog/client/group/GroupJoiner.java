@@ -9,6 +9,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.client.consume.MovableConsumer;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.TopicOrigins;
+import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the workers of one client, and ends them with it. Used on the loop. */
@@ -34,8 +36,29 @@ public final class GroupJoiner {
     this.controlClients = new ControlClientPool(context);
   }
 
+  /** One call of {@link #joinGroup}. */
+  private record JoinCall(
+      GroupOptions options,
+      @Nullable CallGuard guard,
+      @Nullable GroupMembership previous,
+      Predicate<JoinedWorker> onJoined,
+      Consumer<RangelogException> onFailure) {}
+
+  /**
+   * Adds a worker to a group.
+   *
+   * @param previous restricts the join to that group, which is then never created
+   * @param onJoined returns false if nobody takes the worker, which then leaves
+   */
   public void joinGroup(
-      String topic, String name, GroupOptions options, CompletableFuture<GroupConsumer> future) {
+      String topic,
+      String name,
+      GroupOptions options,
+      @Nullable CallGuard guard,
+      @Nullable GroupMembership previous,
+      Predicate<JoinedWorker> onJoined,
+      Consumer<RangelogException> onFailure) {
+    JoinCall call = new JoinCall(options, guard, previous, onJoined, onFailure);
     context
         .control()
         .sendRequest(
@@ -49,13 +72,18 @@ public final class GroupJoiner {
                       response.getRoutes().getTopicId(),
                       name,
                       TopicOrigins.fromRoutes(response.getRoutes()));
-              if (options.consumerOptions().stopAtEnd()) {
-                startWorkerWithEnd(group, options, future);
+              if (previous != null && previous.topicId() != group.topicId()) {
+                onFailure.accept(
+                    new RangelogException(
+                        ErrorCode.TOPIC_NOT_FOUND,
+                        "topic '" + topic + "' was deleted, and another one has its name"));
+              } else if (options.consumerOptions().stopAtEnd()) {
+                startWorkerWithEnd(group, call);
               } else {
-                startWorker(group, options, null, future);
+                startWorker(group, call, null);
               }
             },
-            future::completeExceptionally);
+            onFailure);
   }
 
   /** Makes all workers leave their groups, and then runs {@code onClosed}. */
@@ -74,20 +102,16 @@ public final class GroupJoiner {
     controlClients.closeClients();
   }
 
-  private void startWorkerWithEnd(
-      GroupId group, GroupOptions options, CompletableFuture<GroupConsumer> future) {
+  private void startWorkerWithEnd(GroupId group, JoinCall call) {
     context.resolveCursor(
         group,
         StartPosition.latest(),
-        end -> startWorker(group, options, CursorCodec.decode(end.toByteArray()), future),
-        future::completeExceptionally);
+        end -> startWorker(group, call, CursorCodec.decode(end.toByteArray())),
+        call.onFailure());
   }
 
-  private void startWorker(
-      GroupId group,
-      GroupOptions options,
-      @Nullable TopicCursor end,
-      CompletableFuture<GroupConsumer> future) {
+  private void startWorker(GroupId group, JoinCall call, @Nullable TopicCursor end) {
+    GroupOptions options = call.options();
     SliceReader reader =
         new SliceReader(
             (positionMap, timeline) ->
@@ -95,13 +119,14 @@ public final class GroupJoiner {
             options.checkpointStore() != null);
     Worker worker = new Worker(context.getLoop(), reader, options);
     ControlClient control = controlClients.acquireClient();
-    GroupSession session = new GroupSession(context, control, group, options, worker);
+    GroupSession session =
+        new GroupSession(context, control, group, options, worker, call.previous());
     var unusedRelease =
         session.getStopFuture().thenRun(() -> controlClients.releaseClient(control));
     Consumer<RangelogException> onFailure =
         error -> {
           session.stop(error);
-          future.completeExceptionally(error);
+          call.onFailure().accept(error);
         };
     Runnable onJoined =
         () -> {
@@ -109,23 +134,24 @@ public final class GroupJoiner {
           var unused = session.getStopFuture().thenRun(() -> sessions.remove(session));
           GroupConsumer consumer =
               new GroupConsumerHandle(context, group, worker, session, options.checkpointStore());
-          if (!future.complete(consumer)) {
+          if (!call.onJoined().test(new JoinedWorker(consumer, session.getMembership()))) {
             var unusedClose = consumer.closeAsync();
           }
         };
     // The start is resolved only for a new group, because "latest" needs a quorum for every key.
     session.joinGroup(
         ByteString.EMPTY,
+        call.guard(),
         onJoined,
         error -> {
-          if (error.getCode() != ErrorCode.GROUP_NOT_FOUND) {
+          if (error.getCode() != ErrorCode.GROUP_NOT_FOUND || call.previous() != null) {
             onFailure.accept(error);
             return;
           }
           context.resolveCursor(
               group,
               options.start(),
-              cursor -> session.joinGroup(cursor, onJoined, onFailure),
+              cursor -> session.joinGroup(cursor, call.guard(), onJoined, onFailure),
               onFailure);
         });
   }

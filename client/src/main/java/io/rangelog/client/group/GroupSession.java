@@ -8,6 +8,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.client.common.GuardedFuture;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.client.consume.StartResolver;
+import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +63,9 @@ final class GroupSession implements Ticker.Listener {
   /** The latest answer that had an assignment. */
   private WorkerAssignment membership = WorkerAssignment.getDefaultInstance();
 
+  /** Of the latest assignment. Before the first, it has what an earlier session has passed on. */
+  private GroupMembership identity;
+
   private long lastCursorSequence;
   private long nextRequestNanos;
   private long lastLatencyNanos;
@@ -72,7 +77,9 @@ final class GroupSession implements Ticker.Listener {
       ControlClient control,
       GroupId group,
       GroupOptions options,
-      Worker worker) {
+      Worker worker,
+      @Nullable GroupMembership previous) {
+    this.identity = previous != null ? previous : new GroupMembership(group.topicId(), 0, 0);
     this.context = context;
     this.loop = context.getLoop();
     this.group = group;
@@ -87,15 +94,25 @@ final class GroupSession implements Ticker.Listener {
     return stopFuture.copy();
   }
 
+  GroupMembership getMembership() {
+    return identity;
+  }
+
   /** Joins the group. A {@code startCursor} that is not empty creates it if necessary. */
-  void joinGroup(ByteString startCursor, Runnable onJoined, Consumer<RangelogException> onFailure) {
+  void joinGroup(
+      ByteString startCursor,
+      @Nullable CallGuard guard,
+      Runnable onJoined,
+      Consumer<RangelogException> onFailure) {
     Worker.Progress progress = worker.getProgress();
     GroupRequest.Join.Builder join =
         GroupRequest.Join.newBuilder()
             .setWorkerName(options.workerName())
             .setSessionTimeoutMillis((int) options.sessionTimeout().toMillis())
             .setUsesCheckpointStore(options.checkpointStore() != null)
-            .setMaxSeenGeneration(progress.maxSeenGeneration())
+            .setInstanceId(identity.instanceId())
+            .setMaxSeenGeneration(
+                Math.max(progress.maxSeenGeneration(), identity.maxSeenGeneration()))
             .setMaySkipRecords(
                 options.start() instanceof StartPosition.Latest
                     || options.start() instanceof StartPosition.AtTime)
@@ -108,10 +125,11 @@ final class GroupSession implements Ticker.Listener {
     Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(
         GroupRequest.newBuilder().setJoin(join),
+        guard,
         response -> {
           if (response.getStatus() == GroupStatus.GROUP_STATUS_FENCED) {
             // The session timed out before a retry of this request was answered.
-            joinGroup(startCursor, onJoined, onFailure);
+            joinGroup(startCursor, guard, onJoined, onFailure);
           } else if (response.getStatus() != GroupStatus.GROUP_STATUS_OK) {
             onFailure.accept(group.toException(response));
           } else {
@@ -178,7 +196,7 @@ final class GroupSession implements Ticker.Listener {
       if (closing) {
         stop(new RangelogException(ErrorCode.CLOSED, "the worker is closed"));
       } else if (isDue && !worker.mustLeave()) {
-        joinGroup(ByteString.EMPTY, () -> {}, this::stopUnlessTimeout);
+        joinGroup(ByteString.EMPTY, /* guard= */ null, () -> {}, this::stopUnlessTimeout);
       }
     } else if (closing || worker.mustLeave()) {
       if (!closing) {
@@ -251,6 +269,7 @@ final class GroupSession implements Ticker.Listener {
     Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(
         GroupRequest.newBuilder().setHeartbeat(heartbeat),
+        /* guard= */ null,
         response -> {
           boolean isAccepted = response.getStatus() == GroupStatus.GROUP_STATUS_OK;
           if (!isAccepted && response.getStatus() != GroupStatus.GROUP_STATUS_FENCED) {
@@ -277,6 +296,11 @@ final class GroupSession implements Ticker.Listener {
   private void renewSession(
       GroupResponse response, Worker.ClockReading sendTime, Worker.Progress sent) {
     membership = response.getAssignment();
+    identity =
+        new GroupMembership(
+            group.topicId(),
+            membership.getInstanceId(),
+            Math.max(identity.maxSeenGeneration(), membership.getGeneration()));
     lastLatencyNanos = loop.getMonotonicNanos() - sendTime.monotonicNanos();
     if (membership.getGeneration() != sent.assignment().generation()) {
       // A reset or a restore may have lowered what an earlier heartbeat has stored.
@@ -292,11 +316,13 @@ final class GroupSession implements Ticker.Listener {
 
   private void sendRequest(
       GroupRequest.Builder body,
+      @Nullable CallGuard guard,
       Consumer<GroupResponse> onResponse,
       Consumer<RangelogException> onFailure) {
     requesting = true;
-    control.sendRequest(
+    control.sendChange(
         group.createRequest(body),
+        guard,
         response -> {
           GroupResponse answer = response.getGroupResponse();
           Runnable handler = () -> onResponse.accept(answer);
@@ -332,7 +358,7 @@ final class GroupSession implements Ticker.Listener {
     heartbeat
         .setCursor(ByteString.copyFrom(CursorCodec.encode(cursor.rebaseOnto(current))))
         .setCurrentTimeline(current.toBytes());
-    sendRequest(body, onResponse, onFailure);
+    sendRequest(body, /* guard= */ null, onResponse, onFailure);
   }
 
   /**

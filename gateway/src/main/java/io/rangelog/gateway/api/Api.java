@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -28,7 +29,8 @@ public final class Api implements AutoCloseable {
     this.prefetchBudget = new PrefetchBudget(limits.maxPrefetchedBytes(), limits.sharedHeap());
   }
 
-  public List<Route> createRoutes() {
+  /** {@code clusterId} returns the empty string until the broker has joined a cluster. */
+  public List<Route> createRoutes(Supplier<String> clusterId) {
     EncodingBudget encodingBudget =
         new EncodingBudget(limits.maxEncodingBytes(), limits.sharedHeap());
     List<Route> routes = new ArrayList<>(new TopicEndpoints().createRoutes(clients));
@@ -37,7 +39,7 @@ public final class Api implements AutoCloseable {
     routes.addAll(new WorkerEndpoints(workers, encodingBudget).createRoutes(clients));
     routes.addAll(new GroupEndpoints().createRoutes(clients));
     routes.addAll(CursorEndpoints.createRoutes(clients));
-    return routes;
+    return routes.stream().map(new ClusterCheck(clusterId)::wrapRoute).toList();
   }
 
   /**

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
@@ -51,6 +52,10 @@ final class ClientPool implements AutoCloseable {
 
     RangelogClient getClient() {
       return client;
+    }
+
+    GatewayClient getGatewayClient() {
+      return (GatewayClient) client;
     }
 
     /** Keeps the client open after the handler has returned, until {@link #release}. */

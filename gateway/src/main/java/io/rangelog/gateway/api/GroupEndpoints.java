@@ -3,6 +3,7 @@ package io.rangelog.gateway.api;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.Futures;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
@@ -16,6 +17,8 @@ import io.rangelog.gateway.json.StartPositions;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -40,9 +43,11 @@ final class GroupEndpoints {
         Route.create(
             HttpMethod.GET, "/v1/topics/{topic}/groups", clients.wrapHandler(this::listGroups)),
         Route.create(HttpMethod.GET, GROUP_PATH, clients.wrapHandler(this::describeGroup)),
-        Route.create(HttpMethod.DELETE, GROUP_PATH, clients.wrapHandler(this::deleteGroup)),
-        Route.create(HttpMethod.POST, GROUP_PATH + "/reset", clients.wrapHandler(this::resetGroup)),
-        Route.create(
+        RequestGuard.createRoute(
+            HttpMethod.DELETE, GROUP_PATH, clients.wrapHandler(this::deleteGroup)),
+        RequestGuard.createRoute(
+            HttpMethod.POST, GROUP_PATH + "/reset", clients.wrapHandler(this::resetGroup)),
+        RequestGuard.createRoute(
             HttpMethod.POST, GROUP_PATH + "/skip", clients.wrapHandler(this::skipRecords)));
   }
 
@@ -69,7 +74,11 @@ final class GroupEndpoints {
   }
 
   private Response deleteGroup(Request request, Session session) {
-    getAdmin(session).deleteGroup(getTopic(request), getGroup(request));
+    changeGroup(
+        request,
+        session,
+        List.of("delete"),
+        admin -> admin.deleteGroupAsync(getTopic(request), getGroup(request)));
     return Response.createJson(createObject());
   }
 
@@ -83,7 +92,11 @@ final class GroupEndpoints {
             ? StartPosition.after(Cursor.parse(body.cursor()))
             : StartPositions.parseStartPosition(
                 "field \"to\"", JsonBody.requireField("to", body.to()));
-    getAdmin(session).resetGroup(getTopic(request), getGroup(request), start);
+    changeGroup(
+        request,
+        session,
+        List.of("reset", body),
+        admin -> admin.resetGroupAsync(getTopic(request), getGroup(request), start));
     return Response.createJson(createObject());
   }
 
@@ -100,9 +113,14 @@ final class GroupEndpoints {
           "the body must have either \"appendTime\" or \"backlog\": true");
     }
     SkippedRecords skipped =
-        appendTime == null
-            ? getAdmin(session).skipBacklog(getTopic(request), getGroup(request), key)
-            : getAdmin(session).skipRecord(getTopic(request), getGroup(request), key, appendTime);
+        changeGroup(
+            request,
+            session,
+            List.of("skip", body),
+            admin ->
+                appendTime == null
+                    ? admin.skipBacklogAsync(getTopic(request), getGroup(request), key)
+                    : admin.skipRecordAsync(getTopic(request), getGroup(request), key, appendTime));
     return Response.createJson(
         createObject()
             .put("recordCount", skipped.recordCount())
@@ -112,6 +130,18 @@ final class GroupEndpoints {
 
   private static ObjectNode createObject() {
     return JsonNodeFactory.instance.objectNode();
+  }
+
+  private static <T> T changeGroup(
+      Request request,
+      Session session,
+      List<Object> arguments,
+      Function<GroupAdmin, CompletableFuture<T>> change) {
+    return RequestGuard.runChange(
+        request,
+        arguments,
+        guard ->
+            Futures.awaitResult(change.apply(session.getGatewayClient().createGroupAdmin(guard))));
   }
 
   private static GroupAdmin getAdmin(Session session) {

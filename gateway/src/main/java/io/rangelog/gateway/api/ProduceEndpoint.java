@@ -4,9 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ErrorCode;
+import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendException;
+import io.rangelog.client.produce.BatchProducer;
+import io.rangelog.client.produce.SendBatch;
 import io.rangelog.gateway.api.ClientPool.Session;
-import io.rangelog.gateway.api.ProducerCache.RecordSender;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
@@ -16,13 +18,20 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** Sends the JSON Lines of a request, and answers when each has its outcome. */
+/**
+ * Sends the JSON Lines of a request, and answers when each has its outcome. A request stores a
+ * prefix of each key's lines, so its copies keep their order in any interleaving.
+ */
 final class ProduceEndpoint {
   // The heap of the objects around the bytes of a request, a parsed line and a sent record.
   private static final int OVERHEAD_BYTES_PER_REQUEST = 4 << 10;
   private static final int OVERHEAD_BYTES_PER_LINE = 128;
   private static final int OVERHEAD_BYTES_PER_RECORD = 256;
+
+  /** The entry with which a failed line stops its key. */
+  private static final int BYTES_PER_FAILED_LINE = 96;
 
   /** Longer than a cached producer takes to learn that its topic was deleted. */
   private static final Duration INPUT_RETENTION = Duration.ofSeconds(1);
@@ -46,7 +55,8 @@ final class ProduceEndpoint {
         "/v1/topics/{topic}/records",
         clients.wrapHandler(this::produceRecords),
         "producerId",
-        "firstSequence");
+        "firstSequence",
+        "topicId");
   }
 
   private Response produceRecords(Request request, Session session)
@@ -56,6 +66,8 @@ final class ProduceEndpoint {
             session.getClient(),
             request.getPathParameter("topic"),
             ProduceInput.readProducerId(request));
+    String topicIdText = request.findParameter("topicId");
+    Long topicId = topicIdText == null ? null : InstanceIds.parseTopicId(topicIdText);
     ByteBuf body = request.takeBody();
     AtomicLong unacknowledgedBytes = new AtomicLong();
     ProduceOutcomes outcomes;
@@ -63,10 +75,7 @@ final class ProduceEndpoint {
         budget.reserveBytes(new Owner(session, key.topic()), estimateHeapBytes(body))) {
       outcomes =
           sendToCurrentTopic(
-              producers.getSender(key),
-              key,
-              ProduceInput.readLines(request, body),
-              unacknowledgedBytes);
+              request, key, topicId, ProduceInput.readLines(request, body), unacknowledgedBytes);
       // The client's send timeout bounds the wait. Only the unacknowledged records take memory in
       // it, so a few unavailable keys do not keep out the requests of other keys.
       do {
@@ -81,7 +90,7 @@ final class ProduceEndpoint {
         producers.removeSender(key);
       } else if (code == ErrorCode.TOPIC_NOT_FOUND) {
         // This throws TOPIC_NOT_FOUND unless the name has a new topic.
-        producers.replaceSender(key);
+        requireTopic(producers.replaceSender(key), key, topicId);
         throw new HttpException(
             HttpResponseStatus.SERVICE_UNAVAILABLE,
             "TOPIC_REPLACED",
@@ -99,7 +108,8 @@ final class ProduceEndpoint {
     // The send buffer counts the shortest records at half of their heap.
     long sentBytes =
         Math.min(
-            bodyBytes + lineCount * OVERHEAD_BYTES_PER_RECORD, 2 * limits.getSendBufferBytes());
+            bodyBytes + lineCount * OVERHEAD_BYTES_PER_RECORD,
+            2 * limits.getSendBufferBytes() + lineCount * BYTES_PER_FAILED_LINE);
     return OVERHEAD_BYTES_PER_REQUEST
         + bodyBytes
         + lineCount * OVERHEAD_BYTES_PER_LINE
@@ -107,23 +117,51 @@ final class ProduceEndpoint {
   }
 
   private ProduceOutcomes sendToCurrentTopic(
-      RecordSender sender,
+      Request request,
       ProducerCache.Key key,
+      @Nullable Long topicId,
       List<ProduceInput.Line> lines,
       AtomicLong unacknowledgedBytes)
       throws InterruptedException {
-    ProduceOutcomes outcomes = sendLines(sender, lines, unacknowledgedBytes);
+    // Only a record shows that a cached sender's topic still exists.
+    BatchProducer sender =
+        lines.isEmpty() ? producers.refreshSender(key) : producers.getSender(key);
+    if (topicId != null && sender.getTopicId() != topicId) {
+      sender = requireTopic(producers.refreshSender(key), key, topicId);
+    }
+    ProduceOutcomes outcomes = sendLines(request, sender, lines, unacknowledgedBytes);
     if (outcomes.waitForOutcomes(INPUT_RETENTION)
         && outcomes.getFailureCodes().contains(ErrorCode.TOPIC_NOT_FOUND)) {
       // The producer's topic is gone with all of its records, and the name may have a new topic.
-      return sendLines(producers.replaceSender(key), lines, unacknowledgedBytes);
+      sender = requireTopic(producers.replaceSender(key), key, topicId);
+      return sendLines(request, sender, lines, unacknowledgedBytes);
     }
     return outcomes;
   }
 
+  private static BatchProducer requireTopic(
+      BatchProducer sender, ProducerCache.Key key, @Nullable Long topicId) {
+    if (topicId != null && sender.getTopicId() != topicId) {
+      throw new RangelogException(
+          ErrorCode.TOPIC_NOT_FOUND,
+          "topic '%s' with ID %s does not exist; another topic has its name"
+              .formatted(key.topic(), InstanceIds.formatTopicId(topicId)));
+    }
+    return sender;
+  }
+
   private ProduceOutcomes sendLines(
-      RecordSender sender, List<ProduceInput.Line> lines, AtomicLong unacknowledgedBytes) {
-    ProduceOutcomes outcomes = new ProduceOutcomes(lines.size());
+      Request request,
+      BatchProducer sender,
+      List<ProduceInput.Line> lines,
+      AtomicLong unacknowledgedBytes) {
+    // The sender's topic is fixed, so no pause after this check can reach a topic that is created
+    // after the caller has given up.
+    if (!request.checkConnection().join()) {
+      throw new RangelogException(ErrorCode.CLOSED, "the request's caller has disconnected");
+    }
+    ProduceOutcomes outcomes = new ProduceOutcomes(sender.getTopicId(), lines.size());
+    SendBatch batch = new SendBatch();
     long deadlineNanos = System.nanoTime() + limits.sendTimeout().toNanos();
     SendException timeout = null;
     for (ProduceInput.Line line : lines) {
@@ -143,10 +181,16 @@ final class ProduceEndpoint {
       unacknowledgedBytes.addAndGet(sizeBytes);
       var _ =
           sender
-              .sendRecord(line.sequence(), line.record())
+              .sendInBatch(
+                  batch,
+                  line.sequence(),
+                  line.record().key,
+                  line.record().value,
+                  line.record().headers)
               .whenComplete(
                   (result, error) -> {
-                    unacknowledgedBytes.addAndGet(-sizeBytes);
+                    unacknowledgedBytes.addAndGet(
+                        (error == null ? 0 : BYTES_PER_FAILED_LINE) - sizeBytes);
                     outcomes.recordOutcome(lineNumber, result, error);
                   });
     }

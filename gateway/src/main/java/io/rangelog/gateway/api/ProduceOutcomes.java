@@ -25,12 +25,14 @@ final class ProduceOutcomes {
 
   private record Failure(SendException firstException, BitSet lineNumbers) {}
 
+  private final long topicId;
   private final int lineCount;
   private final CountDownLatch pendingLines;
   private final BitSet duplicateLineNumbers = new BitSet(0);
   private final Map<Cause, Failure> failures = new LinkedHashMap<>();
 
-  ProduceOutcomes(int lineCount) {
+  ProduceOutcomes(long topicId, int lineCount) {
+    this.topicId = topicId;
     this.lineCount = lineCount;
     this.pendingLines = new CountDownLatch(lineCount);
   }
@@ -68,6 +70,7 @@ final class ProduceOutcomes {
     int failedCount =
         sortedFailures.stream().mapToInt(failure -> failure.lineNumbers().cardinality()).sum();
     report
+        .put("topicId", InstanceIds.formatTopicId(topicId))
         .put("appended", lineCount - duplicateCount - failedCount)
         .put("duplicates", duplicateCount)
         .put("failed", failedCount)

@@ -1,12 +1,8 @@
 package io.rangelog.gateway.api;
 
-import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
-import io.rangelog.client.SendResult;
-import io.rangelog.client.SequencedProducer;
-import io.rangelog.gateway.json.RecordParser.InputRecord;
+import io.rangelog.client.produce.BatchProducer;
 import java.util.LinkedHashMap;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +15,11 @@ final class ProducerCache {
   /** {@code producerId} is null for the producer that all requests without an ID share. */
   record Key(RangelogClient client, String topic, @Nullable String producerId) {}
 
-  interface RecordSender {
-    CompletableFuture<SendResult> sendRecord(long sequence, InputRecord record);
-  }
-
-  private final LinkedHashMap<Key, RecordSender> senders =
+  private final LinkedHashMap<Key, BatchProducer> senders =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  RecordSender getSender(Key key) {
-    RecordSender sender;
+  BatchProducer getSender(Key key) {
+    BatchProducer sender;
     synchronized (this) {
       sender = senders.get(key);
     }
@@ -36,9 +28,19 @@ final class ProducerCache {
   }
 
   /** Returns a sender for the topic that has the key's name now. */
-  RecordSender replaceSender(Key key) {
+  BatchProducer replaceSender(Key key) {
     removeSender(key);
     return getSender(key);
+  }
+
+  /** Like {@link #replaceSender}, but keeps the present sender if its topic still has the name. */
+  BatchProducer refreshSender(Key key) {
+    BatchProducer created = createSender(key);
+    synchronized (this) {
+      senders.computeIfPresent(
+          key, (_, sender) -> sender.getTopicId() == created.getTopicId() ? sender : null);
+      return addSender(key, created);
+    }
   }
 
   synchronized void removeSender(Key key) {
@@ -51,20 +53,18 @@ final class ProducerCache {
   }
 
   /** Returns {@code created}, unless the key has a sender already. */
-  synchronized RecordSender addSender(Key key, RecordSender created) {
-    RecordSender sender = senders.computeIfAbsent(key, _ -> created);
+  synchronized BatchProducer addSender(Key key, BatchProducer created) {
+    BatchProducer sender = senders.computeIfAbsent(key, _ -> created);
     if (senders.size() > MAX_PRODUCER_COUNT) {
       senders.pollFirstEntry();
     }
     return sender;
   }
 
-  private static RecordSender createSender(Key key) {
-    if (key.producerId() == null) {
-      Producer producer = key.client().createProducer(key.topic());
-      return (_, record) -> producer.send(record.key, record.value, record.headers);
-    }
-    SequencedProducer producer = key.client().createProducer(key.topic(), key.producerId());
-    return (sequence, record) -> producer.send(sequence, record.key, record.value, record.headers);
+  private static BatchProducer createSender(Key key) {
+    return (BatchProducer)
+        (key.producerId() == null
+            ? key.client().createProducer(key.topic())
+            : key.client().createProducer(key.topic(), key.producerId()));
   }
 }

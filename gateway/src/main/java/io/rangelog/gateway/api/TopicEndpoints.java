@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -64,11 +65,14 @@ final class TopicEndpoints {
         Route.create(HttpMethod.GET, "/v1/health", clients.wrapProbeHandler(this::describeHealth))
             .toProbe(),
         Route.create(HttpMethod.GET, "/v1/topics", clients.wrapHandler(this::listTopics)),
-        Route.create(HttpMethod.POST, "/v1/topics", clients.wrapHandler(this::createTopic)),
+        RequestGuard.createRoute(
+            HttpMethod.POST, "/v1/topics", clients.wrapHandler(this::createTopic)),
         Route.create(
             HttpMethod.GET, TOPIC_PATH, clients.wrapHandler(this::describeTopic), "ranges"),
-        Route.create(HttpMethod.PATCH, TOPIC_PATH, clients.wrapHandler(this::alterTopic)),
-        Route.create(HttpMethod.DELETE, TOPIC_PATH, clients.wrapHandler(this::deleteTopic)),
+        RequestGuard.createRoute(
+            HttpMethod.PATCH, TOPIC_PATH, clients.wrapHandler(this::alterTopic)),
+        RequestGuard.createRoute(
+            HttpMethod.DELETE, TOPIC_PATH, clients.wrapHandler(this::deleteTopic)),
         Route.create(
             HttpMethod.GET,
             TOPIC_PATH + "/key-space",
@@ -100,11 +104,15 @@ final class TopicEndpoints {
   private Response createTopic(Request request, Session session) throws IOException {
     CreateBody body = JsonBody.readBody(request, CreateBody.class);
     TopicState topic =
-        getAdmin(session)
-            .createTopic(
-                JsonBody.requireField("name", body.name()),
-                JsonBody.getPositiveInt("ranges", body.ranges(), 0),
-                readSettings(body.toSettingsBody()));
+        changeTopic(
+            request,
+            session,
+            List.of("create", body),
+            admin ->
+                admin.createTopic(
+                    JsonBody.requireField("name", body.name()),
+                    JsonBody.getPositiveInt("ranges", body.ranges(), 0),
+                    readSettings(body.toSettingsBody())));
     return Response.createJson(
         HttpResponseStatus.CREATED, Reports.describeTopic(topic, /* includeRanges= */ false));
   }
@@ -148,21 +156,32 @@ final class TopicEndpoints {
   }
 
   private Response alterTopic(Request request, Session session) throws IOException {
-    TopicSettings settings = readSettings(JsonBody.readBody(request, SettingsBody.class));
+    SettingsBody body = JsonBody.readBody(request, SettingsBody.class);
+    TopicSettings settings = readSettings(body);
     if (settings.equals(TopicSettings.getDefaultInstance())) {
       throw new IllegalArgumentException(
           "the body must have retention, retentionBytes, localRetention, splitRate or autoscale");
     }
-    return createSummary(getAdmin(session).alterTopic(request.getPathParameter("topic"), settings));
+    return createSummary(
+        changeTopic(
+            request,
+            session,
+            List.of("alter", body),
+            admin -> admin.alterTopic(request.getPathParameter("topic"), settings)));
   }
 
   private Response deleteTopic(Request request, Session session) {
-    return createSummary(getAdmin(session).deleteTopic(request.getPathParameter("topic")));
+    return createSummary(
+        changeTopic(
+            request,
+            session,
+            List.of("delete"),
+            admin -> admin.deleteTopic(request.getPathParameter("topic"))));
   }
 
   private static Route createForceRoute(
       ClientPool clients, String pathSuffix, ForceOperations.Kind kind) {
-    return Route.create(
+    return RequestGuard.createRoute(
         HttpMethod.POST,
         TOPIC_PATH + pathSuffix,
         clients.wrapHandler(
@@ -171,8 +190,12 @@ final class TopicEndpoints {
                   JsonBody.getPositiveInt(
                       "count", JsonBody.readBody(request, ForceBody.class).count(), 1);
               return createSummary(
-                  getAdmin(session)
-                      .forceOperations(request.getPathParameter("topic"), kind, count));
+                  changeTopic(
+                      request,
+                      session,
+                      List.of(kind, count),
+                      admin ->
+                          admin.forceOperations(request.getPathParameter("topic"), kind, count)));
             }));
   }
 
@@ -217,6 +240,15 @@ final class TopicEndpoints {
 
   private static Response createSummary(TopicState topic) {
     return Response.createJson(Reports.describeTopic(topic, /* includeRanges= */ false));
+  }
+
+  private static TopicState changeTopic(
+      Request request,
+      Session session,
+      List<Object> arguments,
+      Function<Admin, TopicState> change) {
+    return RequestGuard.runChange(
+        request, arguments, guard -> change.apply(session.getGatewayClient().createAdmin(guard)));
   }
 
   private static Admin getAdmin(Session session) {

@@ -5,8 +5,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.Futures;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.HeaderFilter;
+import io.rangelog.client.group.GroupMembership;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -39,7 +42,9 @@ final class WorkerEndpoints {
       @Nullable List<String> filter,
       @Nullable String processingTimeout,
       @Nullable String sessionTimeout,
-      @Nullable Boolean checkpointStore) {}
+      @Nullable Boolean checkpointStore,
+      @Nullable String groupId,
+      @Nullable String generation) {}
 
   private record CommitBody(@Nullable String batchId, @Nullable Integer recordCount) {}
 
@@ -87,15 +92,49 @@ final class WorkerEndpoints {
 
   private Response joinGroup(Request request, Session session) throws IOException {
     JoinBody body = JsonBody.readBody(request, JoinBody.class);
-    String workerId =
-        workers.joinGroup(
+    GroupMembership previous = readMembership(body);
+    WorkerRegistry.Key key =
+        new WorkerRegistry.Key(
             session,
             request.getPathParameter("topic"),
             request.getPathParameter("group"),
+            UUID.randomUUID().toString());
+    GroupMembership membership =
+        workers.joinGroup(
+            key,
             createOptions(body),
-            /* sendsHeartbeats= */ body.sessionTimeout() != null);
+            /* sendsHeartbeats= */ body.sessionTimeout() != null,
+            options ->
+                Futures.awaitResult(
+                    session
+                        .getGatewayClient()
+                        .joinWorkerAsync(
+                            key.topic(),
+                            key.group(),
+                            options,
+                            RequestGuard.createForPlainRequest(request),
+                            previous)));
+    if (!request.checkConnection().join()) {
+      // Nobody learns the worker's ID, so its keys would wait for its timeout.
+      workers.leaveGroup(key);
+    }
     return Response.createJson(
-        HttpResponseStatus.CREATED, createObject().put("workerId", workerId));
+        HttpResponseStatus.CREATED,
+        createObject()
+            .put("workerId", key.workerId())
+            .put("groupId", InstanceIds.formatGroupId(membership))
+            .put("generation", Long.toString(membership.maxSeenGeneration())));
+  }
+
+  private static @Nullable GroupMembership readMembership(JoinBody body) {
+    if (body.groupId() == null) {
+      if (body.generation() != null) {
+        throw new IllegalArgumentException("field \"generation\" requires \"groupId\"");
+      }
+      return null;
+    }
+    return InstanceIds.parseGroupId(
+        body.groupId(), body.generation() == null ? 0 : parseLong("generation", body.generation()));
   }
 
   private static GroupOptions createOptions(JoinBody body) {

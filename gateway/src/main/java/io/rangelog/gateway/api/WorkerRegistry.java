@@ -4,13 +4,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.group.GroupMembership;
+import io.rangelog.client.group.JoinedWorker;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -76,28 +77,31 @@ final class WorkerRegistry {
     this.lastCheckNanos = clock.getAsLong();
   }
 
-  /** Returns the new worker's ID. */
-  String joinGroup(
-      Session session, String topic, String group, GroupOptions options, boolean sendsHeartbeats) {
+  /** Adds the worker that {@code join} returns for {@code options} with a limited prefetch. */
+  GroupMembership joinGroup(
+      Key key,
+      GroupOptions options,
+      boolean sendsHeartbeats,
+      Function<GroupOptions, JoinedWorker> join) {
+    Session session = key.session();
     if (isDraining) {
       throw HttpException.createStopping();
     }
     consumers.reserveConsumer(session);
-    GroupConsumer consumer;
+    JoinedWorker joined;
     try {
       GroupOptions limitedOptions =
           options.withConsumerOptions(consumers.limitPrefetch(options.consumerOptions()));
-      consumer = session.getClient().joinGroup(topic, group, limitedOptions);
+      joined = join.apply(limitedOptions);
     } catch (RuntimeException e) {
       consumers.releaseConsumer(session);
       throw e;
     }
     session.retain();
-    String workerId = UUID.randomUUID().toString();
-    Entry entry = new Entry(consumer, options, sendsHeartbeats, clock.getAsLong());
+    Entry entry = new Entry(joined.consumer(), options, sendsHeartbeats, clock.getAsLong());
     entry.lastRequestNanos = sessionClockNanos;
-    entries.put(new Key(session, topic, group, workerId), entry);
-    return workerId;
+    entries.put(key, entry);
+    return joined.membership();
   }
 
   /** Restarts the session timeout, also while another request uses the worker. */

@@ -98,6 +98,11 @@ final class Exchange implements Request.Source {
     return connection.mayWait();
   }
 
+  @Override
+  public CompletableFuture<Boolean> checkConnection() {
+    return connection.submitPeerCheck();
+  }
+
   /** Returns null if {@code response} is sent as it is. */
   private @Nullable GzipEncoder startCompression(Response response) {
     if ((response.chunks == null && response.body.readableBytes() < MIN_COMPRESSED_BYTES)

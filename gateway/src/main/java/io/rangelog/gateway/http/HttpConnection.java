@@ -51,6 +51,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A smaller part is sent even if the budget is full. A connection has one part at a time. */
   private static final int MAX_UNRESERVED_PART_BYTES = 16 << 10;
 
+  /** A check of the connection reads no further input while this much is pipelined. */
+  private static final int MAX_CHECKED_PIPELINE_BYTES = 16 << 10;
+
   private final SocketChannel channel;
   private final IdleStateHandler idleHandler;
   private final InetAddress peerAddress;
@@ -163,6 +166,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   boolean mayWait() {
     return channel.isActive() && !exchanges.isDraining();
+  }
+
+  /** Completes with whether the peer was still connected at some time after this call. */
+  CompletableFuture<Boolean> submitPeerCheck() {
+    CompletableFuture<Boolean> isConnected = new CompletableFuture<>();
+    if (!submitTask(
+        () ->
+            isConnected.complete(
+                PeerCheck.isPeerConnected(channel, pipelinedBytes < MAX_CHECKED_PIPELINE_BYTES)))) {
+      isConnected.complete(false);
+    }
+    return isConnected;
   }
 
   /**

@@ -59,7 +59,9 @@ public record OriginPolicy(
   Response addCorsHeaders(HttpRequest head, Response response) {
     String origin = head.headers().get(HttpHeaderNames.ORIGIN);
     return origin != null && allowedOrigins.contains(origin)
-        ? response.withHeader(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+        ? response
+            .withHeader(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+            .withHeader(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, Response.CLUSTER_ID_HEADER)
         : response;
   }
 

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,8 @@ public final class Request {
     ByteBuf takeBody();
 
     boolean mayWait();
+
+    CompletableFuture<Boolean> checkConnection();
   }
 
   Request(HttpHeaders headers, Map<String, List<String>> parameters, Source source) {
@@ -112,5 +115,13 @@ public final class Request {
    */
   public boolean mayWait() {
     return source.mayWait();
+  }
+
+  /**
+   * Completes with whether the caller was still connected at some time after this call. Unlike
+   * {@link #mayWait}, it is exact right after a pause of the process.
+   */
+  public CompletableFuture<Boolean> checkConnection() {
+    return source.checkConnection();
   }
 }

@@ -18,6 +18,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Response {
   public static final String JSON_TYPE = "application/json";
   public static final String EVENT_STREAM_TYPE = "text/event-stream";
+  public static final String CLUSTER_ID_HEADER = "rangelog-cluster-id";
 
   /** Pages may load only the server's own files, and no other page may embed them. */
   private static final AsciiString CONTENT_SECURITY_POLICY =

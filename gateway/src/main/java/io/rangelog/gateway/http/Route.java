@@ -3,6 +3,7 @@ package io.rangelog.gateway.http;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One operation of the server.
@@ -53,6 +54,18 @@ public record Route(
   public Route withRepeatableParameters(String... names) {
     return new Route(
         method, path, queryParameters, List.of(names), handler, isEventStream, isProbe);
+  }
+
+  /** Returns this route with one more query parameter, which {@code newHandler} must apply. */
+  public Route withParameter(String name, Handler newHandler) {
+    return new Route(
+        method,
+        path,
+        Stream.concat(queryParameters.stream(), Stream.of(name)).toList(),
+        repeatableParameters,
+        newHandler,
+        isEventStream,
+        isProbe);
   }
 
   public Route toProbe() {

@@ -5,14 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.produce.BatchProducer;
 import io.rangelog.gateway.api.ClientPool.Session;
-import io.rangelog.gateway.api.ProducerCache.RecordSender;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.TestRequests;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,8 +64,8 @@ class ClientPoolTest {
   void closingAClientRemovesItsProducers() {
     RangelogClient client = RangelogClient.connect("broker.invalid:7400");
     ProducerCache.Key key = new ProducerCache.Key(client, "parcels", null);
-    RecordSender first = (_, _) -> new CompletableFuture<>();
-    RecordSender second = (_, _) -> new CompletableFuture<>();
+    BatchProducer first = Fakes.createFake(BatchProducer.class, _ -> null);
+    BatchProducer second = Fakes.createFake(BatchProducer.class, _ -> null);
     try (ClientPool onePool = new ClientPool(_ -> client, 1, () -> nowNanos)) {
       onePool.acquireSession("a").release();
       onePool.getProducers().addSender(key, first);

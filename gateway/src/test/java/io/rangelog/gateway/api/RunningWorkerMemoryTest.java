@@ -7,6 +7,8 @@ import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.group.GroupMembership;
+import io.rangelog.client.group.JoinedWorker;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.TestRequests;
@@ -49,23 +51,21 @@ class RunningWorkerMemoryTest {
   @Test
   void runningWorkerAboveTheLimitLosesItsPrefetchedRecords() throws InterruptedException {
     ApiLimits limits = new ApiLimits(2, 4, 100, 1, 0, Duration.ZERO, new SharedHeapBudget());
-    RangelogClient client =
-        createFake(RangelogClient.class, name -> name.equals("joinGroup") ? consumer : null);
+    RangelogClient client = createFake(RangelogClient.class, _ -> null);
     Session session = new ClientPool(_ -> client, 2, () -> 0).acquireSession("");
     WorkerRegistry registry = new WorkerRegistry(new HttpConsumerPool(limits, () -> 0), () -> 0);
-    String workerId =
-        registry.joinGroup(
-            session,
-            "parcels",
-            "billing",
-            GroupOptions.createDefault(),
-            /* sendsHeartbeats= */ false);
+    WorkerRegistry.Key key = new WorkerRegistry.Key(session, "parcels", "billing", "worker");
+    registry.joinGroup(
+        key,
+        GroupOptions.createDefault(),
+        /* sendsHeartbeats= */ false,
+        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1)));
 
     for (int sizeBytes : new int[] {100, 101}) {
       assertThat(calledMethods).isEmpty();
       prefetchedBytes = sizeBytes;
       registry.useWorker(
-          new WorkerRegistry.Key(session, "parcels", "billing", workerId),
+          key,
           worker -> {
             List<PrefetchBudget.Holder> holders = new ArrayList<>(registry.listHolders());
             holders.addFirst(new PrefetchBudget.Holder(50, /* idleNanos= */ 0, () -> {}));

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.group.GroupMembership;
+import io.rangelog.client.group.JoinedWorker;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -28,13 +30,16 @@ class WorkerRegistryTest {
               isClosed |= name.equals("closeAsync");
               return null;
             });
-    RangelogClient client = createFake(RangelogClient.class, _ -> consumer);
+    RangelogClient client = createFake(RangelogClient.class, _ -> null);
     registry.joinGroup(
-        new ClientPool(_ -> client, 1, () -> 0).acquireSession(""),
-        "parcels",
-        "billing",
+        new WorkerRegistry.Key(
+            new ClientPool(_ -> client, 1, () -> 0).acquireSession(""),
+            "parcels",
+            "billing",
+            "worker"),
         GroupOptions.createDefault(),
-        /* sendsHeartbeats= */ true);
+        /* sendsHeartbeats= */ true,
+        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1)));
 
     runChecks(1, Duration.ofSeconds(10));
     runChecks(140, Duration.ofMillis(20));

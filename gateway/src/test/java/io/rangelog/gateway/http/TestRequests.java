@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Requests for the tests of handlers. */
 public final class TestRequests {
@@ -23,6 +24,11 @@ public final class TestRequests {
           @Override
           public boolean mayWait() {
             return true;
+          }
+
+          @Override
+          public CompletableFuture<Boolean> checkConnection() {
+            return CompletableFuture.completedFuture(true);
           }
         });
   }

@@ -21,16 +21,29 @@ import java.util.random.RandomGenerator;
  * <p>A gate lives for one term of a Raft leader, and issues tickets only under confirmed
  * leadership. The terms of a call's tickets therefore never fall, and an earlier term cannot commit
  * after a later one has answered. Forgetting a ticket is always safe, so nothing is replicated.
+ *
+ * <p>An HTTP caller repeats a request under another key. A change therefore also revokes the unused
+ * tickets of its {@link Subject}, which a paused gateway may hold for the first copy.
  */
 public final class IdempotencyTickets {
   static final int MAX_UNUSED_TICKET_COUNT = 8192;
 
   private record RunningCall(long ticket, List<Consumer<ControlResponse>> responders) {}
 
+  /** What all copies of a request have in common. The changes of one group share a subject. */
+  private record Subject(String topicName, String groupName, ControlRequest.BodyCase kind) {
+    static Subject fromRequest(ControlRequest request) {
+      return new Subject(
+          request.getTopicName(), request.getGroupRequest().getGroupName(), request.getBodyCase());
+    }
+  }
+
+  private record UnusedTicket(long ticket, Subject subject) {}
+
   private final RandomGenerator random;
   private final Consumer<Runnable> confirmLeadership;
   private final BiConsumer<ControlRequest, Consumer<ControlResponse>> handler;
-  private final SequencedMap<Long, Long> unusedTicketsByKey = new LinkedHashMap<>();
+  private final SequencedMap<Long, UnusedTicket> unusedTicketsByKey = new LinkedHashMap<>();
   private final Map<Long, RunningCall> runningCallsByKey = new HashMap<>();
 
   /**
@@ -56,17 +69,23 @@ public final class IdempotencyTickets {
       handler.accept(request, responder);
     } else if (running != null && running.ticket() == ticket) {
       running.responders().add(responder);
-    } else if (running == null && unusedTicketsByKey.remove(key, ticket)) {
+    } else if (running == null
+        && unusedTicketsByKey.remove(key, new UnusedTicket(ticket, Subject.fromRequest(request)))) {
       runCall(request, responder);
     } else {
       confirmLeadership.accept(
           () ->
               responder.accept(
-                  ControlResponse.newBuilder().setNewTicket(issueTicket(key)).build()));
+                  ControlResponse.newBuilder().setNewTicket(issueTicket(request)).build()));
     }
   }
 
   private void runCall(ControlRequest request, Consumer<ControlResponse> responder) {
+    // Concurrent joins must not delay each other, and a late one only adds a worker that expires.
+    if (request.hasTopicName() && !request.getGroupRequest().hasJoin()) {
+      Subject subject = Subject.fromRequest(request);
+      unusedTicketsByKey.values().removeIf(unused -> unused.subject().equals(subject));
+    }
     RunningCall call = new RunningCall(request.getTicket(), new ArrayList<>(List.of(responder)));
     runningCallsByKey.put(request.getIdempotencyKey(), call);
     handler.accept(
@@ -79,16 +98,22 @@ public final class IdempotencyTickets {
   }
 
   /** A key has at most one valid ticket. */
-  private long issueTicket(long key) {
+  private long issueTicket(ControlRequest request) {
+    long key = request.getIdempotencyKey();
     RunningCall running = runningCallsByKey.get(key);
     if (running != null) {
       return running.ticket();
     }
-    long ticket = unusedTicketsByKey.computeIfAbsent(key, _ -> random.nextLong(1, Long.MAX_VALUE));
+    Subject subject = Subject.fromRequest(request);
+    UnusedTicket unused = unusedTicketsByKey.get(key);
+    if (unused == null || !unused.subject().equals(subject)) {
+      unused = new UnusedTicket(random.nextLong(1, Long.MAX_VALUE), subject);
+      unusedTicketsByKey.put(key, unused);
+    }
     if (unusedTicketsByKey.size() > MAX_UNUSED_TICKET_COUNT) {
       unusedTicketsByKey.pollFirstEntry();
     }
-    return ticket;
+    return unused.ticket();
   }
 
   private static boolean needsTicket(ControlRequest request) {

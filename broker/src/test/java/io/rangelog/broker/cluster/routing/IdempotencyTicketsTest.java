@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DeleteTopic;
+import io.rangelog.protocol.proto.GroupRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -58,6 +59,27 @@ class IdempotencyTicketsTest {
 
     assertThat(startedCalls).isEmpty();
     assertThat(responses.getLast().getNewTicket()).isNotIn(0L, ticket);
+  }
+
+  @Test
+  void joinsDoNotRevokeEachOthersTickets() {
+    ControlRequest.Builder join =
+        ControlRequest.newBuilder()
+            .setTopicName("parcels")
+            .setGroupRequest(
+                GroupRequest.newBuilder()
+                    .setGroupName("billing")
+                    .setJoin(GroupRequest.Join.getDefaultInstance()));
+    for (long key : List.of(1L, 2L)) {
+      gate.onRequest(join.setIdempotencyKey(key).build(), responses::add);
+    }
+
+    for (long key : List.of(1L, 2L)) {
+      long ticket = responses.removeFirst().getNewTicket();
+      gate.onRequest(join.setIdempotencyKey(key).setTicket(ticket).build(), responses::add);
+    }
+
+    assertThat(startedCalls).hasSize(2);
   }
 
   private long requestTicket(long key) {

@@ -1,0 +1,28 @@
+package io.rangelog.client.assembly;
+
+import io.rangelog.client.Admin;
+import io.rangelog.client.GroupAdmin;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.control.CallGuard;
+import io.rangelog.client.group.GroupMembership;
+import io.rangelog.client.group.JoinedWorker;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What each client also implements for the HTTP gateway. It is no part of the public API. */
+public interface GatewayClient extends RangelogClient {
+  /** Returns an admin for one change of a topic. */
+  Admin createAdmin(CallGuard guard);
+
+  /** Returns an admin for one change of a group. */
+  GroupAdmin createGroupAdmin(CallGuard guard);
+
+  /** With {@code previous}, it joins only that group, and fails if the group no longer exists. */
+  CompletableFuture<JoinedWorker> joinWorkerAsync(
+      String topic,
+      String group,
+      GroupOptions options,
+      CallGuard guard,
+      @Nullable GroupMembership previous);
+}

@@ -1,0 +1,224 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.TestWorker.GROUP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.StartPosition;
+import io.rangelog.client.assembly.GatewayClient;
+import io.rangelog.client.control.CallGuard;
+import io.rangelog.client.group.GroupMembership;
+import io.rangelog.client.group.JoinedWorker;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.simulator.history.SentRecord;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The calls that an HTTP gateway makes for a caller, who may repeat them through another. */
+class GatewayCallTest {
+  private static final String OTHER_TOPIC = "other";
+
+  private final ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+  private final GatewayClient gateway = createGateway();
+  private final GatewayClient otherGateway = createGateway();
+  private final String topic = run.getTopic().name();
+
+  /** One check waits for the test, as in a pause. The caller is gone at later ones. */
+  private static final class PausingGuard implements CallGuard {
+    final CompletableFuture<Boolean> pausedCheck = new CompletableFuture<>();
+    final int pausedCheckIndex;
+    int checkCount;
+
+    PausingGuard(int pausedCheckIndex) {
+      this.pausedCheckIndex = pausedCheckIndex;
+    }
+
+    @Override
+    public long getIdempotencyKey() {
+      return 0;
+    }
+
+    @Override
+    public long getTicket() {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> checkTicket(long ticket) {
+      int index = checkCount++;
+      return index == pausedCheckIndex
+          ? pausedCheck
+          : CompletableFuture.completedFuture(index < pausedCheckIndex);
+    }
+  }
+
+  @Test
+  void pausedDeletionDoesNotDeleteALaterTopic() {
+    runPausedCall(
+        guard -> gateway.createAdmin(guard).deleteTopicAsync(OTHER_TOPIC),
+        () -> {
+          assertFails(otherGateway.getAdmin().deleteTopicAsync(OTHER_TOPIC), "TOPIC_NOT_FOUND");
+          run.await(
+              otherGateway
+                  .getAdmin()
+                  .createTopicAsync(OTHER_TOPIC, 1, TopicSettings.getDefaultInstance()));
+        });
+
+    assertThat(run.await(run.getAdmin().listTopicsAsync())).contains(OTHER_TOPIC);
+  }
+
+  @Test
+  void pausedAlterationDoesNotUndoALaterOne() {
+    TopicSettings first = TopicSettings.newBuilder().setRetentionMillis(3_600_000).build();
+    TopicSettings second = TopicSettings.newBuilder().setRetentionMillis(7_200_000).build();
+
+    runPausedCall(
+        guard -> gateway.createAdmin(guard).alterTopicAsync(topic, first),
+        () -> {
+          run.await(otherGateway.getAdmin().alterTopicAsync(topic, first));
+          run.await(otherGateway.getAdmin().alterTopicAsync(topic, second));
+        });
+
+    assertThat(describeTopic().getSettings().getRetentionMillis()).isEqualTo(7_200_000);
+  }
+
+  @Test
+  void pausedSplitIsNotAppliedAfterItsRepeat() {
+    long splitCount = describeTopic().getSplitCount();
+
+    runPausedCall(
+        guard ->
+            gateway.createAdmin(guard).forceOperationsAsync(topic, ForceOperations.Kind.SPLIT, 1),
+        () ->
+            run.await(
+                otherGateway
+                    .getAdmin()
+                    .forceOperationsAsync(topic, ForceOperations.Kind.SPLIT, 1)));
+
+    assertThat(describeTopic().getSplitCount()).isEqualTo(splitCount + 1);
+  }
+
+  @Test
+  void pausedResetSkipsNothingAfterItsRepeatWasRefused() {
+    SentRecord record = run.startProducer("producer").sendAndWait(Keys.LOWER);
+    TestWorker first = new TestWorker(run, GroupOptions.createDefault());
+
+    runPausedCall(
+        guard ->
+            gateway.createGroupAdmin(guard).resetGroupAsync(topic, GROUP, StartPosition.latest()),
+        () -> {
+          assertFails(
+              otherGateway.getGroupAdmin().resetGroupAsync(topic, GROUP, StartPosition.latest()),
+              "GROUP_NOT_EMPTY");
+          run.await(first.getConsumer().closeAsync());
+        });
+
+    TestWorker second = new TestWorker(run, GroupOptions.createDefault());
+    assertThat(second.toRecords(second.waitForBatch())).containsExactly(record);
+  }
+
+  @Test
+  void pausedJoinDoesNotCreateADeletedGroup() {
+    // The first request of a join finds no group, and only the second one would create it.
+    runPausedCall(
+        new PausingGuard(/* pausedCheckIndex= */ 1),
+        guard -> gateway.joinWorkerAsync(topic, GROUP, GroupOptions.createDefault(), guard, null),
+        () -> {
+          joinAndLeave(null);
+          deleteGroup();
+        });
+
+    assertFails(gateway.getGroupAdmin().describeGroupAsync(topic, GROUP), "GROUP_NOT_FOUND");
+  }
+
+  @Test
+  void rejoinReachesOnlyTheSameGroup() {
+    GroupMembership membership = joinAndLeave(null);
+    assertThat(joinAndLeave(membership).instanceId()).isEqualTo(membership.instanceId());
+
+    deleteGroup();
+    assertFails(joinGroup(membership), "GROUP_NOT_FOUND");
+    joinAndLeave(null);
+    assertFails(joinGroup(membership), "GROUP_NOT_FOUND");
+  }
+
+  @Test
+  void rejoinGetsAGenerationAboveTheReportedOne() {
+    GroupMembership first = joinAndLeave(null);
+    long lostGeneration = first.maxSeenGeneration() + 1_000_000;
+
+    GroupMembership second =
+        joinAndLeave(new GroupMembership(first.topicId(), first.instanceId(), lostGeneration));
+
+    assertThat(second.maxSeenGeneration()).isGreaterThan(lostGeneration);
+  }
+
+  @Test
+  void replacedJavaWorkerDoesNotJoinALaterGroupOfItsName() {
+    TestWorker worker = new TestWorker(run, GroupOptions.createDefault());
+    FrameRules.Rule isolation =
+        run.getFrameRules()
+            .hold(
+                frame ->
+                    frame.getSourceHost().equals(worker.getHost().getHost())
+                        && !Frames.parseRequest(frame).equals(ControlRequest.getDefaultInstance()));
+    run.runFor(Duration.ofSeconds(10));
+    deleteGroup();
+    joinAndLeave(null);
+    run.startProducer("producer").sendAndWait(Keys.LOWER);
+
+    isolation.release();
+
+    assertThatThrownBy(worker::waitForBatch).hasMessageContaining("GROUP_NOT_FOUND");
+  }
+
+  /**
+   * The caller is connected at the call's first check, and runs {@code repeat} after it has left.
+   */
+  private void runPausedCall(Function<CallGuard, CompletableFuture<?>> start, Runnable repeat) {
+    runPausedCall(new PausingGuard(/* pausedCheckIndex= */ 0), start, repeat);
+  }
+
+  private void runPausedCall(
+      PausingGuard guard, Function<CallGuard, CompletableFuture<?>> start, Runnable repeat) {
+    CompletableFuture<?> call = start.apply(guard);
+    run.waitUntil("a ticket", () -> guard.checkCount > guard.pausedCheckIndex);
+    repeat.run();
+    guard.pausedCheck.complete(true);
+    assertFails(call, "CLOSED");
+  }
+
+  private CompletableFuture<JoinedWorker> joinGroup(@Nullable GroupMembership previous) {
+    return gateway.joinWorkerAsync(
+        topic, GROUP, GroupOptions.createDefault(), new PausingGuard(Integer.MAX_VALUE), previous);
+  }
+
+  private GroupMembership joinAndLeave(@Nullable GroupMembership previous) {
+    JoinedWorker worker = run.await(joinGroup(previous));
+    run.await(worker.consumer().closeAsync());
+    return worker.membership();
+  }
+
+  private void deleteGroup() {
+    run.await(otherGateway.getGroupAdmin().deleteGroupAsync(topic, GROUP));
+  }
+
+  private TopicState describeTopic() {
+    return run.await(run.getAdmin().describeTopicAsync(topic, /* includeRanges= */ false));
+  }
+
+  private GatewayClient createGateway() {
+    return (GatewayClient) run.createClient(config -> config).getSession().client();
+  }
+
+  private void assertFails(CompletableFuture<?> call, String code) {
+    assertThatThrownBy(() -> run.await(call)).cause().hasMessageStartingWith(code);
+  }
+}
