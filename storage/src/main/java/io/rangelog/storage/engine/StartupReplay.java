@@ -84,7 +84,7 @@ final class StartupReplay {
       throws IOException {
     StartupReplay first = new StartupReplay(config, disk, existingNames);
     Result result = first.readState(Map.of());
-    if (first.isIntact()) {
+    if (!first.hasDamage() && !first.hasExtendedStream) {
       first.deleteOrphanFiles();
       return result;
     }
@@ -93,17 +93,23 @@ final class StartupReplay {
         salvaged
             ? first.salvageState(result.manifest().getDiskId(), random)
             : advanceManifest(result));
-    StartupReplay second = new StartupReplay(config, disk, disk.listFiles());
-    result = second.readState(first.replay.getFirstGapsByStreamId());
-    if (!second.isIntact()) {
-      throw new IOException("a new checkpoint cannot be read back: " + second.problems);
+    // Only a read of the new checkpoint rescans the files of the streams that it marks as damaged.
+    while (true) {
+      StartupReplay next = new StartupReplay(config, disk, disk.listFiles());
+      result = next.readState(first.replay.getFirstGapsByStreamId());
+      if (next.hasDamage()) {
+        throw new IOException("a new checkpoint cannot be read back: " + next.problems);
+      }
+      if (!next.hasExtendedStream) {
+        next.deleteOrphanFiles();
+        return result;
+      }
+      next.writeCheckpoint(advanceManifest(result));
     }
-    second.deleteOrphanFiles();
-    return result;
   }
 
-  private boolean isIntact() {
-    return problems.isEmpty() && replay.listIncompleteStreams().isEmpty() && !hasExtendedStream;
+  private boolean hasDamage() {
+    return !problems.isEmpty() || !replay.listIncompleteStreams().isEmpty();
   }
 
   private Result readState(Map<Long, BlockBoundary> firstGapsByStreamId) throws IOException {

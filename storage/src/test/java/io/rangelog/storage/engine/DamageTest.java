@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -180,6 +181,27 @@ final class DamageTest {
 
     fixture.assertStreamEquals(1, blocks);
     fixture.restartAfterPowerLoss();
+    fixture.assertStreamEquals(1, blocks);
+  }
+
+  @Test
+  void startThatFindsDamageAlsoAdoptsTheBlocksAfterTheStreamsEnd() throws IOException {
+    List<Block> blocks = fixture.writeStream(1, 10, 100);
+    fixture.waitForCheckpoint();
+    String name = fixture.listFiles(FIRST_DATA_FILE).getFirst();
+    Block unloggedBlock =
+        TestBlocks.createBlock(1, blocks.getLast().getLastPosition(), 100, new SplittableRandom(1));
+    try (DiskFile file = openFile(name)) {
+      file.write(
+          ByteBuffer.wrap(
+              unloggedBlock.getArray(), unloggedBlock.getOffset(), unloggedBlock.getSizeBytes()),
+          blocks.stream().mapToLong(Block::getSizeBytes).sum());
+    }
+    GapMarkers.createMarker(fixture.disk.mount(fixture.dataLoop, fixture.fatalErrors::add), name);
+
+    fixture.restart();
+
+    blocks.add(unloggedBlock);
     fixture.assertStreamEquals(1, blocks);
   }
 
