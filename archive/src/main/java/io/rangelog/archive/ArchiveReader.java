@@ -95,7 +95,11 @@ public final class ArchiveReader {
         : openRowGroup(rowGroupIndex).readBlocks();
   }
 
-  /** Fetches each object in turn, and checks that it has not changed since its upload. */
+  /**
+   * Fetches each object in turn, and checks that it has not changed since its upload. Then reads
+   * one row group by ranges, as consumers do, which a store can fail although it serves whole
+   * objects.
+   */
   public CompletableFuture<Void> verifyObjects() {
     CompletableFuture<Void> result = completedFuture(null);
     if (isInBackup()) {
@@ -118,7 +122,10 @@ public final class ArchiveReader {
                               object.checkChecksum(
                                   bytes, 0, bytes.length, expected.getChecksum())));
     }
-    return result;
+    int lastIndex = manifest.getRowGroupsCount() - 1;
+    return lastIndex < 0
+        ? result
+        : result.thenCompose(_ -> readRecords(lastIndex, IntervalSet.ALL)).thenAccept(_ -> {});
   }
 
   private RawRowGroup openRawRowGroup(int index) {

@@ -142,6 +142,19 @@ class ObjectStoreContractTest {
   }
 
   @Test
+  void directoryStoreKeepsALinkToOtherObjects() throws IOException {
+    Path root = Files.createTempDirectory(directory, "store");
+    Files.createSymbolicLink(root.resolve("a"), Files.createTempDirectory(directory, "volume"));
+    ObjectStore store = new DirectoryObjectStore(root);
+    store.putObject("a/b/deleted", CONTENT);
+    store.putObject("a/c/retained", CONTENT);
+
+    store.deleteObject("a/b/deleted");
+
+    assertThat(store.getObject("a/c/retained")).isEqualTo(CONTENT);
+  }
+
+  @Test
   void directoryStoreRefusesKeyOutsideItsRoot() throws IOException {
     ObjectStore store = new DirectoryObjectStore(Files.createTempDirectory(directory, "store"));
 

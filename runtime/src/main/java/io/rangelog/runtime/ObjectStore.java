@@ -16,6 +16,7 @@ public interface ObjectStore {
    * Returns the whole object.
    *
    * @throws MissingObjectException if the store works and has no such object
+   * @throws UnreadableObjectException if the store answers with another error
    */
   byte[] getObject(String key) throws IOException;
 
@@ -23,6 +24,7 @@ public interface ObjectStore {
    * Returns {@code sizeBytes} bytes, at least 1, or fewer if the object ends before them.
    *
    * @throws MissingObjectException if the store works and has no such object
+   * @throws UnreadableObjectException if the store answers with another error
    */
   byte[] getRange(String key, long offsetBytes, int sizeBytes) throws IOException;
 

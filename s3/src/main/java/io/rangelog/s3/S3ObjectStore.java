@@ -2,17 +2,17 @@ package io.rangelog.s3;
 
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
+import io.rangelog.runtime.UnreadableObjectException;
 import io.rangelog.runtime.file.ThreadedObjectStoreQueue;
 import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -21,7 +21,6 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -35,6 +34,9 @@ public final class S3ObjectStore implements ObjectStore {
   private static final int FORBIDDEN = 403;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
+  /** A timeout, throttling and the failures of a gateway say nothing about one object. */
+  private static final Set<Integer> TRANSIENT_STATUS_CODES = Set.of(408, 429, 502, 503, 504);
+
   private final S3Location location;
   private final S3Client client;
 
@@ -44,6 +46,10 @@ public final class S3ObjectStore implements ObjectStore {
   }
 
   S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
+    this(location, credentials, CALL_TIMEOUT);
+  }
+
+  S3ObjectStore(S3Location location, AwsCredentialsProvider credentials, Duration callTimeout) {
     this.location = location;
     S3ClientBuilder builder =
         S3Client.builder()
@@ -52,7 +58,7 @@ public final class S3ObjectStore implements ObjectStore {
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(ThreadedObjectStoreQueue.MAX_THREAD_COUNT))
-            .overrideConfiguration(configuration -> configuration.apiCallTimeout(CALL_TIMEOUT))
+            .overrideConfiguration(configuration -> configuration.apiCallTimeout(callTimeout))
             // The archive has its own checksums, and not every server supports those of the SDK.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
@@ -89,7 +95,7 @@ public final class S3ObjectStore implements ObjectStore {
 
   @Override
   public byte[] getRange(String key, long offsetBytes, int sizeBytes) throws IOException {
-    return getBytes(key, "bytes=" + offsetBytes + "-" + (offsetBytes + sizeBytes - 1));
+    return getBytes(key, new ByteRange(offsetBytes, sizeBytes));
   }
 
   @Override
@@ -113,28 +119,54 @@ public final class S3ObjectStore implements ObjectStore {
     try {
       client.deleteObject(
           request -> request.bucket(location.bucket()).key(location.prefix() + key));
+    } catch (NoSuchKeyException _) {
+      // Some servers other than Amazon's report that the object is already gone.
     } catch (SdkException e) {
       throw convertFailure(e);
     }
   }
 
-  private byte[] getBytes(String key, @Nullable String range) throws IOException {
-    try (ResponseInputStream<GetObjectResponse> body =
-        client.getObject(
-            request ->
-                request.bucket(location.bucket()).key(location.prefix() + key).range(range))) {
-      // The SDK's own method grows its buffer from 32 bytes.
-      byte[] bytes = new byte[Math.toIntExact(body.response().contentLength())];
-      new DataInputStream(body).readFully(bytes);
-      return bytes;
+  /** The SDK's timeout covers the body only if a transformer reads it. */
+  private byte[] getBytes(String key, @Nullable ByteRange range) throws IOException {
+    try {
+      return client.getObject(
+          request ->
+              request
+                  .bucket(location.bucket())
+                  .key(location.prefix() + key)
+                  .range(range == null ? null : range.formatHeader()),
+          (response, body) -> {
+            if (range != null && response.contentRange() == null) {
+              byte[] bytes = range.readFromWholeObject(body, response.contentLength());
+              // Closing the body would download the rest.
+              body.abort();
+              return bytes;
+            }
+            if (range != null) {
+              range.checkContentRange(response.contentRange(), response.contentLength());
+            }
+            return ByteRange.readBytes(body, response.contentLength());
+          });
     } catch (NoSuchKeyException e) {
       throw new MissingObjectException(key);
-    } catch (SdkException e) {
-      if (e instanceof S3Exception response && response.statusCode() == RANGE_NOT_SATISFIABLE) {
+    } catch (NoSuchBucketException e) {
+      throw convertFailure(e);
+    } catch (S3Exception e) {
+      if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
         return new byte[0];
       }
+      throw TRANSIENT_STATUS_CODES.contains(e.statusCode()) || e.isThrottlingException()
+          ? convertFailure(e)
+          : new UnreadableObjectException(key, describeResponse(e));
+    } catch (SdkException e) {
       throw convertFailure(e);
     }
+  }
+
+  private String describeResponse(S3Exception response) {
+    return "S3 bucket %s answered HTTP %d %s"
+        .formatted(
+            location.bucket(), response.statusCode(), response.awsErrorDetails().errorCode());
   }
 
   /** Omits the text of a response, in which a server may repeat the request's credentials. */
@@ -145,14 +177,10 @@ public final class S3ObjectStore implements ObjectStore {
     }
     if (failure instanceof S3Exception response) {
       return new IOException(
-          "%s answered HTTP %d %s%s"
-              .formatted(
-                  subject,
-                  response.statusCode(),
-                  response.awsErrorDetails().errorCode(),
-                  response.statusCode() == FORBIDDEN
-                      ? "; check the credentials and their permissions"
-                      : ""));
+          describeResponse(response)
+              + (response.statusCode() == FORBIDDEN
+                  ? "; check the credentials and their permissions"
+                  : ""));
     }
     return new IOException("request to " + subject + " failed: " + failure.getMessage());
   }

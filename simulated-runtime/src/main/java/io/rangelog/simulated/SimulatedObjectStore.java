@@ -4,10 +4,13 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.ObjectStoreQueue;
+import io.rangelog.runtime.UnreadableObjectException;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -24,6 +27,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final TreeMap<String, byte[]> contentsByKey = new TreeMap<>();
+  private final Set<String> unreadableKeys = new HashSet<>();
   private long minDelayNanos;
   private long maxDelayNanos;
   private double failureProbability;
@@ -67,6 +71,27 @@ public final class SimulatedObjectStore implements ObjectStore {
     content[Math.floorMod(offsetBytes, content.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
   }
 
+  /** Makes each read of an existing object fail, or lets it succeed again. */
+  public void setUnreadable(String key, boolean isUnreadable) {
+    if (isUnreadable) {
+      unreadableKeys.add(key);
+    } else {
+      unreadableKeys.remove(key);
+    }
+  }
+
+  /** Returns an independent store without objects. */
+  public SimulatedObjectStore createEmptyStore() {
+    return new SimulatedObjectStore(scheduler, random);
+  }
+
+  /** Returns an independent store with the present objects. */
+  public SimulatedObjectStore createCopy() {
+    SimulatedObjectStore copy = createEmptyStore();
+    contentsByKey.forEach(copy::putObject);
+    return copy;
+  }
+
   /** A request that was submitted takes effect even if its process ends. */
   public ObjectStoreQueue createQueue() {
     return this::submitRequest;
@@ -79,16 +104,18 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   @Override
-  public byte[] getObject(String key) throws MissingObjectException {
+  public byte[] getObject(String key) throws IOException {
     return getRange(key, 0, Integer.MAX_VALUE);
   }
 
   @Override
-  public byte[] getRange(String key, long offsetBytes, int sizeBytes)
-      throws MissingObjectException {
+  public byte[] getRange(String key, long offsetBytes, int sizeBytes) throws IOException {
     byte[] content = contentsByKey.get(key);
     if (content == null) {
       throw new MissingObjectException(key);
+    }
+    if (unreadableKeys.contains(key)) {
+      throw new UnreadableObjectException(key, "injected I/O error");
     }
     int start = (int) Math.min(offsetBytes, content.length);
     int end = (int) Math.min(offsetBytes + sizeBytes, content.length);

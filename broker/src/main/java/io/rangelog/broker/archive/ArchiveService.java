@@ -144,29 +144,25 @@ public final class ArchiveService implements ArchivedBlockReader {
     servedStreams.onTick();
   }
 
-  /** Any thread may call this. */
+  /** Has the coordinator check an archive whose read has failed. Any thread may call this. */
   private void reportIfDamaged(ArchiveRef archive, Throwable failure) {
-    if (ArchiveStore.isDamage(failure)) {
+    if (ArchiveStore.isDamage(failure) || probe.getCheck().getWorking()) {
       ArchiveStatus status =
-          ArchiveStatus.newBuilder()
+          JobQueue.describeFailure(failure)
               .setStreamId(archive.streamId())
               .setArchiveId(archive.archiveId())
-              .setState(ArchiveStatus.State.DAMAGED)
               .build();
       context.loop().execute(() -> reportSender.send(status));
     }
   }
 
-  /** No result counts if the store has been exchanged since the last probe. */
+  /** A copy of the store can serve the reads of a check, so no result counts without a proof. */
   private CompletableFuture<?> startTransfer(JobQueue.Job job) {
     CompletableFuture<?> transfer = runTransfer(job);
     return transfer
         .handle((_, _) -> true)
         .thenCompose(
-            _ ->
-                ArchiveStore.runOnLoop(
-                    context.loop(),
-                    () -> store.requireMarkers(context.loop(), List.of(context.getBrokerId()))))
+            _ -> ArchiveStore.runOnLoop(context.loop(), () -> store.requireProof(context.loop())))
         .thenCompose(_ -> transfer);
   }
 
@@ -241,22 +237,16 @@ public final class ArchiveService implements ArchivedBlockReader {
 
   private CompletableFuture<List<Block>> readLocalBlocks(
       long streamId, long afterPosition, long endPosition) {
-    CompletableFuture<List<Block>> read = new CompletableFuture<>();
-    context
-        .storage()
-        .read(
-            streamId,
-            afterPosition,
-            endPosition,
-            context.config().maxReadBytes(),
-            runtime.uploadLoop(),
-            read::complete);
-    return read.thenCompose(
-        blocks ->
-            blocks.isEmpty()
-                ? failedFuture(
-                    new IOException("the local copy is unreadable after position " + afterPosition))
-                : completedFuture(blocks));
+    return new LocalBlockReader(
+            context.storage(), context.config().maxReadBytes(), runtime.uploadLoop())
+        .readBlocks(streamId, afterPosition, endPosition)
+        .thenCompose(
+            blocks ->
+                blocks.isEmpty()
+                    ? failedFuture(
+                        new IOException(
+                            "the local copy is unreadable after position " + afterPosition))
+                    : completedFuture(blocks));
   }
 
   /**

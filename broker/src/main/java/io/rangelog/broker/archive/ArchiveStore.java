@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.rangelog.archive.ArchiveReader;
 import io.rangelog.archive.StoreClient;
+import io.rangelog.broker.archive.GuardedObjectStore.Operation;
+import io.rangelog.broker.archive.StoreVerdict.Access;
 import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.RestoreSource;
@@ -15,7 +17,9 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.ObjectStoreQueue;
+import io.rangelog.runtime.UnreadableObjectException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +27,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,11 +38,21 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The keys of one cluster in the object store. Thread-safe. */
+/**
+ * The keys of one cluster in the object store. Every request has a deadline, and passes through a
+ * {@link GuardedObjectStore}. Thread-safe.
+ */
 public final class ArchiveStore {
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final long RETRY_DELAY_NANOS = 100_000_000;
   private static final Pattern MANIFEST_NAME = Pattern.compile(".*/([0-9a-f]{16})-([0-9a-f]{8})");
+
+  /** A call to S3 ends by itself after 30 s, with a more precise error. */
+  private static final RequestDeadline.Timeouts REQUEST_TIMEOUTS =
+      new RequestDeadline.Timeouts(TimeUnit.SECONDS.toNanos(40), TimeUnit.MINUTES.toNanos(5));
+
+  private static final RequestDeadline.Timeouts PROBE_TIMEOUTS =
+      new RequestDeadline.Timeouts(TimeUnit.SECONDS.toNanos(10), TimeUnit.SECONDS.toNanos(10));
 
   private final ObjectStoreQueue queue;
   private final Function<String, ObjectStore> storeOpener;
@@ -45,6 +61,8 @@ public final class ArchiveStore {
   private final LongAdder failureCount;
   private final LongAdder readBytes;
   private volatile LongSupplier clusterId = () -> ClusterIds.NONE;
+  private volatile StoreVerdict verdict = StoreVerdict.PENDING;
+  private final AtomicInteger storeChangeCount = new AtomicInteger();
 
   /** Null selects the store of {@link #queue}. */
   private final @Nullable String uri;
@@ -101,7 +119,11 @@ public final class ArchiveStore {
     return new StoreClient() {
       @Override
       public <T> CompletableFuture<T> submit(ObjectStoreQueue.Request<T> request) {
-        return submitRequest(loop, request, 1);
+        return submitRequest(
+            loop,
+            REQUEST_TIMEOUTS,
+            store -> GuardedObjectStore.runRequest(request, store, ArchiveStore.this::checkStore),
+            1);
       }
     };
   }
@@ -172,6 +194,42 @@ public final class ArchiveStore {
             });
   }
 
+  /** Returns whether the store is recognized well enough for listings and deletions. */
+  public boolean permitsDeletions() {
+    Access access = verdict.access();
+    return access == Access.ALL || access == Access.LIST_AND_DELETE;
+  }
+
+  /** Counts how often the store has lacked this process's last marker, as an older copy does. */
+  public int getStoreChangeCount() {
+    return storeChangeCount.get();
+  }
+
+  void countStoreChange() {
+    storeChangeCount.incrementAndGet();
+  }
+
+  void setVerdict(StoreVerdict newVerdict) {
+    verdict = newVerdict;
+  }
+
+  /** Fails unless a majority of the brokers is proven to write to this store. */
+  CompletableFuture<Boolean> requireProof(EventLoop loop) {
+    return submitRequest(
+        loop,
+        REQUEST_TIMEOUTS,
+        store -> {
+          checkStore(store, Operation.PUT);
+          return true;
+        },
+        1);
+  }
+
+  /** The probe decides the verdict, so no guard applies to it. */
+  CompletableFuture<ProbeRequest.Result> submitProbe(EventLoop loop, ProbeRequest request) {
+    return submitRequest(loop, PROBE_TIMEOUTS, request, 1);
+  }
+
   /** Blocks, and returns the count of the deleted objects. */
   static int deleteKeys(ObjectStore store, String prefix) throws IOException {
     List<String> keys = store.listKeys(prefix);
@@ -204,9 +262,17 @@ public final class ArchiveStore {
     return cause instanceof MalformedDataException || cause instanceof MissingObjectException;
   }
 
+  /** Returns whether {@code failure} shows that a working store refuses to return an object. */
+  public static boolean isUnreadable(Throwable failure) {
+    return unwrapFailure(failure) instanceof UnreadableObjectException;
+  }
+
   public static String describeFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
     return cause.getClass() == IOException.class
+            || cause instanceof UnprovenStoreException
+            || cause instanceof InterruptedIOException
+            || isUnreadable(cause)
             || cause instanceof IllegalArgumentException
             || isDamage(cause)
         ? String.valueOf(cause.getMessage())
@@ -278,10 +344,13 @@ public final class ArchiveStore {
   }
 
   private <T> CompletableFuture<T> submitRequest(
-      EventLoop loop, ObjectStoreQueue.Request<T> request, int attemptNumber) {
+      EventLoop loop,
+      RequestDeadline.Timeouts timeouts,
+      ObjectStoreQueue.Request<T> request,
+      int attemptNumber) {
     requestCount.increment();
-    return queue
-        .submit(loop, store -> runRequest(request, uri == null ? store : storeOpener.apply(uri)))
+    return RequestDeadline.submitRequest(
+            queue, loop, timeouts, store -> uri == null ? store : storeOpener.apply(uri), request)
         .thenApply(
             result -> {
               readBytes.add(result instanceof byte[] bytes ? bytes.length : 0);
@@ -289,27 +358,50 @@ public final class ArchiveStore {
             })
         .exceptionallyCompose(
             failure -> {
+              Throwable cause = unwrapFailure(failure);
+              if (cause instanceof UnprovenStoreException unproven) {
+                // The probe's own timeouts end a pending verdict.
+                return unproven.isPending()
+                    ? waitForDelay(loop, MAX_ATTEMPT_COUNT * RETRY_DELAY_NANOS)
+                        .thenCompose(_ -> submitRequest(loop, timeouts, request, attemptNumber))
+                    : failedFuture(failure);
+              }
               if (isDamage(failure)) {
                 return failedFuture(failure);
               }
               failureCount.increment();
-              if (attemptNumber == MAX_ATTEMPT_COUNT) {
-                return failedFuture(failure);
-              }
-              CompletableFuture<Boolean> delay = new CompletableFuture<>();
-              loop.schedule(attemptNumber * RETRY_DELAY_NANOS, () -> delay.complete(true));
-              return delay.thenCompose(_ -> submitRequest(loop, request, attemptNumber + 1));
+              return attemptNumber == MAX_ATTEMPT_COUNT || cause instanceof InterruptedIOException
+                  ? failedFuture(failure)
+                  : waitForDelay(loop, attemptNumber * RETRY_DELAY_NANOS)
+                      .thenCompose(_ -> submitRequest(loop, timeouts, request, attemptNumber + 1));
             });
   }
 
-  /** Blocks. An object counts as missing only if it is absent before and after a marker is seen. */
-  private <T> T runRequest(ObjectStoreQueue.Request<T> request, ObjectStore store)
-      throws IOException {
+  private static CompletableFuture<Boolean> waitForDelay(EventLoop loop, long delayNanos) {
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    loop.schedule(delayNanos, () -> delay.complete(true));
+    return delay;
+  }
+
+  /** Blocks. No broker writes to the source of a restore, so an old marker proves that store. */
+  private void checkStore(ObjectStore store, Operation operation) throws IOException {
+    if (uri != null) {
+      // A restore lists a store before it knows whose markers to expect.
+      if (operation != Operation.LIST) {
+        requireAnyMarker(store);
+      }
+      return;
+    }
+    StoreVerdict present = verdict;
+    if (present.access() != Access.ALL
+        && (operation == Operation.PUT || present.access() != Access.LIST_AND_DELETE)) {
+      throw new UnprovenStoreException(present);
+    }
     try {
-      return request.run(store);
-    } catch (MissingObjectException _) {
-      requireAnyMarker(store);
-      return request.run(store);
+      store.getObject(present.markerKey());
+    } catch (MissingObjectException | UnreadableObjectException e) {
+      throw new IOException(
+          "the archive is not the checked one, or refuses all reads: " + e.getMessage(), e);
     }
   }
 

@@ -13,7 +13,6 @@ import io.rangelog.broker.metadata.proto.ProducerSnapshot;
 import io.rangelog.broker.proto.BackupJob;
 import io.rangelog.broker.proto.ProducerStatePages;
 import io.rangelog.broker.proto.StreamCommand;
-import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.WireWriter;
@@ -127,42 +126,37 @@ final class BackupJobs {
       if (afterPosition >= stream.getThroughPosition() || job.isCancelled(loop)) {
         return completedFuture(null);
       }
-      CompletableFuture<List<Block>> read = new CompletableFuture<>();
-      context
-          .storage()
-          .read(
-              stream.getTail().getStreamId(),
-              afterPosition,
-              stream.getThroughPosition(),
-              context.config().maxReadBytes(),
-              loop,
-              read::complete);
-      return read.thenCompose(
-          blocks -> {
-            if (blocks.isEmpty() || blocks.getFirst().getPreviousPosition() != afterPosition) {
-              return completedFuture(null);
-            }
-            blocks.forEach(
-                block ->
-                    buffer.writeBytes(block.getArray(), block.getOffset(), block.getSizeBytes()));
-            long position = blocks.getLast().getLastPosition();
-            if (buffer.getSize() < extentBytes && position < stream.getThroughPosition()) {
-              return addBlocks(stream, position, buffer);
-            }
-            stream.getTailBuilder().setLastRecordPosition(blocks.getLast().getLastRecordPosition());
-            return writer
-                .addExtent(buffer.toByteArray())
-                .thenCompose(
-                    extent -> {
-                      stream
-                          .getTailBuilder()
-                          .addPartsBuilder()
-                          .setExtent(extent)
-                          .setLastPosition(position);
-                      buffer.clear();
-                      return addBlocks(stream, position, buffer);
-                    });
-          });
+      return new LocalBlockReader(context.storage(), context.config().maxReadBytes(), loop)
+          .readBlocks(stream.getTail().getStreamId(), afterPosition, stream.getThroughPosition())
+          .thenCompose(
+              blocks -> {
+                if (blocks.isEmpty() || blocks.getFirst().getPreviousPosition() != afterPosition) {
+                  return completedFuture(null);
+                }
+                blocks.forEach(
+                    block ->
+                        buffer.writeBytes(
+                            block.getArray(), block.getOffset(), block.getSizeBytes()));
+                long position = blocks.getLast().getLastPosition();
+                if (buffer.getSize() < extentBytes && position < stream.getThroughPosition()) {
+                  return addBlocks(stream, position, buffer);
+                }
+                stream
+                    .getTailBuilder()
+                    .setLastRecordPosition(blocks.getLast().getLastRecordPosition());
+                return writer
+                    .addExtent(buffer.toByteArray())
+                    .thenCompose(
+                        extent -> {
+                          stream
+                              .getTailBuilder()
+                              .addPartsBuilder()
+                              .setExtent(extent)
+                              .setLastPosition(position);
+                          buffer.clear();
+                          return addBlocks(stream, position, buffer);
+                        });
+              });
     }
 
     CompletableFuture<Void> addSnapshot(ProducerSnapshot.Builder snapshot) {

@@ -94,19 +94,24 @@ final class JobQueue {
           if (result instanceof BackupJob backup) {
             job.status.setBackup(backup);
           }
-          finishJob(job, ArchiveStatus.State.SUCCEEDED, "");
+          finishJob(job, ArchiveStatus.newBuilder().setState(ArchiveStatus.State.SUCCEEDED));
         },
-        failure ->
-            finishJob(
-                job,
-                ArchiveStore.isDamage(failure)
-                    ? ArchiveStatus.State.DAMAGED
-                    : ArchiveStatus.State.FAILED,
-                ArchiveStore.describeFailure(failure)));
+        failure -> finishJob(job, describeFailure(failure)));
   }
 
-  private void finishJob(Job job, ArchiveStatus.State state, String error) {
-    reporter.accept(job.status.setState(state).setError(error).build());
+  /** Returns a status without the IDs of its archive and job. */
+  static ArchiveStatus.Builder describeFailure(Throwable failure) {
+    return ArchiveStatus.newBuilder()
+        .setState(
+            ArchiveStore.isDamage(failure)
+                ? ArchiveStatus.State.DAMAGED
+                : ArchiveStatus.State.FAILED)
+        .setUnreadable(ArchiveStore.isUnreadable(failure))
+        .setError(ArchiveStore.describeFailure(failure));
+  }
+
+  private void finishJob(Job job, ArchiveStatus.Builder outcome) {
+    reporter.accept(job.status.mergeFrom(outcome.build()).build());
     running = false;
     startNextJob();
   }

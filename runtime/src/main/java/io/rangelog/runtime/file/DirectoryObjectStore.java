@@ -2,6 +2,7 @@ package io.rangelog.runtime.file;
 
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
+import io.rangelog.runtime.UnreadableObjectException;
 import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -65,8 +66,10 @@ public final class DirectoryObjectStore implements ObjectStore {
       file.seek(offsetBytes);
       file.readFully(bytes);
       return bytes;
-    } catch (FileNotFoundException e) {
-      throw Files.notExists(path) ? new MissingObjectException(key) : e;
+    } catch (IOException e) {
+      throw e instanceof FileNotFoundException && Files.notExists(path)
+          ? new MissingObjectException(key)
+          : new UnreadableObjectException(key, String.valueOf(e.getMessage()));
     }
   }
 
@@ -96,11 +99,14 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public void deleteObject(String key) throws IOException {
+    Path path = resolveKey(key);
+    Files.deleteIfExists(path);
     try {
-      for (Path path = resolveKey(key);
-          path != null && !path.equals(root);
-          path = path.getParent()) {
-        Files.deleteIfExists(path);
+      // The deletion of a link succeeds although its directory has objects.
+      for (Path directory = path.getParent();
+          directory != null && !directory.equals(root) && !Files.isSymbolicLink(directory);
+          directory = directory.getParent()) {
+        Files.deleteIfExists(directory);
       }
     } catch (DirectoryNotEmptyException e) {
       // The directory holds other objects.

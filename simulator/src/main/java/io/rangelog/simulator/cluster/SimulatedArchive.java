@@ -3,11 +3,19 @@ package io.rangelog.simulator.cluster;
 import io.rangelog.broker.archive.ArchiveRuntime;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.archive.Backups;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.ObjectStore;
+import io.rangelog.runtime.ObjectStoreQueue;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.scenario.ArchivePlan;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The object store that the brokers of one run share, and what a test can see of it. */
@@ -17,6 +25,8 @@ public final class SimulatedArchive {
 
   private final ArchivePlan plan;
   private final SimulatedObjectStore store;
+  private final Map<Integer, ObjectStore> viewsByBrokerId = new HashMap<>();
+  private final Set<Integer> hungBrokerIds = new HashSet<>();
   private boolean configured = true;
 
   SimulatedArchive(Scheduler scheduler, ArchivePlan plan) {
@@ -33,6 +43,18 @@ public final class SimulatedArchive {
   public void endFaults() {
     store.setDelayNanos(0, plan.maxDelayNanos());
     store.setFailureProbability(0);
+    viewsByBrokerId.clear();
+    hungBrokerIds.clear();
+  }
+
+  /** Shows {@code view} to one broker instead of the shared store, until {@link #endFaults}. */
+  public void setView(int brokerId, ObjectStore view) {
+    viewsByBrokerId.put(brokerId, view);
+  }
+
+  /** The requests that one broker submits until {@link #endFaults} never end. */
+  public void hangRequests(int brokerId) {
+    hungBrokerIds.add(brokerId);
   }
 
   /** Returns the keys of the manifests and data objects of all streams. */
@@ -55,12 +77,31 @@ public final class SimulatedArchive {
     configured = false;
   }
 
+  /** Brokers that start later have the archive setting again. */
+  public void addSetting() {
+    configured = true;
+  }
+
   boolean isConfigured() {
     return configured;
   }
 
-  ArchiveRuntime createRuntime(SimulatedProcess process) {
-    ArchiveStore archiveStore = new ArchiveStore(store.createQueue(), _ -> store);
+  ArchiveRuntime createRuntime(int brokerId, SimulatedProcess process) {
+    ObjectStoreQueue queue =
+        new ObjectStoreQueue() {
+          @Override
+          public <T> CompletableFuture<T> submit(
+              EventLoop loop, ObjectStoreQueue.Request<T> request) {
+            return hungBrokerIds.contains(brokerId)
+                ? new CompletableFuture<>()
+                : store
+                    .createQueue()
+                    .submit(
+                        loop,
+                        shared -> request.run(viewsByBrokerId.getOrDefault(brokerId, shared)));
+          }
+        };
+    ArchiveStore archiveStore = new ArchiveStore(queue, _ -> store);
     return new ArchiveRuntime(
         archiveStore,
         process.createLoop("upload"),

@@ -171,7 +171,7 @@ public final class SimulatedCluster {
             disk,
             archive
                 .filter(SimulatedArchive::isConfigured)
-                .map(present -> present.createRuntime(process))
+                .map(present -> present.createRuntime(brokerId, process))
                 .orElse(null));
     LogStorage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
     Broker broker =

@@ -1,5 +1,8 @@
 package io.rangelog.broker.coordinator.archive;
 
+import io.rangelog.broker.archive.ArchiveProbe;
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.proto.ArchiveCheck;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.policy.PlacementView;
@@ -10,6 +13,46 @@ record ArchiveBrokers(CoordinatorContext services) {
   /** Returns the running brokers whose last check of the store has passed. */
   List<Integer> listWorkingIds() {
     return listAliveIds().stream().filter(this::isWorking).toList();
+  }
+
+  List<Integer> listWorkingIdsExcept(int brokerId) {
+    return listWorkingIds().stream().filter(id -> id != brokerId).toList();
+  }
+
+  /**
+   * Returns the running brokers that can read the store. If none has proven it, those count that
+   * see the permanent markers.
+   */
+  List<Integer> listReaderIds() {
+    boolean hasWorkingBroker = !listWorkingIds().isEmpty();
+    return listAliveIds().stream()
+        .filter(
+            id -> {
+              ArchiveCheck check = getChecks(id).getArchive();
+              return check.getWorking()
+                  || (!hasWorkingBroker && (check.getReadOnly() || check.getUnconfirmed()));
+            })
+        .toList();
+  }
+
+  /** Returns whether the cluster has another broker than {@code brokerId}, alive or not. */
+  boolean hasOtherMember(int brokerId) {
+    return listMemberIds().stream().anyMatch(id -> id != brokerId);
+  }
+
+  /** Returns whether a running broker may use a copy of the store, to which the others may move. */
+  boolean hasUnconfirmedStore() {
+    return listMemberIds().stream()
+        .anyMatch(
+            id ->
+                services.brokers().getView().isAlive(id)
+                    && getChecks(id).getArchive().getUnconfirmed());
+  }
+
+  private List<Integer> listMemberIds() {
+    return ArchiveProbe.listMembers(services.brokers().getGossip()).stream()
+        .map(BrokerInfo::getBrokerId)
+        .toList();
   }
 
   List<Integer> listAliveIds() {

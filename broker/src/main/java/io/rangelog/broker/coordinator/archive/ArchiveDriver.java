@@ -31,6 +31,7 @@ public final class ArchiveDriver {
   private final CoordinatorContext services;
   private final BooleanSupplier isFinalized;
   private final ArchiveBrokers brokers;
+  private final CheckJobs checks;
   private final UploadDriver uploads;
   private final ReleaseDriver releases;
   private final ArchiveVerifier verifier;
@@ -42,6 +43,7 @@ public final class ArchiveDriver {
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
   private final BackupAge backupAge;
   private final Optional<SourceProbe> sourceProbe;
+  private final Optional<ManifestAudit> audit;
   private boolean enabled;
 
   /** {@code backups} is null if the coordinator's own broker has no archive. */
@@ -52,11 +54,12 @@ public final class ArchiveDriver {
       ShardContext<?> context) {
     this.services = services;
     this.isFinalized = () -> context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3);
-    backupAge = new BackupAge(services);
+    backupAge = new BackupAge(services, this::mayLackObjects);
     brokers = new ArchiveBrokers(services);
-    releases = new ReleaseDriver(services);
+    checks = new CheckJobs(services);
+    releases = new ReleaseDriver(services, checks, this::onDamageFound);
     verifier = releases.getVerifier();
-    uploads = new UploadDriver(services, verifier::isDamaged);
+    uploads = new UploadDriver(services, checks, verifier::isDamaged);
     replays = new ReplayDriver(services, assignments);
     deleter =
         Optional.ofNullable(backups)
@@ -73,6 +76,9 @@ public final class ArchiveDriver {
                         verifier::suspectStreamsWithCopies,
                         verifier::hasSuspectedStreams));
     sourceProbe = Optional.ofNullable(backups).map(present -> new SourceProbe(services, present));
+    audit =
+        Optional.ofNullable(backups)
+            .map(present -> new ManifestAudit(services, present, verifier::suspectStream));
     producerImports = new ProducerImportDriver(services);
     keyLocator = Optional.ofNullable(backups).map(present -> new KeyLocator(services, present));
   }
@@ -95,17 +101,20 @@ public final class ArchiveDriver {
     for (int i = Math.min(unscannedStreams.size(), MAX_SCANNED_STREAMS_PER_INTERVAL); i > 0; i--) {
       onStreamChanged(unscannedStreams.remove());
     }
+    if (verifier.hasDamagedStreamWithCopies()) {
+      backupAge.ignoreEarlierPoints();
+    }
+    checks.onInterval();
     uploads.onInterval();
-    verifier.onInterval();
     releases.onInterval();
+    verifier.onInterval();
+    audit.ifPresent(ManifestAudit::onInterval);
     replays.onInterval();
     producerImports.onInterval();
     sourceProbe.ifPresent(SourceProbe::onInterval);
     boolean isStoreWorking = !brokers.listWorkingIds().isEmpty();
     backup.ifPresent(driver -> driver.onInterval(isStoreWorking));
-    if (isStoreWorking) {
-      deleter.ifPresent(ObjectDeleter::startDeletions);
-    }
+    deleter.ifPresent(ObjectDeleter::startDeletions);
     verifier.listDamagedStreams().forEach(this::truncateIfAccepted);
   }
 
@@ -124,14 +133,20 @@ public final class ArchiveDriver {
     backup.ifPresent(driver -> driver.onStatus(brokerId, status));
     ClosedStream stream = services.metadata().findClosedStream(status.getStreamId());
     ArchiveUpload upload = services.metadata().getArchiveLedger().findUpload(status.getStreamId());
-    if (upload != null && upload.getArchiveId() == status.getArchiveId()) {
+    if (upload != null && upload.getArchiveId() == status.getJobId()) {
       uploads.onStatus(upload, status);
+    } else if (status.getJobId() != 0) {
+      checks.onStatus(status);
     } else if (stream != null
         && stream.isArchived()
         && stream.archiveId() == status.getArchiveId()) {
-      verifier.onStatus(stream, status);
-      uploads.addIfUnarchived(stream);
+      verifier.onReadFailed(stream);
     }
+  }
+
+  /** See {@link ReleaseDriver#replaceRepair}. */
+  public boolean replaceRepair(ClosedStream stream) {
+    return releases.replaceRepair(stream);
   }
 
   public void onReplicaStatus(ClosedStream stream, ReplicaId sender, ReplicaStatus status) {
@@ -147,20 +162,44 @@ public final class ArchiveDriver {
     }
     ArchiveFindings findings = new ArchiveFindings(services, response.getHealth().toBuilder());
     findings.addBrokerErrors();
-    uploads
-        .findError()
-        .or(() -> deleter.flatMap(ObjectDeleter::findError))
-        .ifPresent(findings::addJobError);
+    uploads.findError().ifPresent(findings::addJobError);
+    deleter.flatMap(ObjectDeleter::findError).ifPresent(findings::addJobError);
     sourceProbe.flatMap(SourceProbe::findError).ifPresent(findings::addJobError);
+    verifier.findError().ifPresent(findings::addJobError);
+    audit.flatMap(ManifestAudit::findError).ifPresent(findings::addJobError);
     findings.addDamage(verifier);
+    findings.addUncheckedStreams(releases.listUncheckedStreams());
     findings.addRestorePointAge(backupAge.getAgeNanos());
     return response.toBuilder().setHealth(findings.health()).build();
   }
 
+  /** Adds to the check of a stop the archived records that depend on {@code stoppedIds}. */
+  public ControlResponse addStopFindings(ControlResponse response, List<Integer> stoppedIds) {
+    if (!response.hasHealth() || !hasArchive()) {
+      return response;
+    }
+    ArchiveFindings findings = new ArchiveFindings(services, response.getHealth().toBuilder());
+    findings.addStopFindings(verifier, stoppedIds);
+    return response.toBuilder().setHealth(findings.health()).build();
+  }
+
   private boolean hasArchive() {
-    return enabled
-        || (isFinalized.getAsBoolean() && brokers.isArchiveInUse())
+    return (isFinalized.getAsBoolean() && brokers.isArchiveInUse())
         || !services.metadata().getArchiveLedger().getDamage().isEmpty();
+  }
+
+  /** No restore point has the records of a damaged stream until it is uploaded again. */
+  private void onDamageFound(ClosedStream stream) {
+    uploads.addIfUnarchived(stream);
+    if (!stream.isReleased()) {
+      backupAge.onPointsLost();
+    }
+  }
+
+  private boolean mayLackObjects() {
+    return audit.filter(ManifestAudit::isPending).isPresent()
+        || verifier.hasSuspectedStreams()
+        || verifier.hasDamagedStreamWithCopies();
   }
 
   private long getUnpinnedNanos() {
@@ -175,7 +214,10 @@ public final class ArchiveDriver {
           .proposer()
           .propose(
               ArchiveProposals.createLoss(
-                  services, stream, brokers.selectRandomId(aliveIds), /* keepsObjects= */ false));
+                  services,
+                  stream,
+                  brokers.selectRandomId(aliveIds),
+                  /* keepsObjects= */ verifier.isUnreadable(stream)));
     }
   }
 }

@@ -7,10 +7,13 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.Topic;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Health;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Adds the state of the archive to one shard's {@code health}. */
 record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
@@ -18,8 +21,11 @@ record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
   private static final int MAX_DAMAGE_FINDING_COUNT = 256;
 
   static boolean isLossAccepted(CoordinatorContext services, ClosedStream damagedStream) {
-    return damagedStream.isReleased()
-        && services.brokers().getLosses().isKnownDamage(computeDamageId(damagedStream));
+    return damagedStream.isReleased() && isDamageAccepted(services, damagedStream);
+  }
+
+  static boolean isDamageAccepted(CoordinatorContext services, ClosedStream damagedStream) {
+    return services.brokers().getLosses().isKnownDamage(computeDamageId(damagedStream));
   }
 
   /** One shard reports what concerns the whole cluster. */
@@ -50,19 +56,12 @@ record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
         verifier.listDamagedStreams().stream().limit(MAX_DAMAGE_FINDING_COUNT).toList()) {
       boolean isReadable = !services.brokers().listHolderIds(stream).isEmpty();
       Health.Finding.Builder finding =
-          addFinding(
-                  isReadable
-                      ? Health.Finding.Kind.ARCHIVE_FAILING
-                      : Health.Finding.Kind.HISTORY_UNAVAILABLE,
-                  verifier.getError(stream))
-              .setTopicName(
-                  requireNonNull(services.metadata().findTopic(stream.topicId())).getName())
-              .setStreamCount(1)
-              .addAllIntervals(
-                  IntervalSet.copyOf(stream.runs().stream().map(Run::interval).toList()).toProto())
-              .setStartPosition(
-                  stream.runs().stream().mapToLong(Run::startPosition).min().orElse(0))
-              .setEndPosition(stream.endPosition());
+          addHistoryFinding(
+              isReadable
+                  ? Health.Finding.Kind.ARCHIVE_FAILING
+                  : Health.Finding.Kind.HISTORY_UNAVAILABLE,
+              verifier.getError(stream),
+              List.of(stream));
       if (isLossAccepted(services, stream)) {
         health.getShardsBuilder(0).getLossProgressBuilder().setPending(true);
       } else if (!isReadable) {
@@ -77,6 +76,49 @@ record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
             .addDamageIds(computeDamageId(stream));
       }
     }
+  }
+
+  /** The health is ok only once the archive is known to replace the lost copies. */
+  void addUncheckedStreams(List<ClosedStream> streams) {
+    streams.stream()
+        .collect(Collectors.groupingBy(ClosedStream::topicId, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (_, topicStreams) ->
+                addHistoryFinding(
+                    Health.Finding.Kind.HISTORY_UNDER_REPLICATED,
+                    "local copies are lost, and their archived objects have not passed a check yet",
+                    topicStreams));
+  }
+
+  /**
+   * Adds the archived streams that no broker could serve without {@code stoppedIds}. They also keep
+   * a decommission waiting.
+   */
+  void addStopFindings(ArchiveVerifier verifier, List<Integer> stoppedIds) {
+    StopFindings findings = new StopFindings(services, verifier, stoppedIds);
+    for (Topic topic : services.metadata().getTopics()) {
+      List<ClosedStream> streams = findings.listDependentStreams(topic);
+      if (!streams.isEmpty()) {
+        // In the check of a stop, an error would mean that the shard has not answered.
+        addHistoryFinding(Health.Finding.Kind.HISTORY_UNAVAILABLE, /* error= */ "", streams)
+            .addAllMissingBrokerIds(stoppedIds);
+        Health.Roles.Builder roles = health.getShardsBuilder(0).getRolesBuilder();
+        roles.setClosedStreamCount(Math.max(roles.getClosedStreamCount(), streams.size()));
+      }
+    }
+  }
+
+  /** {@code streams} belong to one topic. */
+  private Health.Finding.Builder addHistoryFinding(
+      Health.Finding.Kind kind, String error, List<ClosedStream> streams) {
+    List<Run> runs = streams.stream().flatMap(stream -> stream.runs().stream()).toList();
+    return addFinding(kind, error)
+        .setTopicName(
+            requireNonNull(services.metadata().findTopic(streams.getFirst().topicId())).getName())
+        .setStreamCount(streams.size())
+        .addAllIntervals(IntervalSet.copyOf(runs.stream().map(Run::interval).toList()).toProto())
+        .setStartPosition(runs.stream().mapToLong(Run::startPosition).min().orElse(0))
+        .setEndPosition(streams.stream().mapToLong(ClosedStream::endPosition).max().orElse(0));
   }
 
   private Health.Finding.Builder addFinding(Health.Finding.Kind kind, String error) {

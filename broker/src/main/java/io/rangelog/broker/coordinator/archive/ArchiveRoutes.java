@@ -75,7 +75,7 @@ public final class ArchiveRoutes {
    * and the slices of a group spread over all brokers.
    */
   private List<Integer> selectReaders(long streamId, HashInterval interval) {
-    List<Integer> brokerIds = new ArrayList<>(brokers.listWorkingIds());
+    List<Integer> brokerIds = new ArrayList<>(brokers.listReaderIds());
     if (brokerIds.isEmpty()) {
       // A lookup without a route would fail for the consumer's other keys too.
       brokerIds.addAll(brokers.listAliveIds());

@@ -8,50 +8,82 @@ import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveChange.SetDamage;
 import io.rangelog.broker.proto.ArchiveStatus;
-import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.version.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has brokers check the objects of archived streams, and records in Raft which are damaged or
- * missing. An acceptance covers only the damage that the health lists, so no later coordinator may
- * forget it.
+ * Has brokers check the objects of archived streams, and records in Raft which are damaged, missing
+ * or unreadable. An acceptance covers only the damage that the health lists, so no later
+ * coordinator may forget it.
  */
 final class ArchiveVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveVerifier.class);
-  private static final int MAX_CHECKS_PER_BROKER = 4;
 
-  private record Check(int brokerId, long jobId, long replyNanos) {}
+  /** Receives each passed check. */
+  interface Listener {
+    /**
+     * Returns whether another broker must check the stream too.
+     *
+     * @param isConfirmed whether two brokers have just read the objects, or the cluster's only one.
+     *     One of two brokers is not the uploader.
+     */
+    boolean onVerified(ClosedStream stream, boolean isConfirmed);
+  }
 
-  private record Damage(String error, long checkNanos) {}
+  /**
+   * A failed check.
+   *
+   * @param isUnreadable whether the store only refuses an object, whose bytes may be intact
+   * @param hadCopies whether local copies had the records at the check
+   */
+  private record Damage(String error, long checkNanos, boolean isUnreadable, boolean hadCopies) {}
 
   private final CoordinatorContext services;
   private final ArchiveBrokers brokers;
+  private final CheckJobs jobs;
   private final long timeoutNanos;
-  private final Consumer<ClosedStream> onVerified;
-  private final Map<ArchiveRef, Check> checksByArchive = new LinkedHashMap<>();
+  private final Listener listener;
+  private final Consumer<ClosedStream> damageListener;
+  private final SequencedSet<ArchiveRef> waitingArchives = new LinkedHashSet<>();
   private final Map<ArchiveRef, Damage> damageByArchive = new LinkedHashMap<>();
+
+  /** The archives whose latest check has ended without a result. */
+  private final Map<ArchiveRef, Backoff> backoffsByArchive = new LinkedHashMap<>();
+
   private final Set<ArchiveRef> suspectedArchives = new LinkedHashSet<>();
 
-  ArchiveVerifier(CoordinatorContext services, Consumer<ClosedStream> onVerified) {
+  ArchiveVerifier(
+      CoordinatorContext services,
+      CheckJobs jobs,
+      Listener listener,
+      Consumer<ClosedStream> damageListener) {
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
+    this.jobs = jobs;
     this.timeoutNanos = services.config().seal().prepareTimeoutNanos();
-    this.onVerified = onVerified;
+    this.listener = listener;
+    this.damageListener = damageListener;
     long outdatedNanos = services.getElapsedNanos() - timeoutNanos;
+    // Until the next check, the objects may be intact, and local copies may have the records.
     getRecordedDamage()
         .forEach(
             (archive, change) ->
                 damageByArchive.put(
-                    archive, new Damage(change.getSetDamage().getError(), outdatedNanos)));
+                    archive,
+                    new Damage(
+                        change.getSetDamage().getError(),
+                        outdatedNanos,
+                        /* isUnreadable= */ true,
+                        /* hadCopies= */ true)));
   }
 
   /** Has every archived stream checked that can be uploaded again from its local copies. */
@@ -59,7 +91,14 @@ final class ArchiveVerifier {
     services.metadata().getTopics().stream()
         .flatMap(topic -> topic.listStreamsWithCopies().stream())
         .filter(ClosedStream::isArchived)
-        .forEach(stream -> suspectedArchives.add(stream.getArchive()));
+        .forEach(this::suspectStream);
+  }
+
+  void suspectStream(ClosedStream stream) {
+    if (!stream.isReleased()) {
+      suspectedArchives.add(stream.getArchive());
+    }
+    requestCheck(stream);
   }
 
   /** Returns whether a suspected stream has been neither verified nor uploaded again. */
@@ -67,12 +106,30 @@ final class ArchiveVerifier {
     return !suspectedArchives.isEmpty();
   }
 
+  /** Stays true until the interval after the stream's new upload. */
+  boolean hasDamagedStreamWithCopies() {
+    return damageByArchive.values().stream().anyMatch(Damage::hadCopies);
+  }
+
+  /** Returns whether the objects of {@code stream} are damaged, missing or unreadable. */
   boolean isDamaged(ClosedStream stream) {
     return damageByArchive.containsKey(stream.getArchive());
   }
 
+  boolean isUnreadable(ClosedStream damagedStream) {
+    return requireNonNull(damageByArchive.get(damagedStream.getArchive())).isUnreadable();
+  }
+
   String getError(ClosedStream damagedStream) {
     return requireNonNull(damageByArchive.get(damagedStream.getArchive())).error();
+  }
+
+  /** Returns why the checks of some archive end without a result repeatedly. */
+  Optional<String> findError() {
+    return backoffsByArchive.values().stream()
+        .filter(Backoff::isRepeated)
+        .map(Backoff::error)
+        .findFirst();
   }
 
   List<ClosedStream> listDamagedStreams() {
@@ -82,90 +139,118 @@ final class ArchiveVerifier {
         .toList();
   }
 
-  /**
-   * Returns false if no broker can take a further check. A recent check of damage is not repeated.
-   */
-  boolean requestCheck(ClosedStream stream) {
-    Damage damage = damageByArchive.get(stream.getArchive());
-    if (checksByArchive.containsKey(stream.getArchive())
-        || (damage != null && services.getElapsedNanos() - damage.checkNanos() < timeoutNanos)) {
-      return true;
+  /** Checks are repeated until one passes. A recently failed one is not repeated at once. */
+  void requestCheck(ClosedStream stream) {
+    if (isCheckDue(stream.getArchive())) {
+      waitingArchives.add(stream.getArchive());
     }
-    List<Integer> brokerIds = brokers.listWorkingIds();
-    if (checksByArchive.size() >= brokerIds.size() * MAX_CHECKS_PER_BROKER) {
-      return false;
-    }
-    Check check =
-        new Check(
-            brokers.selectRandomId(brokerIds),
-            services.loop().getRandom().nextLong(),
-            services.getElapsedNanos());
-    checksByArchive.put(stream.getArchive(), check);
-    sendCommand(stream, check);
-    return true;
   }
 
   void onInterval() {
-    long minReplyNanos = services.getElapsedNanos() - timeoutNanos;
-    checksByArchive
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().replyNanos() < minReplyNanos
-                    || findStream(entry.getKey()).isEmpty());
-    checksByArchive.forEach(
-        (archive, check) -> sendCommand(findStream(archive).orElseThrow(), check));
     damageByArchive.keySet().removeIf(archive -> findStream(archive).isEmpty());
+    damageByArchive.replaceAll(
+        (archive, damage) ->
+            new Damage(
+                damage.error(),
+                damage.checkNanos(),
+                damage.isUnreadable(),
+                !findStream(archive).orElseThrow().isReleased()));
+    backoffsByArchive.keySet().removeIf(archive -> findStream(archive).isEmpty());
     suspectedArchives.removeIf(
         archive -> findStream(archive).map(ClosedStream::isReleased).orElse(true));
-    for (ArchiveRef archive : suspectedArchives) {
-      if (!damageByArchive.containsKey(archive)
-          && !requestCheck(findStream(archive).orElseThrow())) {
-        break;
-      }
-    }
     // An operator may have restored the objects.
-    listDamagedStreams().forEach(this::requestCheck);
+    damageByArchive.keySet().stream().filter(this::isCheckDue).forEach(waitingArchives::add);
+    backoffsByArchive.keySet().stream().filter(this::isCheckDue).forEach(waitingArchives::add);
+    startChecks();
   }
 
-  void onStatus(ClosedStream stream, ArchiveStatus status) {
-    ArchiveRef archive = stream.getArchive();
-    Check check = checksByArchive.get(archive);
-    if (status.getJobId() == 0) {
-      requestCheck(stream);
+  /** A consumer waits for this check, so it precedes the others. */
+  void onReadFailed(ClosedStream stream) {
+    if (isCheckDue(stream.getArchive())) {
+      waitingArchives.addFirst(stream.getArchive());
+      startChecks();
     }
-    if (check == null || check.jobId() != status.getJobId()) {
-      return;
-    }
-    checksByArchive.remove(archive);
-    switch (status.getState()) {
-      case RUNNING ->
-          checksByArchive.put(
-              archive, new Check(check.brokerId(), check.jobId(), services.getElapsedNanos()));
-      case SUCCEEDED -> {
-        damageByArchive.remove(archive);
-        if (getRecordedDamage().containsKey(archive)) {
-          proposeDamage(archive, SetDamage.getDefaultInstance(), () -> {});
-        }
-        suspectedArchives.remove(archive);
-        onVerified.accept(stream);
+  }
+
+  private boolean isCheckDue(ArchiveRef archive) {
+    long nowNanos = services.getElapsedNanos();
+    Damage damage = damageByArchive.get(archive);
+    return !jobs.isRunning(archive)
+        && (damage == null || nowNanos - damage.checkNanos() >= timeoutNanos)
+        && nowNanos >= getBackoff(archive).retryNanos();
+  }
+
+  private void startChecks() {
+    while (!waitingArchives.isEmpty()) {
+      List<Integer> brokerIds =
+          brokers.listWorkingIds().stream().filter(jobs::hasFreeSlot).toList();
+      if (brokerIds.isEmpty()) {
+        return;
       }
-      case DAMAGED -> recordDamage(archive, status.getError());
-      case FAILED, UNRECOGNIZED -> {}
+      ArchiveRef archive = waitingArchives.removeFirst();
+      List<Integer> otherIds = brokers.listWorkingIdsExcept(getBackoff(archive).brokerId());
+      if (findStream(archive).isPresent() && !jobs.isRunning(archive)) {
+        startCheck(archive, otherIds.isEmpty() ? brokerIds : otherIds, Optional.empty());
+      }
+    }
+  }
+
+  /** {@code firstStatus} is another broker's result, which this check is to confirm. */
+  private void startCheck(
+      ArchiveRef archive, List<Integer> brokerIds, Optional<ArchiveStatus> firstStatus) {
+    jobs.startCheck(
+        archive,
+        brokerIds,
+        (brokerId, status) -> {
+          findStream(archive).ifPresent(stream -> onResult(stream, brokerId, status, firstStatus));
+          startChecks();
+        });
+  }
+
+  private void onResult(
+      ClosedStream stream,
+      int brokerId,
+      ArchiveStatus status,
+      Optional<ArchiveStatus> firstStatus) {
+    ArchiveRef archive = stream.getArchive();
+    List<Integer> otherIds = brokers.listWorkingIdsExcept(brokerId);
+    boolean isConfirmed =
+        !brokers.hasOtherMember(brokerId)
+            || firstStatus.filter(first -> first.getState() == status.getState()).isPresent();
+    boolean mayConfirm = firstStatus.isEmpty() && !otherIds.isEmpty();
+    if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
+      damageByArchive.remove(archive);
+      if (getRecordedDamage().containsKey(archive)) {
+        proposeDamage(archive, SetDamage.getDefaultInstance(), () -> {});
+      }
+      suspectedArchives.remove(archive);
+      boolean needsConfirmation = listener.onVerified(stream, isConfirmed);
+      if (!needsConfirmation) {
+        backoffsByArchive.remove(archive);
+      } else if (mayConfirm) {
+        startCheck(archive, otherIds, Optional.of(status));
+      } else {
+        addFailure(archive, brokerId, "no second broker can read it");
+      }
+    } else if (status.getState() == ArchiveStatus.State.DAMAGED
+        || (status.getUnreadable() && (isConfirmed || isDamaged(stream)))) {
+      recordDamage(archive, status);
+    } else if (status.getUnreadable() && mayConfirm) {
+      // The fault may be that broker's own, such as a missing permission.
+      startCheck(archive, otherIds, Optional.of(status));
+    } else {
+      addFailure(archive, brokerId, "broker %d: %s".formatted(brokerId, status.getError()));
     }
   }
 
   /** Reports the damage only once it is committed, if the feature version can record it. */
-  private void recordDamage(ArchiveRef archive, String error) {
+  private void recordDamage(ArchiveRef archive, ArchiveStatus status) {
     Runnable reportDamage =
-        () -> {
-          if (damageByArchive.put(archive, new Damage(error, services.getElapsedNanos())) == null) {
-            LOG.warn("Archive {} is damaged: {}", archive, error);
-          }
-        };
+        () -> findStream(archive).ifPresent(stream -> addDamage(stream, status));
     if (services.metadata().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
         && !getRecordedDamage().containsKey(archive)) {
-      proposeDamage(archive, SetDamage.newBuilder().setError(error).build(), reportDamage);
+      proposeDamage(
+          archive, SetDamage.newBuilder().setError(status.getError()).build(), reportDamage);
     } else {
       reportDamage.run();
     }
@@ -183,20 +268,39 @@ final class ArchiveVerifier {
     return services.metadata().getArchiveLedger().getDamage();
   }
 
+  private void addDamage(ClosedStream stream, ArchiveStatus status) {
+    backoffsByArchive.remove(stream.getArchive());
+    Damage damage =
+        new Damage(
+            status.getError(),
+            services.getElapsedNanos(),
+            status.getUnreadable(),
+            !stream.isReleased());
+    if (damageByArchive.put(stream.getArchive(), damage) == null) {
+      LOG.warn("Archive {} is damaged: {}", stream.getArchive(), status.getError());
+      damageListener.accept(stream);
+    }
+  }
+
+  private void addFailure(ArchiveRef archive, int brokerId, String reason) {
+    Backoff backoff =
+        getBackoff(archive)
+            .addFailure(
+                brokerId,
+                "archive %s cannot be checked: %s".formatted(archive, reason),
+                services.getElapsedNanos());
+    if (backoff.isRepeated() && !getBackoff(archive).isRepeated()) {
+      LOG.warn("The {}", backoff.error());
+    }
+    backoffsByArchive.put(archive, backoff);
+  }
+
+  private Backoff getBackoff(ArchiveRef archive) {
+    return backoffsByArchive.getOrDefault(archive, Backoff.NONE);
+  }
+
   private Optional<ClosedStream> findStream(ArchiveRef archive) {
     return Optional.ofNullable(services.metadata().findClosedStream(archive.streamId()))
         .filter(stream -> stream.archiveId() == archive.archiveId());
-  }
-
-  private void sendCommand(ClosedStream stream, Check check) {
-    services
-        .sender()
-        .sendArchiveCommand(
-            check.brokerId(),
-            stream,
-            StreamCommand.Archive.newBuilder()
-                .setAction(StreamCommand.Archive.Action.VERIFY)
-                .setArchiveId(stream.archiveId())
-                .setJobId(check.jobId()));
   }
 }

@@ -11,7 +11,11 @@ import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.protocol.ShardIds;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +23,9 @@ import java.util.function.LongSupplier;
 
 /** Deletes the objects whose abandonment or expiry is committed. */
 final class ObjectDeleter {
+  /**
+   * For each generation, so that the store of a restore's source cannot block the cluster's own.
+   */
   private static final int MAX_CONCURRENT_DELETION_COUNT = 4;
 
   private final CoordinatorContext services;
@@ -26,7 +33,7 @@ final class ObjectDeleter {
   private final LongSupplier unpinnedNanos;
   private final Set<ArchiveRef> runningDeletions = new HashSet<>();
   private final OwnershipGuard ownership;
-  private String error = "";
+  private final Map<ArchiveRef, Backoff> backoffsByArchive = new LinkedHashMap<>();
 
   /**
    * {@code unpinnedNanos} returns the latest elapsed time of a deletion that no restore point pins.
@@ -38,36 +45,71 @@ final class ObjectDeleter {
     this.ownership = new OwnershipGuard(services, backups);
   }
 
-  /** Returns why the latest deletion has failed, if it has. */
+  /** Returns why some deletion has failed. */
   Optional<String> findError() {
-    return Optional.of(error).filter(text -> !text.isEmpty());
+    return backoffsByArchive.values().stream().map(Backoff::error).findFirst();
   }
 
   /**
    * The delay lets an abandoned upload end first. It bears only on whether objects are left over.
    */
   void startDeletions() {
+    if (!backups.getArchive().permitsDeletions()) {
+      return;
+    }
     long maxElapsedNanos =
         Math.min(
             unpinnedNanos.getAsLong(),
             services.getElapsedNanos() - services.config().maintenance().repairDelayNanos());
-    for (ArchiveDeletion deletion : services.metadata().getArchiveLedger().getDeletions()) {
-      if (runningDeletions.size() == MAX_CONCURRENT_DELETION_COUNT
-          || deletion.getElapsedNanos() > maxElapsedNanos) {
-        return;
+    ArchiveLedger ledger = services.metadata().getArchiveLedger();
+    backoffsByArchive.keySet().removeIf(archive -> !ledger.isDiscarded(archive));
+    // A failed deletion gets only the slots that the others leave.
+    List<ArchiveDeletion> retries = new ArrayList<>();
+    for (ArchiveDeletion deletion : ledger.getDeletions()) {
+      if (deletion.getElapsedNanos() > maxElapsedNanos || !hasFreeSlot(ledger.getGeneration())) {
+        break;
       }
-      ArchiveRef archive = new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId());
-      if (!isSourceBackupInUse(deletion, archive) && runningDeletions.add(archive)) {
-        ArchiveStore.deliverOutcome(
-            deleteObjects(deletion, archive),
-            services.loop(),
-            _ -> finishDeletion(archive),
-            failure -> {
-              error = "expired objects cannot be deleted: " + ArchiveStore.describeFailure(failure);
-              runningDeletions.remove(archive);
-            });
+      Backoff backoff = backoffsByArchive.get(getArchive(deletion));
+      if (backoff == null) {
+        startDeletion(deletion);
+      } else if (services.getElapsedNanos() >= backoff.retryNanos()) {
+        retries.add(deletion);
       }
     }
+    retries.forEach(this::startDeletion);
+  }
+
+  private void startDeletion(ArchiveDeletion deletion) {
+    ArchiveRef archive = getArchive(deletion);
+    if (!hasFreeSlot(archive.getGeneration())
+        || isSourceBackupInUse(deletion, archive)
+        || !runningDeletions.add(archive)) {
+      return;
+    }
+    ArchiveStore.deliverOutcome(
+        deleteObjects(deletion, archive),
+        services.loop(),
+        _ -> finishDeletion(archive),
+        failure -> {
+          runningDeletions.remove(archive);
+          backoffsByArchive.put(
+              archive,
+              backoffsByArchive
+                  .getOrDefault(archive, Backoff.NONE)
+                  .addFailure(
+                      Backoff.NONE.brokerId(),
+                      "expired objects cannot be deleted: " + ArchiveStore.describeFailure(failure),
+                      services.getElapsedNanos()));
+        });
+  }
+
+  private boolean hasFreeSlot(int generation) {
+    return runningDeletions.stream().filter(each -> each.getGeneration() == generation).count()
+        < MAX_CONCURRENT_DELETION_COUNT;
+  }
+
+  private static ArchiveRef getArchive(ArchiveDeletion deletion) {
+    return new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId());
   }
 
   /** A source's backup stays until the manifests that read from it are deleted too. */
@@ -111,7 +153,7 @@ final class ObjectDeleter {
   }
 
   private void finishDeletion(ArchiveRef archive) {
-    error = "";
+    backoffsByArchive.remove(archive);
     services
         .proposer()
         .propose(

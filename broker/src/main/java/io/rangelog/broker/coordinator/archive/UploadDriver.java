@@ -12,6 +12,7 @@ import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,11 +20,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has a replica upload each closed stream that has no intact archive, the oldest first. */
+/**
+ * Has a replica upload each closed stream that has no intact archive, the oldest first. An upload
+ * counts only once another broker has read it, if the cluster has one.
+ */
 final class UploadDriver {
   private static final Logger LOG = LoggerFactory.getLogger(UploadDriver.class);
 
@@ -31,20 +36,29 @@ final class UploadDriver {
   private static final int MAX_UPLOADS_PER_BROKER = 4;
 
   private static final int MAX_CANDIDATES_PER_PASS = 256;
+  private static final int MAX_CHECK_ATTEMPT_COUNT = 3;
 
   private final CoordinatorContext services;
   private final ArchiveBrokers brokers;
+  private final CheckJobs checks;
   private final ArchiveLedger ledger;
   private final Predicate<ClosedStream> isDamaged;
   private final SequencedSet<Long> candidateIds = new LinkedHashSet<>();
   private final Map<Long, Long> replyNanosByStreamId = new HashMap<>();
 
-  /** The streams whose latest upload has failed, with its error if an earlier one failed too. */
-  private final Map<Long, String> errorsByStreamId = new LinkedHashMap<>();
+  /** The streams whose latest upload has failed. */
+  private final Map<Long, Backoff> backoffsByStreamId = new LinkedHashMap<>();
+
+  /** The uploads whose checks have ended without a result. */
+  private final Map<ArchiveRef, Integer> failedCheckCounts = new HashMap<>();
+
+  /** The uploads whose end is proposed. */
+  private final Set<ArchiveRef> endingUploads = new HashSet<>();
 
   private int proposalCount;
 
-  UploadDriver(CoordinatorContext services, Predicate<ClosedStream> isDamaged) {
+  UploadDriver(CoordinatorContext services, CheckJobs checks, Predicate<ClosedStream> isDamaged) {
+    this.checks = checks;
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.ledger = services.metadata().getArchiveLedger();
@@ -59,12 +73,16 @@ final class UploadDriver {
 
   /** Returns why some stream's uploads fail repeatedly. */
   Optional<String> findError() {
-    return errorsByStreamId.values().stream().filter(error -> !error.isEmpty()).findFirst();
+    return backoffsByStreamId.values().stream()
+        .filter(Backoff::isRepeated)
+        .map(Backoff::error)
+        .findFirst();
   }
 
   void onInterval() {
     replyNanosByStreamId.keySet().removeIf(streamId -> ledger.findUpload(streamId) == null);
-    errorsByStreamId.keySet().retainAll(candidateIds);
+    failedCheckCounts.keySet().removeIf(archive -> ledger.findUpload(archive.streamId()) == null);
+    backoffsByStreamId.keySet().retainAll(candidateIds);
     long nowNanos = services.getElapsedNanos();
     for (ArchiveUpload upload : ledger.getUploads()) {
       long replyNanos = replyNanosByStreamId.computeIfAbsent(upload.getStreamId(), _ -> nowNanos);
@@ -78,18 +96,64 @@ final class UploadDriver {
   }
 
   void onStatus(ArchiveUpload upload, ArchiveStatus status) {
-    replyNanosByStreamId.put(upload.getStreamId(), services.getElapsedNanos());
-    if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
-      errorsByStreamId.remove(upload.getStreamId());
-      endUpload(upload, /* isVerified= */ true);
-    } else if (status.getState() != ArchiveStatus.State.RUNNING) {
-      String error =
-          "broker %d cannot upload stream %016x: %s"
-              .formatted(upload.getBrokerId(), upload.getStreamId(), status.getError());
-      LOG.warn("Repeating an upload, because {}", error);
-      errorsByStreamId.merge(upload.getStreamId(), "", (_, _) -> error);
-      endUpload(upload, /* isVerified= */ false);
+    // A broker whose disk or mount hangs keeps answering, so only a working one counts as heard.
+    if (brokers.isWorking(upload.getBrokerId())) {
+      replyNanosByStreamId.put(upload.getStreamId(), services.getElapsedNanos());
     }
+    if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
+      requestCheck(upload);
+    } else if (status.getState() != ArchiveStatus.State.RUNNING) {
+      failUpload(upload, status.getError());
+    }
+  }
+
+  /** The uploader repeats its status with each command, so a check that cannot start is retried. */
+  private void requestCheck(ArchiveUpload upload) {
+    ArchiveRef archive = getArchive(upload);
+    List<Integer> otherIds = brokers.listWorkingIdsExcept(upload.getBrokerId());
+    List<Integer> brokerIds =
+        brokers.hasOtherMember(upload.getBrokerId()) ? otherIds : List.of(upload.getBrokerId());
+    if (!brokerIds.isEmpty() && !checks.isRunning(archive) && !endingUploads.contains(archive)) {
+      checks.startCheck(
+          archive, brokerIds, (brokerId, status) -> onCheckEnded(upload, brokerId, status));
+    }
+  }
+
+  private void onCheckEnded(ArchiveUpload upload, int brokerId, ArchiveStatus status) {
+    if (!Objects.equals(upload, ledger.findUpload(upload.getStreamId()))) {
+      return;
+    }
+    if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
+      backoffsByStreamId.remove(upload.getStreamId());
+      endUpload(upload, /* isVerified= */ true);
+    } else if (status.getState() == ArchiveStatus.State.DAMAGED
+        || failedCheckCounts.merge(getArchive(upload), 1, Integer::sum)
+            >= MAX_CHECK_ATTEMPT_COUNT) {
+      failUpload(upload, "broker %d cannot read it: %s".formatted(brokerId, status.getError()));
+    }
+  }
+
+  private void failUpload(ArchiveUpload upload, String reason) {
+    if (endingUploads.contains(getArchive(upload))) {
+      return;
+    }
+    String error =
+        "broker %d cannot upload stream %016x: %s"
+            .formatted(upload.getBrokerId(), upload.getStreamId(), reason);
+    LOG.warn("Repeating an upload, because {}", error);
+    backoffsByStreamId.put(
+        upload.getStreamId(),
+        getBackoff(upload.getStreamId())
+            .addFailure(upload.getBrokerId(), error, services.getElapsedNanos()));
+    endUpload(upload, /* isVerified= */ false);
+  }
+
+  private Backoff getBackoff(long streamId) {
+    return backoffsByStreamId.getOrDefault(streamId, Backoff.NONE);
+  }
+
+  private static ArchiveRef getArchive(ArchiveUpload upload) {
+    return new ArchiveRef(upload.getStreamId(), upload.getArchiveId());
   }
 
   private boolean needsUpload(ClosedStream stream) {
@@ -116,13 +180,17 @@ final class UploadDriver {
         continue;
       }
       candidateIds.add(stream.streamId());
-      if (ledger.findUpload(stream.streamId()) == null) {
+      Backoff backoff = getBackoff(stream.streamId());
+      if (ledger.findUpload(stream.streamId()) == null
+          && services.getElapsedNanos() >= backoff.retryNanos()) {
         listUploaderIds(stream).stream()
             .filter(
                 id ->
                     brokers.isWorking(id)
                         && countsByBrokerId.getOrDefault(id, 0) < MAX_UPLOADS_PER_BROKER)
-            .min(Comparator.comparingInt(id -> countsByBrokerId.getOrDefault(id, 0)))
+            .min(
+                Comparator.<Integer, Boolean>comparing(id -> id == backoff.brokerId())
+                    .thenComparingInt(id -> countsByBrokerId.getOrDefault(id, 0)))
             .ifPresent(
                 brokerId -> {
                   countsByBrokerId.merge(brokerId, 1, Integer::sum);
@@ -178,13 +246,23 @@ final class UploadDriver {
 
   /** A failed upload is repeated only in the next interval. */
   private void endUpload(ArchiveUpload upload, boolean isVerified) {
+    ArchiveRef archive = getArchive(upload);
+    if (!endingUploads.add(archive)) {
+      return;
+    }
     services
         .proposer()
         .propose(
             ArchiveProposals.createChange(
-                new ArchiveRef(upload.getStreamId(), upload.getArchiveId()),
+                archive,
                 ArchiveChange.newBuilder()
                     .setEndUpload(ArchiveChange.EndUpload.newBuilder().setVerified(isVerified))),
-            isVerified ? this::startUploads : () -> {});
+            () -> {
+              endingUploads.remove(archive);
+              failedCheckCounts.remove(archive);
+              if (isVerified) {
+                startUploads();
+              }
+            });
   }
 }

@@ -4,14 +4,19 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.BackupTime;
 import io.rangelog.broker.metadata.proto.Change;
+import java.util.function.BooleanSupplier;
 
 /** Replicates the time of a shard's latest restore point, so that its age outlasts the term. */
 public final class BackupAge {
   private final CoordinatorContext services;
+  private final BooleanSupplier mayLackObjects;
   private boolean isTimeOfThisTerm;
+  private long minPointNanos = Long.MIN_VALUE;
 
-  public BackupAge(CoordinatorContext services) {
+  /** A point does not count while {@code mayLackObjects}. */
+  public BackupAge(CoordinatorContext services, BooleanSupplier mayLackObjects) {
     this.services = services;
+    this.mayLackObjects = mayLackObjects;
   }
 
   /** Returns for how long records may have been acknowledged that no restore point has. */
@@ -26,10 +31,19 @@ public final class BackupAge {
 
   /** A stored point has all records that were acknowledged before {@code time}. */
   void onPointStored(BackupTime time) {
-    proposeChange(BackupChange.newBuilder().setSetBackupTime(time));
+    if (time.getElapsedNanos() >= minPointNanos && !mayLackObjects.getAsBoolean()) {
+      proposeChange(BackupChange.newBuilder().setSetBackupTime(time));
+    }
   }
 
-  void onPointsLost() {
+  /** A round that has already started may name missing objects, so its point will not count. */
+  public void ignoreEarlierPoints() {
+    minPointNanos = services.getElapsedNanos();
+  }
+
+  /** The stored points name missing objects. */
+  public void onPointsLost() {
+    ignoreEarlierPoints();
     proposeChange(
         BackupChange.newBuilder()
             .setClearBackupTime(BackupChange.ClearBackupTime.getDefaultInstance()));

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +62,7 @@ public final class RepairDriver {
   private final CoordinatorContext services;
   private final MaintenanceConfig config;
   private final HandoffScheduler scheduler;
+  private final Predicate<ClosedStream> archive;
   private final TreeSet<Candidate> candidates =
       new TreeSet<>(
           Comparator.comparingInt(Candidate::survivingCount)
@@ -73,7 +75,10 @@ public final class RepairDriver {
   /** A change of these starts a fast scan of the whole history. */
   private List<BrokerCondition> scannedConditions = List.of();
 
-  public RepairDriver(CoordinatorContext services, HandoffScheduler scheduler) {
+  /** {@code archive} takes an archived stream, and returns whether its objects replace a repair. */
+  public RepairDriver(
+      CoordinatorContext services, HandoffScheduler scheduler, Predicate<ClosedStream> archive) {
+    this.archive = archive;
     this.scheduler = scheduler;
     this.services = services;
     this.config = services.config().maintenance();
@@ -252,10 +257,9 @@ public final class RepairDriver {
     BrokerTracker brokers = services.brokers();
     int expectedCount = getExpectedCount(stream);
     List<ReplicaId> survivors = getSurvivors(stream);
-    // An archived stream is copied only to save its last copy, whose release needs a further check.
-    if (stream.isArchived()
-        && (survivors.isEmpty() || survivors.stream().anyMatch(this::keepsArchivedCopy))) {
-      return stream.replicas().stream().filter(this::keepsArchivedCopy).toList();
+    // The copies of an archived stream are dropped only after a check of its objects.
+    if (stream.isArchived() && archive.test(stream)) {
+      return stream.replicas();
     }
     if (survivors.isEmpty()) {
       // A replaced disk may return with the only copy, or be declared lost, so it stays listed.

@@ -103,11 +103,11 @@ final class TopicCoordinator implements ShardCoordinator {
     planner = new Planner(services, assignments);
     loadReports = new DeferredLoadReports(loop, recoveries, this::readLoad);
     scheduler = new HandoffScheduler(services, planner);
-    repairs = new RepairDriver(services, scheduler);
     replacer = new StreamReplacer(services, assignments, recoveries, detector, planner, scheduler);
     forcedRequests = new ForcedRequestDriver(services, planner);
     autoscaler = new Autoscaler(services, planner, scheduler);
     archive = new ArchiveDriver(services, assignments, backups, context);
+    repairs = new RepairDriver(services, scheduler, archive::replaceRepair);
     routeRequests = new RouteRequests(services, archive.createRoutes());
     adminRequests =
         new AdminRequests(
@@ -130,7 +130,9 @@ final class TopicCoordinator implements ShardCoordinator {
       healthRequests.onRequest(
           request.getGetHealth(),
           request.getGetHealth().getBrokerIdsCount() > 0
-              ? responder
+              ? response ->
+                  responder.accept(
+                      archive.addStopFindings(response, request.getGetHealth().getBrokerIdsList()))
               : response -> responder.accept(archive.addFindings(deletions.addFindings(response))));
       return;
     }

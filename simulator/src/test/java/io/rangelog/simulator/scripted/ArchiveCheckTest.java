@@ -1,0 +1,241 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.StoreSteps.archiveRecord;
+import static io.rangelog.simulator.scripted.StoreSteps.closeRecord;
+import static io.rangelog.simulator.scripted.StoreSteps.describeTopic;
+import static io.rangelog.simulator.scripted.StoreSteps.getPointAgeMillis;
+import static io.rangelog.simulator.scripted.StoreSteps.listKeys;
+import static io.rangelog.simulator.scripted.StoreSteps.listProblems;
+import static io.rangelog.simulator.scripted.StoreSteps.readRecords;
+import static io.rangelog.simulator.scripted.StoreSteps.releaseAllStreams;
+import static io.rangelog.simulator.scripted.StoreSteps.restoreAndRead;
+import static io.rangelog.simulator.scripted.StoreSteps.shortenLocalRetention;
+import static io.rangelog.simulator.scripted.StoreSteps.startCluster;
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.ObjectStore;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.SimulatedArchive;
+import io.rangelog.simulator.scenario.ArchivePlan;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Objects that are missing or unreadable, and requests that fail or hang, in the right store. */
+class ArchiveCheckTest {
+  @SeededTest
+  void unreadableObjectIsUploadedAgainBeforeTheRelease(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    archiveRecord(cluster, 0).forEach(key -> store.setUnreadable(key, true));
+
+    releaseAllStreams(cluster);
+
+    assertThat(readRecords(cluster)).containsExactly("0");
+  }
+
+  @SeededTest
+  void unreadableReleasedObjectFailsItsReadsUntilItIsReadable(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    List<String> keys = archiveRecord(cluster, 0);
+    releaseAllStreams(cluster);
+    keys.forEach(key -> store.setUnreadable(key, true));
+
+    assertThatThrownBy(() -> readRecords(cluster))
+        .hasMessageContainingAll("ARCHIVE_DAMAGED", ".parquet is unreadable");
+    assertThat(listProblems(cluster))
+        .anyMatch(row -> row.getKind() == Health.Finding.Kind.HISTORY_UNAVAILABLE);
+
+    keys.forEach(key -> store.setUnreadable(key, false));
+    cluster.runForSeconds(15);
+    assertThat(readRecords(cluster)).containsExactly("0");
+    assertThat(listProblems(cluster)).isEmpty();
+  }
+
+  @SeededTest
+  void checkThatAlwaysFailsIsReportedAndBlocksNoOtherRelease(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    List<String> keys = new ArrayList<>();
+    for (int sequence = 0; sequence < 13; sequence++) {
+      keys.addAll(archiveRecord(cluster, sequence));
+    }
+    long blockedBytes = describeTopic(cluster).getSizeBytes();
+    archiveRecord(cluster, 13);
+    failCalls(cluster, RoutedObjectStore.Call.GET, keys::contains);
+
+    shortenLocalRetention(cluster);
+    cluster.runForSeconds(40);
+
+    TopicState topic = describeTopic(cluster);
+    assertThat(topic.getReleasedSizeBytes()).isEqualTo(topic.getSizeBytes() - blockedBytes);
+    assertThat(listProblems(cluster)).anyMatch(row -> row.getError().contains("cannot be checked"));
+  }
+
+  @SeededTest
+  void diskReplacementsDoNotLoseAStreamWhoseObjectIsMissing(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    archiveRecord(cluster, 0).forEach(cluster.getArchive().getStore()::deleteObject);
+
+    for (BrokerHost broker : cluster.getBrokers()) {
+      broker.wipeDisk();
+      broker.start();
+      cluster.runForSeconds(30);
+      assertThat(listProblems(cluster)).isEmpty();
+    }
+
+    assertThat(readRecords(cluster)).containsExactly("0");
+  }
+
+  @SeededTest
+  void decommissionKeepsTheLastCopyWhileItsBrokerIsDown(long seed) {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(ArchivePlan.FIRST_SEED + seed)
+                .setBrokerCount(6)
+                .setRepairDelay(Duration.ofSeconds(5)),
+            TopicSettings.getDefaultInstance());
+    cluster.handOff(Keys.LOWER, List.of(0, 1, 2));
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.handOff(Keys.LOWER, List.of(3, 4, 5));
+    cluster.handOff(Keys.UPPER, List.of(3, 4, 5));
+    cluster.runForSeconds(15);
+    assertThat(describeTopic(cluster).getArchivedSizeBytes()).isPositive();
+    for (int brokerId : List.of(0, 1)) {
+      cluster.await(cluster.getAdmin().decommissionBrokerAsync(brokerId, _ -> {}));
+      cluster.getBrokers().get(brokerId).destroy();
+    }
+    BrokerHost lastHolder = cluster.getBrokers().get(2);
+    lastHolder.crash();
+    cluster.runForSeconds(2);
+
+    CompletableFuture<Void> decommission = cluster.getAdmin().decommissionBrokerAsync(2, _ -> {});
+    cluster.runForSeconds(30);
+
+    assertThat(decommission).isNotCompleted();
+    listKeys(cluster, ".parquet").forEach(cluster.getArchive().getStore()::deleteObject);
+    lastHolder.start();
+    cluster.runForSeconds(5);
+    cluster.await(cluster.getAdmin().decommissionBrokerAsync(2, _ -> {}));
+    lastHolder.destroy();
+    cluster.runForSeconds(5);
+    assertThat(readRecords(cluster)).containsExactly("0");
+  }
+
+  @SeededTest
+  void copyThatMissedItsReleaseIsNotDeletedWithoutACheck(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    List<String> keys = archiveRecord(cluster, 0);
+    BrokerHost lateBroker = cluster.getBrokers().getLast();
+    lateBroker.crash();
+    releaseAllStreams(cluster);
+    keys.forEach(cluster.getArchive().getStore()::deleteObject);
+
+    lateBroker.start();
+    cluster.runForSeconds(90);
+
+    assertThat(readRecords(cluster)).containsExactly("0");
+  }
+
+  @SeededTest
+  void restoredDirectoriesUploadTheStreamsWhoseObjectsAreGone(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    for (int sequence = 0; sequence < 4; sequence++) {
+      archiveRecord(cluster, sequence);
+    }
+    Map<BrokerHost, SimulatedDisk.Snapshot> directories =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    listKeys(cluster, "").stream()
+        .filter(key -> !key.contains("/brokers/"))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+
+    UncheckedCluster.startOnNewMachines(directories);
+    cluster.declareRestore();
+    cluster.runForSeconds(30);
+
+    assertThat(getPointAgeMillis(cluster)).isLessThan(5_000);
+    assertThat(restoreAndRead(cluster)).containsExactly("0", "1", "2", "3");
+  }
+
+  @SeededTest
+  void ageDoesNotCountPointsWhileADamagedStreamIsNotUploadedAgain(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    archiveRecord(cluster, 0).forEach(cluster.getArchive().getStore()::deleteObject);
+    failCalls(cluster, RoutedObjectStore.Call.PUT, SimulatedArchive::isStreamKey);
+    shortenLocalRetention(cluster);
+    cluster.runForSeconds(20);
+
+    assertThat(getPointAgeMillis(cluster)).isGreaterThan(30_000);
+
+    cluster.getArchive().endFaults();
+    cluster.runForSeconds(30);
+    assertThat(getPointAgeMillis(cluster)).isLessThan(5_000);
+    assertThat(restoreAndRead(cluster)).containsExactly("0");
+  }
+
+  @SeededTest
+  void brokerWithAHungStoreIsNamedAndBlocksNoRelease(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    archiveRecord(cluster, 0);
+    cluster.getArchive().hangRequests(1);
+    for (int sequence = 1; sequence < 6; sequence++) {
+      closeRecord(cluster, sequence);
+    }
+    cluster.runForSeconds(20);
+
+    releaseAllStreams(cluster);
+
+    assertThat(listProblems(cluster))
+        .anyMatch(
+            row ->
+                row.getError().contains("has not answered")
+                    && row.getMissingBrokerIdsList().equals(List.of(1)));
+    cluster.getArchive().endFaults();
+    cluster.runForSeconds(60);
+    assertThat(listProblems(cluster)).isEmpty();
+  }
+
+  @SeededTest
+  void deletionsThatAlwaysFailBlockNoOther(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    List<String> lockedKeys = new ArrayList<>();
+    for (int sequence = 0; sequence < 5; sequence++) {
+      lockedKeys.addAll(archiveRecord(cluster, sequence));
+    }
+    archiveRecord(cluster, 5);
+    failCalls(cluster, RoutedObjectStore.Call.DELETE, lockedKeys::contains);
+
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.runForSeconds(60);
+
+    assertThat(listKeys(cluster, ".parquet")).containsExactlyInAnyOrderElementsOf(lockedKeys);
+    assertThat(listProblems(cluster)).anyMatch(row -> row.getError().contains("cannot be deleted"));
+  }
+
+  private static void failCalls(
+      UncheckedCluster cluster, RoutedObjectStore.Call failingCall, Predicate<String> keyFilter) {
+    ObjectStore view =
+        new RoutedObjectStore(
+            (call, key) -> {
+              if (call == failingCall && keyFilter.test(key)) {
+                throw new IOException("injected failure of " + key);
+              }
+              return cluster.getArchive().getStore();
+            });
+    cluster
+        .getBrokers()
+        .forEach(broker -> cluster.getArchive().setView(broker.getBrokerId(), view));
+  }
+}
