@@ -7,6 +7,8 @@ It also served Kafka consumers. That shows offsets, and it made Kafka Streams si
 
 ## Order across listeners
 
+This describes release 0.3.0. Since 0.4.0, the listener [asks the leaders](bugs/kafka-acknowledged-record-dropped.md), and refuses only after a gap.
+
 Kafka refuses a batch whose sequence does not follow the partition's last one. Rangelog spreads a partition's sequences over many leaders, so no listener knows that sequence.
 The prototype had one listener, and missed what follows: when the leader changes, the Java client sends new batches to the new one while earlier ones are in flight at the old one.
 

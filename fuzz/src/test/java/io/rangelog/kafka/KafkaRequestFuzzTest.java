@@ -7,6 +7,7 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.rangelog.client.Header;
 import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.Limits;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,6 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class KafkaRequestFuzzTest {
   private static final int CHECKSUMMED_OFFSET = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES;
+  private static final BatchDecoder DECODER =
+      new BatchDecoder(new ListenerMemory(128 << 20, new SharedHeapBudget()));
 
   static Stream<byte[]> createSeeds() {
     return Stream.concat(
@@ -71,15 +74,23 @@ class KafkaRequestFuzzTest {
       checksum.update(memory.buffer().position(CHECKSUMMED_OFFSET));
       memory.buffer().putInt(DefaultRecordBatch.CRC_OFFSET, (int) checksum.getValue());
     }
-    Batch batch = BatchDecoder.decodeBatch(records);
-    assertThat(batch.heapBytes()).isLessThanOrEqualTo(BatchDecoder.MAX_BATCH_BYTES);
-    for (Batch.Entry entry : batch.entries()) {
-      byte[] headers = HeaderCodec.encode(entry.headers, Header::getName, Header::getValue);
-      int keyBytes = entry.key == null ? 0 : entry.key.length;
+    BatchDecoder.DecodedBatch decoded = DECODER.decodeBatch(records, batch -> batch);
+    assertThat(decoded.batch().heapBytes()).isLessThanOrEqualTo(BatchDecoder.MAX_BATCH_BYTES);
+    RecordReader reader = decoded.records();
+    for (int index = 0; index < decoded.batch().recordCount(); index++) {
+      assertThat(reader.readNextRecord()).isTrue();
+      List<Header> headers = reader.copyHeaders();
+      assertThat(headers).hasSize(reader.getHeaderCount());
+      byte[] key = reader.copyKey();
+      int keyBytes = key == null ? 0 : key.length;
       assertThat(keyBytes).isLessThanOrEqualTo(Limits.MAX_KEY_BYTES);
-      assertThat(keyBytes + entry.value.length + headers.length)
+      assertThat(
+              keyBytes
+                  + reader.copyValue().length
+                  + HeaderCodec.encode(headers, Header::getName, Header::getValue).length)
           .isLessThanOrEqualTo(Limits.MAX_RECORD_BYTES);
     }
+    assertThat(reader.readNextRecord()).isFalse();
   }
 
   private static ProduceRequestData createProduceRequest(String codec) {
@@ -89,7 +100,7 @@ class KafkaRequestFuzzTest {
     MemoryRecords records =
         MemoryRecords.withIdempotentRecords(
             Compression.of(codec).build(),
-            1,
+            ProducerIds.createFingerprintedId(/* hasExactRetries= */ true),
             (short) 0,
             0,
             record,

@@ -1,84 +1,88 @@
 package io.rangelog.kafka;
 
-import io.rangelog.client.Header;
-import io.rangelog.protocol.Limits;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.UnsupportedCompressionTypeException;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.Snappy;
 import org.xerial.snappy.SnappyCodec;
 import org.xerial.snappy.SnappyError;
 
-/** Validates a whole record batch, and converts its records. */
+/** Decompresses and validates whole record batches, within the listener's workspace. */
 final class BatchDecoder {
   /** Bounds a batch's decompressed bytes, plus an overhead for each record and header. */
   static final int MAX_BATCH_BYTES = 16 << 20;
 
+  static final int MAX_WORKSPACE_BYTES = computeWorkspaceBytes(MAX_BATCH_BYTES);
+
+  /** The first attempt has this limit, so that many ordinary batches can be decoded at once. */
+  private static final int ORDINARY_BATCH_BYTES = 2 << 20;
+
+  private static final int MAX_LZ4_BLOCK_BYTES = 4 << 20;
   private static final int RECORD_OVERHEAD_BYTES = 128;
   private static final int HEADER_OVERHEAD_BYTES = 96;
 
-  /** The two length prefixes of a stored header. */
-  private static final int MAX_HEADER_PREFIX_BYTES = 6;
+  /** A valid batch, and a reader that is before its first record. */
+  record DecodedBatch(Batch batch, RecordReader records) {}
 
-  /** Covers the version byte of the headers, and the substitute for a null key. */
-  private static final int RESERVED_RECORD_BYTES = 64;
+  private final ListenerMemory memory;
 
-  private static final String TIMESTAMP_HEADER = "kafka.timestamp";
-  private static final String NULL_HEADER = "kafka.null";
-  private static final byte[] NO_BYTES = {};
+  BatchDecoder(ListenerMemory memory) {
+    this.memory = memory;
+  }
 
-  private BatchDecoder() {}
-
-  /** Throws an {@link ApiException} unless every record of {@code records} can be stored. */
-  static Batch decodeBatch(@Nullable BaseRecords records) {
-    try {
-      DefaultRecordBatch batch = extractBatch(records);
-      ByteBuffer bytes =
-          decompressRecords(batch, ((MemoryRecords) Objects.requireNonNull(records)).buffer());
-      List<Batch.Entry> entries = new ArrayList<>();
-      long heapBytes = bytes.remaining();
-      while (bytes.hasRemaining()) {
-        requireAtMost("a record", ByteUtils.readVarint(bytes.duplicate()), Limits.MAX_RECORD_BYTES);
-        Batch.Entry entry =
-            convertRecord(
-                DefaultRecord.readFrom(
-                    bytes, 0, batch.baseTimestamp(), batch.baseSequence(), null));
-        entries.add(entry);
-        heapBytes += RECORD_OVERHEAD_BYTES + (long) HEADER_OVERHEAD_BYTES * entry.headers.size();
-        requireAtMost("the decoded batch", heapBytes, MAX_BATCH_BYTES);
-      }
-      if (entries.isEmpty() || entries.size() != batch.countOrNull()) {
-        throw new InvalidRecordException(
-            "the batch declares %d records, and has %d"
-                .formatted(batch.countOrNull(), entries.size()));
-      }
-      return new Batch(
-          batch.producerId(), batch.producerEpoch(), batch.baseSequence(), entries, heapBytes);
-    } catch (ApiException e) {
-      throw e;
-    } catch (IOException | RuntimeException e) {
-      throw new InvalidRecordException("the batch is malformed: " + e, e);
-    } catch (LinkageError | SnappyError e) {
-      throw new UnsupportedCompressionTypeException("the broker cannot run this codec: " + e, e);
+  /**
+   * Throws an {@link ApiException} unless every record of {@code records} can be stored.
+   *
+   * @param action runs as a task of {@link ListenerMemory#runInWorkspace}
+   */
+  <T> T decodeBatch(@Nullable BaseRecords records, Function<DecodedBatch, T> action) {
+    DefaultRecordBatch batch = convertFailures(() -> extractBatch(records));
+    ByteBuffer payload =
+        ((MemoryRecords) Objects.requireNonNull(records))
+            .buffer()
+            .slice()
+            .position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    Function<ByteBuffer, T> validateAndApply =
+        bytes -> action.apply(convertFailures(() -> validateRecords(batch, bytes)));
+    if (!convertFailures(batch::isCompressed)) {
+      return validateAndApply.apply(payload);
     }
+    Function<Integer, Optional<T>> decodeWithinLimit =
+        maxBytes ->
+            memory.runInWorkspace(
+                computeWorkspaceBytes(maxBytes),
+                () ->
+                    convertFailures(() -> decompressRecords(batch, payload, maxBytes))
+                        .map(validateAndApply));
+    return decodeWithinLimit
+        .apply(ORDINARY_BATCH_BYTES)
+        .or(() -> decodeWithinLimit.apply(MAX_BATCH_BYTES))
+        .orElseThrow(() -> createSizeError("the decompressed batch", MAX_BATCH_BYTES));
+  }
+
+  static void requireAtMost(String subject, long sizeBytes, int maxBytes) {
+    if (sizeBytes > maxBytes) {
+      throw createSizeError(subject, maxBytes);
+    }
+  }
+
+  /** {@link InputStream#readNBytes} holds its result twice. */
+  private static int computeWorkspaceBytes(int maxBatchBytes) {
+    return 2 * maxBatchBytes + MAX_LZ4_BLOCK_BYTES;
   }
 
   private static DefaultRecordBatch extractBatch(@Nullable BaseRecords records) {
@@ -98,97 +102,115 @@ final class BatchDecoder {
     return batch;
   }
 
-  /** Kafka's own iterators allocate whatever size a record declares. */
-  private static ByteBuffer decompressRecords(DefaultRecordBatch batch, ByteBuffer batchBytes)
-      throws IOException {
-    ByteBuffer payload =
-        batchBytes.position(batchBytes.position() + DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-    if (!batch.isCompressed()) {
-      return payload;
+  private static DecodedBatch validateRecords(DefaultRecordBatch batch, ByteBuffer bytes) {
+    boolean isFingerprinted = ProducerIds.isFingerprinted(batch.producerId());
+    // KafkaJS gives a repeated record a new timestamp.
+    boolean includeTimestamps = ProducerIds.hasExactRetries(batch.producerId());
+    long fingerprint = 0;
+    long heapBytes = bytes.remaining();
+    int recordCount = 0;
+    for (var reader = new RecordReader(bytes, batch.baseTimestamp()); reader.readNextRecord(); ) {
+      recordCount++;
+      heapBytes += RECORD_OVERHEAD_BYTES + (long) HEADER_OVERHEAD_BYTES * reader.getHeaderCount();
+      requireAtMost("the decoded batch", heapBytes, MAX_BATCH_BYTES);
+      if (isFingerprinted) {
+        fingerprint = reader.hashRecord(fingerprint, includeTimestamps);
+      }
     }
+    if (recordCount == 0 || recordCount != batch.countOrNull()) {
+      throw new InvalidRecordException(
+          "the batch declares %d records, and has %d".formatted(batch.countOrNull(), recordCount));
+    }
+    return new DecodedBatch(
+        new Batch(
+            batch.producerId(),
+            batch.producerEpoch(),
+            batch.baseSequence(),
+            recordCount,
+            fingerprint,
+            heapBytes),
+        new RecordReader(bytes, batch.baseTimestamp()));
+  }
+
+  /**
+   * Returns empty if the records exceed {@code maxBytes}. Kafka's own iterators allocate whatever
+   * size a record declares.
+   */
+  private static Optional<ByteBuffer> decompressRecords(
+      DefaultRecordBatch batch, ByteBuffer payload, int maxBytes) throws IOException {
     if (batch.compressionType() == CompressionType.SNAPPY) {
-      return decompressSnappy(Utils.toArray(payload));
+      return decompressSnappy(payload.slice(), maxBytes);
     }
     try (InputStream input = batch.recordInputStream(BufferSupplier.NO_CACHING)) {
-      byte[] bytes = input.readNBytes(MAX_BATCH_BYTES + 1);
-      requireAtMost("the decompressed batch", bytes.length, MAX_BATCH_BYTES);
-      return ByteBuffer.wrap(bytes);
+      byte[] bytes = input.readNBytes(maxBytes + 1);
+      return bytes.length > maxBytes ? Optional.empty() : Optional.of(ByteBuffer.wrap(bytes));
     }
+  }
+
+  /** SnappyInputStream allocates whatever size a block declares. */
+  private static Optional<ByteBuffer> decompressSnappy(ByteBuffer payload, int maxBytes)
+      throws IOException {
+    long sizeBytes =
+        sumSnappyBlocks(
+            payload,
+            (input, offset, length, _) ->
+                Integer.toUnsignedLong(Snappy.uncompressedLength(input, offset, length)));
+    if (sizeBytes > maxBytes) {
+      return Optional.empty();
+    }
+    byte[] output = new byte[(int) sizeBytes];
+    sumSnappyBlocks(
+        payload,
+        (input, offset, length, outputOffset) ->
+            Snappy.uncompress(input, offset, length, output, (int) outputOffset));
+    return Optional.of(ByteBuffer.wrap(output));
+  }
+
+  private interface SnappyBlockFunction {
+    /** Returns the decompressed size of the block at {@code offset} in {@code input}. */
+    long applyToBlock(byte[] input, int offset, int length, long outputOffset) throws IOException;
   }
 
   /**
    * Java clients send a header and blocks with length prefixes, and librdkafka sends one bare
-   * block. SnappyInputStream allocates whatever size a block declares.
+   * block.
    */
-  private static ByteBuffer decompressSnappy(byte[] payload) throws IOException {
+  private static long sumSnappyBlocks(ByteBuffer payload, SnappyBlockFunction function)
+      throws IOException {
     boolean isFramed =
-        payload.length >= SnappyCodec.HEADER_SIZE && SnappyCodec.hasMagicHeaderPrefix(payload);
-    ByteBuffer input = ByteBuffer.wrap(payload).position(isFramed ? SnappyCodec.HEADER_SIZE : 0);
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
+        payload.remaining() >= SnappyCodec.HEADER_SIZE
+            && SnappyCodec.hasMagicHeaderPrefix(Utils.toArray(payload, SnappyCodec.HEADER_SIZE));
+    ByteBuffer input = payload.slice().position(isFramed ? SnappyCodec.HEADER_SIZE : 0);
+    long sizeBytes = 0;
     while (input.hasRemaining()) {
       int blockBytes = isFramed ? input.getInt() : input.remaining();
-      byte[] block = Utils.toArray(input.slice(input.position(), blockBytes));
-      input.position(input.position() + blockBytes);
-      requireAtMost(
-          "the decompressed batch",
-          output.size() + Integer.toUnsignedLong(Snappy.uncompressedLength(block)),
-          MAX_BATCH_BYTES);
-      output.write(Snappy.uncompress(block));
-    }
-    return ByteBuffer.wrap(output.toByteArray());
-  }
-
-  /**
-   * The added headers come first, and end with the timestamp, so a producer's own cannot imitate
-   * them.
-   */
-  private static Batch.Entry convertRecord(DefaultRecord record) {
-    var kafkaHeaders = record.headers();
-    List<Header> headers = new ArrayList<>(kafkaHeaders.length + 1);
-    long sizeBytes =
-        RESERVED_RECORD_BYTES + Math.max(0L, record.keySize()) + Math.max(0, record.valueSize());
-    if (!record.hasKey()) {
-      sizeBytes += addTextHeader(headers, NULL_HEADER, "key");
-    }
-    if (!record.hasValue()) {
-      sizeBytes += addTextHeader(headers, NULL_HEADER, "value");
-    }
-    for (int index = 0; index < kafkaHeaders.length; index++) {
-      if (kafkaHeaders[index].value() == null) {
-        sizeBytes += addTextHeader(headers, NULL_HEADER, "header-" + index);
-      }
-    }
-    sizeBytes += addTextHeader(headers, TIMESTAMP_HEADER, Long.toString(record.timestamp()));
-    for (var header : kafkaHeaders) {
+      // The native library checks no bounds.
+      int offset = Objects.checkFromIndexSize(input.position(), blockBytes, input.limit());
       sizeBytes +=
-          addHeader(headers, header.key(), Objects.requireNonNullElse(header.value(), NO_BYTES));
+          function.applyToBlock(input.array(), input.arrayOffset() + offset, blockBytes, sizeBytes);
+      input.position(offset + blockBytes);
     }
-    if (record.keySize() > Limits.MAX_KEY_BYTES) {
-      throw new InvalidRecordException(
-          "a key has %d bytes, and the limit is %d"
-              .formatted(record.keySize(), Limits.MAX_KEY_BYTES));
-    }
-    requireAtMost("a record with its added headers", sizeBytes, Limits.MAX_RECORD_BYTES);
-    return new Batch.Entry(
-        Utils.toNullableArray(record.key()),
-        record.hasValue() ? Utils.toArray(record.value()) : NO_BYTES,
-        headers);
+    return sizeBytes;
   }
 
-  private static int addTextHeader(List<Header> headers, String name, String text) {
-    return addHeader(headers, name, text.getBytes(StandardCharsets.UTF_8));
+  private interface DecodingStep<T> {
+    T run() throws IOException;
   }
 
-  /** Returns an upper bound of the header's stored size. */
-  private static int addHeader(List<Header> headers, String name, byte[] value) {
-    headers.add(new Header(name, value));
-    return Utils.utf8Length(name) + value.length + MAX_HEADER_PREFIX_BYTES;
-  }
-
-  private static void requireAtMost(String subject, long sizeBytes, int maxBytes) {
-    if (sizeBytes > maxBytes) {
-      throw new RecordTooLargeException(
-          "%s exceeds the limit of %d bytes".formatted(subject, maxBytes));
+  private static <T> T convertFailures(DecodingStep<T> step) {
+    try {
+      return step.run();
+    } catch (ApiException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw new InvalidRecordException("the batch is malformed: " + e, e);
+    } catch (LinkageError | SnappyError e) {
+      throw new UnsupportedCompressionTypeException("the broker cannot run this codec: " + e, e);
     }
+  }
+
+  private static RecordTooLargeException createSizeError(String subject, int maxBytes) {
+    return new RecordTooLargeException(
+        "%s exceeds the limit of %d bytes".formatted(subject, maxBytes));
   }
 }

@@ -3,17 +3,15 @@ package io.rangelog.kafka;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
-import io.netty.handler.timeout.WriteTimeoutHandler;
-import io.rangelog.client.RangelogClient;
-import io.rangelog.runtime.ProduceBudget;
+import io.netty.channel.socket.SocketChannel;
+import io.rangelog.kafka.MemoryPool.Reservation;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -21,24 +19,25 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
-import org.apache.kafka.common.requests.ResponseHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads the requests of one connection on one thread, and writes their responses in order. */
+/** Reads the requests of one connection on one thread, and answers them in order. */
 final class KafkaConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaConnection.class);
   private static final int MAX_REQUEST_BYTES = 8 << 20;
@@ -48,35 +47,42 @@ final class KafkaConnection {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Outlasts a stalled transfer that holds the memory. Afterwards, the connection closes. */
+  private static final Duration MEMORY_TIMEOUT = TRANSFER_TIMEOUT.multipliedBy(2);
+
   private final Channel channel;
+  private final InetSocketAddress remoteAddress;
   private final ChannelInput input;
-  private final KafkaServerConfig config;
+  private final ResponseWriter output;
+  private final ListenerContext context;
+  private final ListenerMemory memory;
   private final TokenClients clients;
   private final SaslExchange sasl;
-  private final Consumer<Errors> batchListener;
   private final Semaphore requestSlots = new Semaphore(MAX_UNANSWERED_REQUEST_COUNT);
+  private ClientSoftware software = ClientSoftware.OTHER;
   private @Nullable Session session;
-  private volatile CompletableFuture<?> lastWrite = CompletableFuture.allOf();
   private volatile boolean isDraining;
 
   /** What a connection has once it is authenticated. */
-  private record Session(RangelogClient client, ProduceHandler produce, TopicHandler topics) {}
+  private record Session(
+      TokenClients.TokenClient client,
+      ProduceHandler produce,
+      MetadataHandler metadata,
+      TopicHandler topics) {}
+
+  private record ReservedRequest(RequestParser.Request request, Reservation memory) {}
 
   KafkaConnection(
-      Channel channel,
-      KafkaServerConfig config,
-      TokenClients clients,
-      SaslExchange sasl,
-      Consumer<Errors> batchListener) {
+      SocketChannel channel, ListenerContext context, TokenClients clients, SaslExchange sasl) {
     this.channel = channel;
-    this.config = config;
+    this.remoteAddress = channel.remoteAddress();
+    this.context = context;
+    this.memory = context.memory();
     this.clients = clients;
     this.sasl = sasl;
-    this.batchListener = batchListener;
+    this.output = new ResponseWriter(channel, TRANSFER_TIMEOUT);
     this.input = new ChannelInput(channel);
-    channel
-        .pipeline()
-        .addLast(new WriteTimeoutHandler(TRANSFER_TIMEOUT.toSeconds(), TimeUnit.SECONDS), input);
+    channel.pipeline().addLast(input);
   }
 
   /**
@@ -86,22 +92,16 @@ final class KafkaConnection {
   void serveRequests() {
     try {
       for (long index = 0;
-          index < MAX_UNAUTHENTICATED_REQUEST_COUNT || !sasl.isPending();
+          !isDraining && (index < MAX_UNAUTHENTICATED_REQUEST_COUNT || !sasl.isPending());
           index++) {
         requestSlots.acquire();
-        Runnable answerRequest = readRequest();
-        if (isDraining) {
-          break;
-        }
-        answerRequest.run();
+        serveRequest();
       }
-      lastWrite.join();
+      output.getLastWrite().join();
     } catch (IOException | InterruptedException e) {
-      LOGGER.debug(
-          "The Kafka connection from {} has ended: {}", channel.remoteAddress(), e.toString());
+      LOGGER.debug("The Kafka connection from {} has ended: {}", remoteAddress, e.toString());
     } catch (RuntimeException e) {
-      LOGGER.info(
-          "Closing the Kafka connection from {}: {}", channel.remoteAddress(), e.toString());
+      LOGGER.info("Closing the Kafka connection from {}: {}", remoteAddress, e.toString());
     } finally {
       var _ = channel.close();
       input.discardInput();
@@ -115,7 +115,7 @@ final class KafkaConnection {
   /** Ignores further requests. The result completes when the running ones are answered. */
   CompletableFuture<?> startDrain() {
     isDraining = true;
-    return lastWrite;
+    return output.getLastWrite();
   }
 
   void closeIfRevoked() {
@@ -124,8 +124,7 @@ final class KafkaConnection {
     }
   }
 
-  /** The result may block, and no longer refers to the request's frame. */
-  private Runnable readRequest() throws IOException, InterruptedException {
+  private void serveRequest() throws IOException, InterruptedException {
     int sizeBytes =
         input.readBytes(Integer.BYTES, sasl.isPending() ? TRANSFER_TIMEOUT : IDLE_TIMEOUT).getInt();
     int maxBytes = sasl.isPending() ? MAX_UNAUTHENTICATED_REQUEST_BYTES : MAX_REQUEST_BYTES;
@@ -134,37 +133,116 @@ final class KafkaConnection {
           "the request has %d bytes, and the limit is %d; check the client's security.protocol and max.request.size"
               .formatted(sizeBytes, maxBytes));
     }
-    try (ProduceBudget.Reservation _ = config.budget().reserveBytes(sasl.getToken(), sizeBytes)) {
-      RequestParser.Request request =
-          RequestParser.parseRequest(input.readBytes(sizeBytes, TRANSFER_TIMEOUT));
-      RequestHeader header = request.header();
-      ApiMessage body = request.body();
-      if (body instanceof ProduceRequestData produce) {
-        ProduceHandler handler = getOrOpenSession().produce();
-        boolean expectsResponse = produce.acks() != 0;
-        handler.decodeBatches(produce);
-        return () -> answerProduce(header, handler.sendBatches(), expectsResponse);
+    try (Reservation _ = reserveBytes(memory.frames, sizeBytes)) {
+      ReservedRequest reserved = parseRequest(input.readBytes(sizeBytes, TRANSFER_TIMEOUT));
+      try {
+        if (isDraining) {
+          reserved.memory().close();
+        } else {
+          answerRequest(reserved.request(), reserved.memory());
+        }
+      } catch (RuntimeException e) {
+        reserved.memory().close();
+        throw e;
       }
-      return () -> {
-        ByteBuf response =
-            body == null
-                ? encodeResponse(
-                    header,
-                    RequestParser.createVersionsResponse()
-                        .setErrorCode(Errors.UNSUPPORTED_VERSION.code()),
-                    (short) 0)
-                : encodeResponse(
-                    header, handleRequest(body, header.apiVersion()), header.apiVersion());
-        // Such a response can be large, so only one waits for the client at a time.
-        writeInOrder(CompletableFuture.completedFuture(response));
-        lastWrite.join();
-      };
     }
+  }
+
+  /** Only parsing shows how much memory a request needs, so one that must wait is parsed twice. */
+  private ReservedRequest parseRequest(ByteBuffer frame) {
+    int workspaceBytes = RequestParser.computeWorkspaceBytes(frame.remaining());
+    record Attempt(long heapBytes, @Nullable ReservedRequest result) {}
+    Attempt attempt =
+        memory.runInWorkspace(
+            workspaceBytes,
+            () -> {
+              RequestParser.Request request = RequestParser.parseRequest(frame.duplicate());
+              Reservation bytes = memory.requests.tryReserveBytes(getOwner(), request.heapBytes());
+              return new Attempt(
+                  request.heapBytes(), bytes == null ? null : new ReservedRequest(request, bytes));
+            });
+    if (attempt.result() != null) {
+      return attempt.result();
+    }
+    Reservation bytes = reserveBytes(memory.requests, attempt.heapBytes());
+    return new ReservedRequest(RequestParser.parseRequest(frame), bytes);
+  }
+
+  /** Releases {@code requestMemory} after the response, unless it throws. */
+  private void answerRequest(RequestParser.Request request, Reservation requestMemory) {
+    RequestHeader header = request.header();
+    Runnable releaseRequest =
+        () -> {
+          requestMemory.close();
+          requestSlots.release();
+        };
+    switch (request.body()) {
+      case ProduceRequestData produce -> {
+        boolean expectsResponse = produce.acks() != 0;
+        output.writeInOrder(
+            getOrOpenSession()
+                .produce()
+                .handleRequest(produce, software)
+                .thenApply(response -> encodeProduceResponse(header, response, expectsResponse)),
+            releaseRequest);
+      }
+      case MetadataRequestData metadata -> {
+        MetadataResponseData response =
+            getOrOpenSession()
+                .metadata()
+                .describeCluster(new MetadataRequest(metadata, header.apiVersion()));
+        Reservation responseMemory =
+            reserveBytes(
+                memory.payloads,
+                response.size(new ObjectSerializationCache(), header.apiVersion()));
+        output.writeInOrder(
+            CompletableFuture.completedFuture(response)
+                .thenApply(
+                    body -> ResponseWriter.encodeResponse(header, body, header.apiVersion())),
+            () -> {
+              responseMemory.close();
+              releaseRequest.run();
+            });
+      }
+      case null ->
+          writeResponse(
+              header,
+              RequestParser.createVersionsResponse()
+                  .setErrorCode(Errors.UNSUPPORTED_VERSION.code()),
+              (short) 0,
+              releaseRequest);
+      case ApiMessage body ->
+          writeResponse(
+              header,
+              handleRequest(body, header.apiVersion()),
+              header.apiVersion(),
+              releaseRequest);
+    }
+  }
+
+  private void writeResponse(
+      RequestHeader header, ApiMessage body, short version, Runnable onReleased) {
+    output.writeInOrder(
+        CompletableFuture.completedFuture(ResponseWriter.encodeResponse(header, body, version)),
+        onReleased);
+  }
+
+  private static ByteBuf encodeProduceResponse(
+      RequestHeader header, ProduceResponseData response, boolean expectsResponse) {
+    if (expectsResponse) {
+      return ResponseWriter.encodeResponse(header, response, header.apiVersion());
+    }
+    // As in Kafka, a closed connection is the only sign of a failure with acks=0.
+    new ProduceResponse(response).errorCounts().keySet().forEach(Errors::maybeThrow);
+    return Unpooled.EMPTY_BUFFER;
   }
 
   private ApiMessage handleRequest(ApiMessage body, short version) {
     return switch (body) {
-      case ApiVersionsRequestData _ -> RequestParser.createVersionsResponse();
+      case ApiVersionsRequestData request -> {
+        software = ClientSoftware.fromRequest(request);
+        yield RequestParser.createVersionsResponse();
+      }
       case SaslHandshakeRequestData request -> sasl.handleHandshake(request);
       case SaslAuthenticateRequestData request -> sasl.handleCredentials(request);
       default -> handleAuthenticatedRequest(body, version, getOrOpenSession());
@@ -174,64 +252,33 @@ final class KafkaConnection {
   private ApiMessage handleAuthenticatedRequest(
       ApiMessage body, short version, Session openSession) {
     return switch (body) {
-      case MetadataRequestData request ->
-          new MetadataHandler(config, openSession.client().getAdmin())
-              .describeCluster(new MetadataRequest(request, version));
       case CreateTopicsRequestData request -> openSession.topics().createTopics(request);
       case DescribeConfigsRequestData request -> openSession.topics().describeConfigs(request);
-      case InitProducerIdRequestData request -> ProduceHandler.createProducerId(request);
+      case InitProducerIdRequestData request -> createProducerId(request);
       case FindCoordinatorRequestData request -> KafkaErrors.refuseCoordinator(request);
       case FetchRequestData request -> KafkaErrors.refuseFetch(new FetchRequest(request, version));
       default -> throw new InvalidRequestException("API " + body.apiKey() + " has no handler");
     };
   }
 
-  private void answerProduce(
-      RequestHeader header,
-      CompletableFuture<ProduceResponseData> result,
-      boolean expectsResponse) {
-    writeInOrder(
-        result.thenApply(
-            response -> {
-              if (expectsResponse) {
-                return encodeResponse(header, response, header.apiVersion());
-              }
-              // As in Kafka, a closed connection is the only sign of a failure with acks=0.
-              new ProduceResponse(response).errorCounts().keySet().forEach(Errors::maybeThrow);
-              return Unpooled.EMPTY_BUFFER;
-            }));
+  private InitProducerIdResponseData createProducerId(InitProducerIdRequestData request) {
+    if (request.transactionalId() != null) {
+      return new InitProducerIdResponseData().setErrorCode(Errors.INVALID_REQUEST.code());
+    }
+    return new InitProducerIdResponseData()
+        .setProducerId(
+            context.config().isFeatureEnabled().test(FeatureVersion.V0_4)
+                ? ProducerIds.createFingerprintedId(software.hasExactRetries())
+                : ProducerIds.createPlainId());
   }
 
-  /** Closes the connection if {@code response} fails, so that the client repeats its requests. */
-  private void writeInOrder(CompletableFuture<ByteBuf> response) {
-    lastWrite =
-        lastWrite
-            .thenCompose(_ -> response)
-            .thenCompose(this::writeFrame)
-            .handle(
-                (_, error) -> {
-                  requestSlots.release();
-                  if (error != null) {
-                    var _ = channel.close();
-                  }
-                  return error == null;
-                });
+  private Reservation reserveBytes(MemoryPool pool, long sizeBytes) {
+    return pool.reserveBytes(getOwner(), sizeBytes, Deadline.createAfter(MEMORY_TIMEOUT));
   }
 
-  private CompletableFuture<Boolean> writeFrame(ByteBuf frame) {
-    CompletableFuture<Boolean> written = new CompletableFuture<>();
-    channel
-        .writeAndFlush(frame)
-        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-        .addListener(write -> written.complete(write.isSuccess()));
-    return written;
-  }
-
-  private static ByteBuf encodeResponse(RequestHeader request, ApiMessage body, short version) {
-    ResponseHeader header = request.toResponseHeader();
-    ByteBuffer bytes = RequestUtils.serialize(header.data(), header.headerVersion(), body, version);
-    return Unpooled.wrappedBuffer(
-        ByteBuffer.allocate(Integer.BYTES).putInt(0, bytes.remaining()), bytes);
+  /** A client is a token or, without one, an IP address. */
+  private Object getOwner() {
+    return sasl.getToken().isEmpty() ? remoteAddress.getAddress() : sasl.getToken();
   }
 
   private Session getOrOpenSession() {
@@ -240,12 +287,13 @@ final class KafkaConnection {
         throw new InvalidRequestException(
             "the broker requires SASL/PLAIN, with a token as the password");
       }
-      RangelogClient client = clients.acquireClient(sasl.getToken());
+      TokenClients.TokenClient client = clients.acquireClient(sasl.getToken());
       session =
           new Session(
               client,
-              new ProduceHandler(client, config.budget(), batchListener),
-              new TopicHandler(client.getAdmin()));
+              new ProduceHandler(context, client.client(), sasl.getToken()),
+              new MetadataHandler(context, client.metadata()),
+              new TopicHandler(client.client().getAdmin()));
     }
     return session;
   }

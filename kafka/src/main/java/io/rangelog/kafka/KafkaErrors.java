@@ -2,6 +2,8 @@ package io.rangelog.kafka;
 
 import io.rangelog.client.RangelogException;
 import io.rangelog.runtime.ProduceBudget;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -20,6 +22,9 @@ final class KafkaErrors {
       "Rangelog has no transactions; remove transactional.id from the producer";
   private static final String NO_CONSUMERS_MESSAGE =
       "Rangelog's Kafka listener only takes records in; read them with a Rangelog client";
+
+  /** A message can quote the request, and its response has a reservation per field. */
+  private static final int MAX_MESSAGE_LENGTH = 256;
 
   private KafkaErrors() {}
 
@@ -45,26 +50,35 @@ final class KafkaErrors {
 
   /** Rethrows a failure after which the connection or its client is unusable. */
   static ApiError convertFailure(Throwable failure) {
-    return switch (Errors.maybeUnwrapException(failure)) {
-      case ApiException e -> new ApiError(Errors.forException(e), e.getMessage());
-      case ProduceBudget.ExhaustedException e ->
-          new ApiError(Errors.REQUEST_TIMED_OUT, e.getMessage());
-      case IllegalArgumentException e ->
-          new ApiError(Errors.INVALID_TOPIC_EXCEPTION, e.getMessage());
-      case RangelogException e -> new ApiError(selectError(e), e.getMessage());
-      case Throwable e -> throw new CompletionException(e);
-    };
+    Throwable cause = Errors.maybeUnwrapException(failure);
+    Errors error =
+        switch (cause) {
+          case ApiException e -> Errors.forException(e);
+          case UnavailableTopicException _ -> Errors.NOT_LEADER_OR_FOLLOWER;
+          case ProduceBudget.ExhaustedException _ -> Errors.REQUEST_TIMED_OUT;
+          case IllegalArgumentException _ -> Errors.INVALID_TOPIC_EXCEPTION;
+          case RangelogException e -> selectError(e).orElseThrow(() -> e);
+          default -> throw new CompletionException(cause);
+        };
+    String message = Objects.requireNonNullElse(cause.getMessage(), error.message());
+    return new ApiError(
+        error, message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)));
+  }
+
+  static boolean isTemporary(RangelogException failure) {
+    return selectError(failure).equals(Optional.of(Errors.REQUEST_TIMED_OUT));
   }
 
   /** A producer repeats a request that has timed out, with the same sequences. */
-  private static Errors selectError(RangelogException failure) {
-    return switch (failure.getCode()) {
-      case TOPIC_NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
-      case TOPIC_ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
-      case PERMISSION_DENIED -> Errors.TOPIC_AUTHORIZATION_FAILED;
-      case INVALID_ARGUMENT, UNSUPPORTED_VERSION -> Errors.INVALID_REQUEST;
-      case UNAUTHENTICATED, TLS_FAILED, CLOSED, INTERNAL -> throw failure;
-      default -> Errors.REQUEST_TIMED_OUT;
-    };
+  private static Optional<Errors> selectError(RangelogException failure) {
+    return Optional.ofNullable(
+        switch (failure.getCode()) {
+          case TOPIC_NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+          case TOPIC_ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+          case PERMISSION_DENIED -> Errors.TOPIC_AUTHORIZATION_FAILED;
+          case INVALID_ARGUMENT, UNSUPPORTED_VERSION -> Errors.INVALID_REQUEST;
+          case UNAUTHENTICATED, TLS_FAILED, CLOSED, INTERNAL -> null;
+          default -> Errors.REQUEST_TIMED_OUT;
+        });
   }
 }

@@ -18,6 +18,7 @@ public final class KafkaServer implements AutoCloseable {
   private static final long DRAIN_TIMEOUT_SECONDS = 5;
 
   private final KafkaServerConfig config;
+  private final ListenerContext context;
   private final TokenClients clients;
   private final ListenerSocket socket;
   private final Set<KafkaConnection> connections = ConcurrentHashMap.newKeySet();
@@ -27,6 +28,11 @@ public final class KafkaServer implements AutoCloseable {
   /** Binds the address, and answers no request before {@link #start}. */
   public KafkaServer(KafkaServerConfig config) throws IOException {
     this.config = config;
+    this.context =
+        new ListenerContext(
+            config,
+            new SequenceConflicts(SequenceConflicts.DEFAULT_TIMEOUT),
+            error -> batchCountsByError.merge(error.name(), 1L, Long::sum));
     this.clients = new TokenClients(config);
     this.socket =
         new ListenerSocket("Kafka", "kafka", config.listenAddress(), this::openConnection);
@@ -72,11 +78,7 @@ public final class KafkaServer implements AutoCloseable {
     }
     KafkaConnection connection =
         new KafkaConnection(
-            channel,
-            config,
-            clients,
-            new SaslExchange(() -> Optional.ofNullable(isKnownToken)),
-            error -> batchCountsByError.merge(error.name(), 1L, Long::sum));
+            channel, context, clients, new SaslExchange(() -> Optional.ofNullable(isKnownToken)));
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
     Thread.ofVirtual().name("kafka-connection").start(connection::serveRequests);

@@ -1,11 +1,13 @@
 package io.rangelog.kafka;
 
 import io.rangelog.client.ClientConfig;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.HostAndPort;
-import io.rangelog.runtime.ProduceBudget;
+import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.netty.TlsContext;
 import java.net.InetSocketAddress;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,5 +23,6 @@ public record KafkaServerConfig(
     HostAndPort brokerAddress,
     int portOffset,
     @Nullable TlsContext tls,
-    ProduceBudget budget,
+    MemoryBudgets memory,
+    Predicate<FeatureVersion> isFeatureEnabled,
     Function<String, ClientConfig.Builder> clientConfigFactory) {}

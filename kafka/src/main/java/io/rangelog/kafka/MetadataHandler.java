@@ -1,13 +1,14 @@
 package io.rangelog.kafka;
 
-import io.rangelog.client.Admin;
 import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.ClusterIds;
-import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.runtime.HostAndPort;
+import java.util.AbstractList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -15,26 +16,73 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 
-/** Answers Metadata requests. This listener names itself as the leader of every partition. */
-record MetadataHandler(KafkaServerConfig config, Admin admin) {
+/**
+ * Answers Metadata requests. This listener names itself as the leader of every partition, except of
+ * {@link UnavailableTopics}.
+ */
+record MetadataHandler(ListenerContext context, MetadataCache cache) {
+  /** Keeps a response below 32 MiB. */
+  static final int MAX_PARTITION_COUNT = 900_000;
+
+  /** Creates each element when it is read, so that a response takes no heap per partition. */
+  private static final class PartitionList extends AbstractList<MetadataResponsePartition> {
+    private final int partitionCount;
+    private final List<Integer> brokerIds;
+
+    PartitionList(int partitionCount, int leaderId) {
+      this.partitionCount = partitionCount;
+      this.brokerIds = List.of(leaderId);
+    }
+
+    @Override
+    public MetadataResponsePartition get(int index) {
+      return new MetadataResponsePartition()
+          .setPartitionIndex(Objects.checkIndex(index, partitionCount))
+          .setLeaderId(brokerIds.getFirst())
+          .setReplicaNodes(brokerIds)
+          .setIsrNodes(brokerIds);
+    }
+
+    @Override
+    public int size() {
+      return partitionCount;
+    }
+  }
+
   MetadataResponseData describeCluster(MetadataRequest request) {
-    ClusterStatus status = admin.getClusterStatus();
+    KafkaServerConfig config = context.config();
+    ClusterStatus status = cache.readStatus(Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT));
     MetadataResponseData response =
         new MetadataResponseData()
             .setClusterId(ClusterIds.formatId(status.getClusterId()))
             .setControllerId(config.brokerId());
     response.brokers().add(describeBroker(config.brokerId(), config.brokerAddress()));
-    for (ClusterStatus.Broker broker : status.getBrokersList()) {
-      int brokerId = broker.getEndpoint().getBrokerId();
-      // A client keeps this list for minutes, during which a stopped broker can return.
-      if (brokerId != config.brokerId() && broker.getMode() == BrokerMode.ACTIVE) {
-        response
-            .brokers()
-            .add(describeBroker(brokerId, HostAndPort.parse(broker.getEndpoint().getAddress())));
-      }
+    // A client keeps this list for minutes, during which a stopped broker can return.
+    List<ClusterStatus.Broker> peers =
+        status.getBrokersList().stream()
+            .filter(broker -> broker.getEndpoint().getBrokerId() != config.brokerId())
+            .filter(broker -> broker.getMode() == BrokerMode.ACTIVE)
+            .toList();
+    for (ClusterStatus.Broker peer : peers) {
+      response
+          .brokers()
+          .add(
+              describeBroker(
+                  peer.getEndpoint().getBrokerId(),
+                  HostAndPort.parse(peer.getEndpoint().getAddress())));
     }
-    (request.isAllTopics() ? admin.listTopics() : request.topics())
-        .stream().distinct().forEach(name -> response.topics().add(describeTopic(name)));
+    Deadline refreshDeadline = Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT);
+    List<String> names =
+        request.isAllTopics() ? cache.readTopicNames(refreshDeadline) : request.topics();
+    int partitionCount = 0;
+    for (String name : names.stream().distinct().toList()) {
+      MetadataResponseTopic topic = describeTopic(name, peers, refreshDeadline);
+      if (partitionCount + topic.partitions().size() > MAX_PARTITION_COUNT) {
+        topic.setPartitions(List.of()).setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
+      }
+      partitionCount += topic.partitions().size();
+      response.topics().add(topic);
+    }
     return response;
   }
 
@@ -42,29 +90,19 @@ record MetadataHandler(KafkaServerConfig config, Admin admin) {
     return new MetadataResponseBroker()
         .setNodeId(brokerId)
         .setHost(nativeAddress.host())
-        .setPort(nativeAddress.port() + config.portOffset());
+        .setPort(nativeAddress.port() + context.config().portOffset());
   }
 
-  private MetadataResponseTopic describeTopic(String name) {
+  private MetadataResponseTopic describeTopic(
+      String name, List<ClusterStatus.Broker> peers, Deadline refreshDeadline) {
     MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
     try {
-      int partitionCount =
-          TopicDefaults.getKafkaPartitionCount(
-              admin.describeTopic(name, /* includeRanges= */ false).getSettings());
-      List<Integer> brokerIds = List.of(config.brokerId());
-      for (int index = 0; index < partitionCount; index++) {
-        topic
-            .partitions()
-            .add(
-                new MetadataResponsePartition()
-                    .setPartitionIndex(index)
-                    .setLeaderId(config.brokerId())
-                    .setReplicaNodes(brokerIds)
-                    .setIsrNodes(brokerIds));
-      }
+      return topic.setPartitions(
+          new PartitionList(
+              cache.readPartitionCount(name, refreshDeadline), selectLeader(name, peers)));
     } catch (RangelogException | IllegalArgumentException e) {
       Errors error = KafkaErrors.convertFailure(e).error();
-      topic.setErrorCode(
+      return topic.setErrorCode(
           (switch (error) {
                 case REQUEST_TIMED_OUT -> Errors.LEADER_NOT_AVAILABLE;
                 case INVALID_REQUEST -> Errors.INVALID_TOPIC_EXCEPTION;
@@ -72,6 +110,19 @@ record MetadataHandler(KafkaServerConfig config, Admin admin) {
               })
               .code());
     }
-    return topic;
+  }
+
+  /** A broker that is cut off sees none of its peers alive. */
+  private int selectLeader(String topic, List<ClusterStatus.Broker> peers) {
+    if (peers.isEmpty() || !context.unavailableTopics().containsTopic(topic)) {
+      return context.config().brokerId();
+    }
+    List<ClusterStatus.Broker> livePeers =
+        peers.stream().filter(ClusterStatus.Broker::getAlive).toList();
+    List<ClusterStatus.Broker> candidates = livePeers.isEmpty() ? peers : livePeers;
+    return candidates
+        .get(ThreadLocalRandom.current().nextInt(candidates.size()))
+        .getEndpoint()
+        .getBrokerId();
   }
 }

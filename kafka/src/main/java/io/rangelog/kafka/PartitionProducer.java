@@ -1,112 +1,156 @@
 package io.rangelog.kafka;
 
-import io.rangelog.client.Header;
-import io.rangelog.client.Producer;
+import io.rangelog.client.Futures;
 import io.rangelog.client.ProducerOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
-import io.rangelog.client.SequencedProducer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.NotEnoughReplicasException;
-import org.apache.kafka.common.errors.UnknownProducerIdException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the batches that one epoch of a Kafka producer addresses to one partition through one
- * connection. It stops at its first failure, and is then replaced.
+ * connection, in the runs of its {@link Sequencer}. Calls must not overlap.
  */
 final class PartitionProducer {
-  /** Kafka's sequences wrap at 2^31, after which new records would count as duplicates. */
-  static final int MAX_BASE_SEQUENCE = 1 << 30;
-
   private static final ProducerOptions OPTIONS =
       ProducerOptions.createDefault().withStopOnFailure(true);
 
   /** {@code producerId} is negative unless the producer is idempotent. */
-  record Key(String topic, int partition, long producerId, short epoch) {}
+  record Key(String token, String topic, int partition, long producerId, short epoch) {}
 
-  private interface RecordSender {
-    CompletableFuture<SendResult> send(
-        long sequence, byte[] key, byte[] value, List<Header> headers);
-  }
+  /**
+   * @param resolution completes when no record of the batch is in the send buffer
+   * @param outcome is the batch's answer. It fails with the error of an earlier batch of its run,
+   *     so the Kafka producer either repeats both or gives both up. It would otherwise give new
+   *     sequences to a batch that is partly stored. The caller may fail it early.
+   */
+  record Send(RecordSender sender, CompletableFuture<?> resolution, CompletableFuture<?> outcome) {}
 
-  private final boolean isIdempotent;
-  private final RecordSender sender;
-  private final Supplier<CompletableFuture<Void>> flusher;
-  private final SequenceCheck sequenceCheck = new SequenceCheck();
+  private final RangelogClient client;
+  private final Key key;
+  private final ActiveProducers activeProducers;
+  private final String name;
 
   /** Replaces null keys. It is the same for every repetition of a record. */
   private final byte[] substituteKey;
 
-  private CompletableFuture<?> lastResult = CompletableFuture.allOf();
-  private volatile boolean hasFailed;
+  /** Is null unless the producer is idempotent. */
+  private final @Nullable Sequencer sequencer;
 
-  PartitionProducer(RangelogClient client, Key key) {
-    isIdempotent = key.producerId() >= 0;
-    long producerId =
-        isIdempotent ? key.producerId() : ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
-    String name = "kafka-" + producerId + "-" + key.partition();
-    substituteKey = name.getBytes(StandardCharsets.UTF_8);
-    if (isIdempotent) {
-      SequencedProducer producer =
-          client.createProducer(key.topic(), name + "-" + key.epoch(), OPTIONS);
-      sender = producer::send;
-      flusher = producer::flushAsync;
+  /** Is null between runs. */
+  private @Nullable RecordSender sender;
+
+  private CompletableFuture<?> lastOutcome = CompletableFuture.allOf();
+
+  PartitionProducer(RangelogClient client, Key key, ListenerContext context) {
+    this.client = client;
+    this.key = key;
+    this.activeProducers = context.activeProducers();
+    long producerId = key.producerId();
+    if (producerId < 0) {
+      producerId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+      sequencer = null;
+    } else if (ProducerIds.isFingerprinted(producerId)) {
+      sequencer = new FingerprintSequencer(key, context);
     } else {
-      Producer producer = client.createProducer(key.topic(), OPTIONS);
-      sender = (_, recordKey, value, headers) -> producer.send(recordKey, value, headers);
-      flusher = producer::flushAsync;
+      sequencer = new PlainSequencer();
+    }
+    name = "kafka-" + producerId + "-" + key.partition();
+    substituteKey = name.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Returns whether {@code batch} can be sent without {@link #startRun}. */
+  boolean continuesRun(Batch batch) {
+    return sender != null
+        && !lastOutcome.isCompletedExceptionally()
+        && (sequencer == null || sequencer.continuesRun(batch))
+        && (!ProducerIds.isFingerprinted(key.producerId())
+            || activeProducers.isLastSender(key, this));
+  }
+
+  /** Records that were sent still complete. */
+  void close() {
+    activeProducers.removeSender(key, this);
+  }
+
+  /** Blocks until {@code batch} can be sent, or throws the reason for its refusal. */
+  void startRun(Batch batch, Deadline deadline) {
+    sender = null;
+    CompletableFuture<RecordSender> creation =
+        sequencer == null
+            ? client
+                .createProducerAsync(key.topic(), OPTIONS)
+                .thenApply(RecordSender.Automatic::new)
+            : client
+                .createProducerAsync(key.topic(), name + "-" + key.epoch(), OPTIONS)
+                .thenApply(RecordSender.Sequenced::new);
+    if (!deadline.awaitCompletion(creation)) {
+      throw new UnavailableTopicException("its routes are unknown");
+    }
+    RecordSender newSender = Futures.awaitResult(creation);
+    if (sequencer != null) {
+      sequencer.admitRun(batch, newSender, deadline);
+    }
+    sender = newSender;
+    if (lastOutcome.isCompletedExceptionally()) {
+      lastOutcome = CompletableFuture.allOf();
     }
   }
 
-  boolean hasFailed() {
-    return hasFailed;
+  /** Returns the outcome of a batch that is not sent. It also follows those of earlier batches. */
+  CompletableFuture<?> refuseBatch(Batch batch, RuntimeException refusal) {
+    sender = null;
+    if (sequencer != null) {
+      sequencer.recordRefusal(batch);
+    }
+    return lastOutcome.isDone()
+        ? CompletableFuture.failedFuture(refusal)
+        : lastOutcome.thenCompose(_ -> CompletableFuture.failedFuture(refusal));
   }
 
-  /**
-   * Blocks while the send buffer is full. The result fails if an earlier batch fails, with the same
-   * error, so the Kafka producer either repeats both or gives both up. It would otherwise give new
-   * sequences to a batch that is partly stored.
-   */
-  CompletableFuture<?> sendBatch(Batch batch) {
-    if (isIdempotent && !sequenceCheck.acceptBatch(batch.baseSequence(), batch.entries().size())) {
-      return failAfterEarlierBatches(
-          new NotEnoughReplicasException(
-              "earlier batches of this producer may be in flight on another connection; repeat the batch"));
-    }
-    if (isIdempotent && batch.baseSequence() > MAX_BASE_SEQUENCE) {
-      return failAfterEarlierBatches(
-          new UnknownProducerIdException(
-              "sequences end at " + MAX_BASE_SEQUENCE + "; start a new producer epoch"));
-    }
-    long sequence = batch.baseSequence();
-    for (Batch.Entry entry : batch.entries()) {
-      var _ =
-          sender.send(
+  /** Blocks while the send buffer is full. */
+  Send sendBatch(Batch batch, RecordReader records, Deadline deadline) {
+    RecordSender runSender = Objects.requireNonNull(sender);
+    CompletableFuture<Void> outcome = new CompletableFuture<>();
+    long sequence = sequencer == null ? 0 : sequencer.assignSequences(batch, outcome);
+    Runnable duplicateCheck =
+        sequencer == null ? () -> {} : sequencer.createDuplicateCheck(deadline);
+    List<CompletableFuture<SendResult>> results = new ArrayList<>(batch.recordCount());
+    while (records.readNextRecord()) {
+      results.add(
+          runSender.sendRecord(
               sequence++,
-              Objects.requireNonNullElse(entry.key, substituteKey),
-              entry.value,
-              entry.headers);
+              Objects.requireNonNullElse(records.copyKey(), substituteKey),
+              records.copyValue(),
+              records.copyHeaders()));
     }
-    CompletableFuture<Void> flush = flusher.get();
-    lastResult =
-        lastResult
-            .thenCompose(_ -> flush)
-            .whenComplete(
-                (_, error) -> {
-                  if (error != null) {
-                    hasFailed = true;
-                  }
-                });
-    return lastResult;
-  }
-
-  private CompletableFuture<?> failAfterEarlierBatches(ApiException refusal) {
-    return lastResult.thenCompose(_ -> CompletableFuture.failedFuture(refusal));
+    CompletableFuture<Void> resolution = runSender.flushAsync();
+    CompletableFuture<Boolean> hasDuplicate =
+        resolution.thenApply(
+            _ ->
+                results.stream()
+                    .anyMatch(
+                        result -> result.getNow(SendResult.DUPLICATE) != SendResult.APPENDED));
+    var _ =
+        lastOutcome
+            .thenCompose(_ -> hasDuplicate)
+            .thenCompose(
+                needsCheck ->
+                    needsCheck
+                        ? CompletableFuture.runAsync(duplicateCheck, Thread::startVirtualThread)
+                        : CompletableFuture.allOf())
+            .handle(
+                (_, error) ->
+                    error == null ? outcome.complete(null) : outcome.completeExceptionally(error));
+    lastOutcome = outcome;
+    if (ProducerIds.isFingerprinted(key.producerId())) {
+      activeProducers.addSend(key, this, resolution);
+    }
+    return new Send(runSender, resolution, outcome);
   }
 }

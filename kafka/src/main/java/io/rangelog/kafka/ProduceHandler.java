@@ -1,174 +1,279 @@
 package io.rangelog.kafka;
 
 import io.rangelog.client.RangelogClient;
-import io.rangelog.runtime.ProduceBudget;
-import java.security.SecureRandom;
-import java.util.ArrayDeque;
+import io.rangelog.kafka.BatchDecoder.DecodedBatch;
+import io.rangelog.kafka.MemoryPool.Reservation;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
+import java.util.stream.Gatherers;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.jspecify.annotations.Nullable;
 
-/** Answers the Produce requests of one connection, within the memory budget. */
+/**
+ * Answers the Produce requests of one connection. It validates all batches of a request, then
+ * admits them, and only then sends any.
+ */
 final class ProduceHandler implements AutoCloseable {
   private static final int MAX_PRODUCER_COUNT = 16_384;
-  private static final int PRODUCER_HEAP_BYTES = 512;
-  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final int PRODUCER_HEAP_BYTES = 1536;
+  private static final int MAX_CONCURRENT_ADMISSION_COUNT = 32;
+  private static final long MIN_TIMEOUT_MILLIS = 1000;
+  private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
-  private record Owner(RangelogClient client, String topic) {}
+  /** An admission blocks the connection, so it is short for a client that handles refusals well. */
+  private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(5);
 
-  private record CachedProducer(PartitionProducer producer, ProduceBudget.Reservation memory) {}
+  /** An unavailable topic takes only its own share of the memory for records. */
+  private record Owner(String token, String topic) {}
 
-  private record ReservedBatch(
-      PartitionProducer.Key key, Batch batch, ProduceBudget.Reservation memory) {}
+  private record CachedProducer(PartitionProducer producer, Reservation memory) {
+    void close() {
+      producer.close();
+      memory.close();
+    }
+  }
 
-  /** {@code decoded} is complete, and has failed if the batch is refused. */
-  private record PartitionData(String topic, int index, CompletableFuture<ReservedBatch> decoded) {}
+  /** A valid batch on its way through one request. */
+  private static final class ValidBatch {
+    final Owner owner;
+    final int partition;
+    final Batch batch;
+    final @Nullable BaseRecords encodedRecords;
 
+    // Both are null until the decoded records have a reservation, and after their send.
+    @Nullable RecordReader records;
+    @Nullable Reservation memory;
+
+    @Nullable PartitionProducer producer;
+    @Nullable RuntimeException refusal;
+
+    ValidBatch(Owner owner, PartitionProduceData data, Batch batch) {
+      this.owner = owner;
+      this.partition = data.index();
+      this.batch = batch;
+      this.encodedRecords = data.records();
+    }
+
+    /** See {@link ProducerIds#hasExactRetries}. */
+    boolean mayBeRenumbered() {
+      return batch.producerId() >= 0 && !ProducerIds.hasExactRetries(batch.producerId());
+    }
+
+    void releaseRecords() {
+      if (memory != null) {
+        memory.close();
+      }
+      memory = null;
+      records = null;
+    }
+  }
+
+  private final ListenerContext context;
   private final RangelogClient client;
-  private final ProduceBudget budget;
-  private final Consumer<Errors> batchListener;
-  private final Queue<PartitionData> unsentPartitions = new ArrayDeque<>();
+  private final String token;
+  private final MemoryPool payloads;
+  private final BatchDecoder decoder;
   private final LinkedHashMap<PartitionProducer.Key, CachedProducer> producers =
       new LinkedHashMap<>();
 
-  ProduceHandler(RangelogClient client, ProduceBudget budget, Consumer<Errors> batchListener) {
+  ProduceHandler(ListenerContext context, RangelogClient client, String token) {
+    this.context = context;
     this.client = client;
-    this.budget = budget;
-    this.batchListener = batchListener;
+    this.token = token;
+    this.payloads = context.memory().payloads;
+    this.decoder = new BatchDecoder(context.memory());
   }
 
-  /** Random IDs need no coordination between listeners. */
-  static InitProducerIdResponseData createProducerId(InitProducerIdRequestData request) {
-    return request.transactionalId() == null
-        ? new InitProducerIdResponseData().setProducerId(RANDOM.nextLong() >>> 1)
-        : new InitProducerIdResponseData().setErrorCode(Errors.INVALID_REQUEST.code());
-  }
-
-  /** Copies the records of {@code request} for the next {@link #sendBatches}. */
-  void decodeBatches(ProduceRequestData request) {
-    for (TopicProduceData topic : request.topicData()) {
-      for (PartitionProduceData partition : topic.partitionData()) {
-        CompletableFuture<ReservedBatch> decoded = new CompletableFuture<>();
-        try {
-          Batch batch = BatchDecoder.decodeBatch(partition.records());
-          decoded.complete(
-              reserveBatch(
-                  new PartitionProducer.Key(
-                      topic.name(), partition.index(), batch.producerId(), batch.producerEpoch()),
-                  batch));
-        } catch (ApiException | ProduceBudget.ExhaustedException e) {
-          decoded.completeExceptionally(e);
-        }
-        unsentPartitions.add(new PartitionData(topic.name(), partition.index(), decoded));
+  /**
+   * Blocks until the records are in the send buffer. The result completes when each batch has its
+   * outcome, and does not refer to the request's frame.
+   */
+  CompletableFuture<ProduceResponseData> handleRequest(
+      ProduceRequestData request, ClientSoftware software) {
+    // The Java client and KafkaJS stop waiting for the response at the same timeout.
+    long timeoutMillis = request.timeoutMs() * 9L / 10;
+    Deadline deadline =
+        Deadline.createAfter(
+            Duration.ofMillis(Math.clamp(timeoutMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)));
+    ProduceOutcomes outcomes = new ProduceOutcomes(context, software, deadline);
+    List<ValidBatch> batches = new ArrayList<>();
+    try {
+      validateBatches(request, batches, outcomes);
+      admitBatches(batches, deadline);
+      if (outcomes.getBatchCount() > 0 || batches.stream().anyMatch(b -> b.refusal != null)) {
+        refuseRenumberedBatches(batches);
       }
+      batches.forEach(batch -> sendBatch(batch, outcomes, deadline));
+    } finally {
+      batches.forEach(ValidBatch::releaseRecords);
     }
-  }
-
-  /** Blocks while the send buffer is full. The result completes when each batch has its outcome. */
-  CompletableFuture<ProduceResponseData> sendBatches() {
-    Map<String, TopicProduceResponse> topics = new LinkedHashMap<>();
-    List<CompletableFuture<?>> outcomes = new ArrayList<>();
-    while (!unsentPartitions.isEmpty()) {
-      PartitionData partition = unsentPartitions.remove();
-      // Records have no offsets. Without a log start, the Java client never starts a new epoch.
-      PartitionProduceResponse response =
-          new PartitionProduceResponse()
-              .setIndex(partition.index())
-              .setBaseOffset(-1)
-              .setLogStartOffset(0);
-      topics
-          .computeIfAbsent(partition.topic(), name -> new TopicProduceResponse().setName(name))
-          .partitionResponses()
-          .add(response);
-      outcomes.add(
-          partition
-              .decoded()
-              .thenCompose(this::sendBatch)
-              .handle(
-                  (_, failure) -> {
-                    ApiError error =
-                        failure == null ? ApiError.NONE : KafkaErrors.convertFailure(failure);
-                    batchListener.accept(error.error());
-                    return response
-                        .setErrorCode(error.error().code())
-                        .setErrorMessage(error.message());
-                  }));
-    }
-    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            _ -> {
-              ProduceResponseData response = new ProduceResponseData();
-              response.responses().addAll(topics.values());
-              return response;
-            });
+    return outcomes.createResponse();
   }
 
   /** Releases the connection's memory. Records that were sent still complete. */
   @Override
   public void close() {
-    producers.values().forEach(cached -> cached.memory().close());
-    for (PartitionData partition : unsentPartitions) {
-      var _ = partition.decoded().thenAccept(decoded -> decoded.memory().close());
+    producers.values().forEach(CachedProducer::close);
+  }
+
+  /**
+   * Keeps the decoded records of the first batches, as far as memory is free. The others are
+   * decoded again after those are sent, so a request never waits while it holds unsent records.
+   */
+  private void validateBatches(
+      ProduceRequestData request, List<ValidBatch> batches, ProduceOutcomes outcomes) {
+    Set<TopicPartition> partitions = new HashSet<>();
+    for (TopicProduceData topic : request.topicData()) {
+      Owner owner = new Owner(token, topic.name());
+      for (PartitionProduceData data : topic.partitionData()) {
+        boolean keepsRecords = batches.isEmpty() || batches.getLast().memory != null;
+        try {
+          if (!partitions.add(new TopicPartition(topic.name(), data.index()))) {
+            throw new InvalidRequestException("the request names this partition twice");
+          }
+          batches.add(
+              decoder.decodeBatch(
+                  data.records(),
+                  decoded -> {
+                    ValidBatch valid = new ValidBatch(owner, data, decoded.batch());
+                    valid.memory =
+                        keepsRecords
+                            ? payloads.tryReserveBytes(owner, decoded.batch().heapBytes())
+                            : null;
+                    valid.records = valid.memory == null ? null : decoded.records();
+                    return valid;
+                  }));
+        } catch (RuntimeException e) {
+          outcomes.addRefusal(topic.name(), data.index(), CompletableFuture.failedFuture(e));
+        }
+      }
     }
   }
 
-  private ReservedBatch reserveBatch(PartitionProducer.Key key, Batch batch) {
-    try {
-      return new ReservedBatch(
-          key, batch, budget.reserveBytes(new Owner(client, key.topic()), batch.heapBytes()));
-    } catch (ProduceBudget.ExhaustedException e) {
-      // Its successor refuses the batches that are in flight behind this one.
-      removeProducer(key);
-      throw e;
+  private void admitBatches(List<ValidBatch> batches, Deadline deadline) {
+    List<ValidBatch> firstBatches = new ArrayList<>();
+    for (ValidBatch valid : batches) {
+      try {
+        valid.producer = getOrCreateProducer(valid);
+        if (!valid.producer.continuesRun(valid.batch)) {
+          firstBatches.add(valid);
+        }
+      } catch (RuntimeException e) {
+        valid.refusal = e;
+      }
     }
+    if (firstBatches.isEmpty()) {
+      return;
+    }
+    Deadline shortDeadline = deadline.limitTo(ADMISSION_TIMEOUT);
+    firstBatches.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_ADMISSION_COUNT,
+                valid -> startRun(valid, valid.mayBeRenumbered() ? deadline : shortDeadline)))
+        .filter(valid -> valid.refusal != null)
+        .forEach(ValidBatch::releaseRecords);
   }
 
-  private CompletableFuture<?> sendBatch(ReservedBatch decoded) {
-    ProduceBudget.Reservation memory = decoded.memory();
+  private static ValidBatch startRun(ValidBatch valid, Deadline deadline) {
     try {
-      return getOrCreateProducer(decoded.key())
-          .sendBatch(decoded.batch())
-          .whenComplete((_, _) -> memory.close());
+      Objects.requireNonNull(valid.producer).startRun(valid.batch, deadline);
     } catch (RuntimeException e) {
-      memory.close();
-      throw e;
+      valid.refusal = e;
+    }
+    return valid;
+  }
+
+  /** The client would reuse the sequences of a batch that is stored beside a refused one. */
+  private static void refuseRenumberedBatches(List<ValidBatch> batches) {
+    for (ValidBatch valid : batches) {
+      if (valid.refusal == null && valid.mayBeRenumbered()) {
+        valid.refusal =
+            new NotEnoughReplicasException(
+                "another batch of this request is refused, so this one was not sent");
+        valid.releaseRecords();
+      }
     }
   }
 
-  private PartitionProducer getOrCreateProducer(PartitionProducer.Key key) {
+  private void sendBatch(ValidBatch valid, ProduceOutcomes outcomes, Deadline deadline) {
+    if (valid.refusal == null && valid.records == null) {
+      try {
+        valid.memory = payloads.reserveBytes(valid.owner, valid.batch.heapBytes(), deadline);
+        valid.records = decoder.decodeBatch(valid.encodedRecords, DecodedBatch::records);
+      } catch (RuntimeException e) {
+        valid.refusal = e;
+      }
+    }
+    if (valid.refusal != null) {
+      valid.releaseRecords();
+      outcomes.addRefusal(
+          valid.owner.topic(),
+          valid.partition,
+          valid.producer == null
+              ? CompletableFuture.failedFuture(valid.refusal)
+              : valid.producer.refuseBatch(valid.batch, valid.refusal));
+      return;
+    }
+    PartitionProducer.Send send =
+        Objects.requireNonNull(valid.producer)
+            .sendBatch(valid.batch, Objects.requireNonNull(valid.records), deadline);
+    Reservation memory = Objects.requireNonNull(valid.memory);
+    var _ = send.resolution().whenComplete((_, _) -> memory.close());
+    valid.memory = null;
+    valid.records = null;
+    outcomes.addSend(valid.owner.topic(), valid.partition, valid.batch, send);
+  }
+
+  private PartitionProducer getOrCreateProducer(ValidBatch valid) {
+    PartitionProducer.Key key =
+        new PartitionProducer.Key(
+            token,
+            valid.owner.topic(),
+            valid.partition,
+            valid.batch.producerId(),
+            valid.batch.producerEpoch());
     CachedProducer cached = producers.get(key);
-    if (cached == null || cached.producer().hasFailed()) {
-      removeProducer(key);
-      cached =
-          new CachedProducer(
-              new PartitionProducer(client, key), budget.reserveBytes(client, PRODUCER_HEAP_BYTES));
+    if (cached == null) {
+      // The key keeps the topic's name, which is not yet known to be valid.
+      long sizeBytes = PRODUCER_HEAP_BYTES + 2L * key.topic().length();
+      Reservation memory = reserveProducer(sizeBytes);
+      cached = new CachedProducer(new PartitionProducer(client, key, context), memory);
     }
     producers.putLast(key, cached);
     if (producers.size() > MAX_PRODUCER_COUNT) {
-      removeProducer(producers.sequencedKeySet().getFirst());
+      evictOldestProducer();
     }
     return cached.producer();
   }
 
-  private void removeProducer(PartitionProducer.Key key) {
-    CachedProducer cached = producers.remove(key);
-    if (cached != null) {
-      cached.memory().close();
+  /** Other connections release this memory only when they close, so a wait would not help. */
+  private Reservation reserveProducer(long sizeBytes) {
+    MemoryPool pool = context.memory().producers;
+    Reservation memory = pool.tryReserveBytes(token, sizeBytes);
+    while (memory == null && !producers.isEmpty()) {
+      evictOldestProducer();
+      memory = pool.tryReserveBytes(token, sizeBytes);
     }
+    return memory != null
+        ? memory
+        : pool.reserveBytes(token, sizeBytes, Deadline.createAfter(Duration.ZERO));
+  }
+
+  private void evictOldestProducer() {
+    producers.pollFirstEntry().getValue().close();
   }
 }

@@ -6,17 +6,27 @@ import java.util.Map;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the requests of the supported API versions, in bounded time and memory. */
 final class RequestParser {
   private static final int MAX_ARRAY_LENGTH = 8192;
   private static final int MAX_INTEGER_COUNT = 8 * MAX_ARRAY_LENGTH;
+
+  // Each array element has at least one integer, and one with an error message has two.
+  private static final int PARSED_BYTES_PER_INTEGER = 128;
+  private static final int ANSWERED_BYTES_PER_INTEGER = 768;
+
+  /** Covers the names and the response's objects of 4,096 topics. */
+  private static final int ALL_TOPICS_BYTES = 2 << 20;
 
   /**
    * Later versions name topics by Kafka's IDs. Fetch and FindCoordinator are always refused, but
@@ -36,10 +46,19 @@ final class RequestParser {
               ApiKeys.DESCRIBE_CONFIGS, 4,
               ApiKeys.SASL_AUTHENTICATE, 2));
 
-  /** {@code body} is null for an ApiVersions request of a later version. */
-  record Request(RequestHeader header, @Nullable ApiMessage body) {}
+  /**
+   * @param body is null for an ApiVersions request of a later version
+   * @param heapBytes an upper estimate of the parsed request and its response, except for the
+   *     frame, the records and the encoded partitions of a Metadata response
+   */
+  record Request(RequestHeader header, @Nullable ApiMessage body, long heapBytes) {}
 
   private RequestParser() {}
+
+  /** Bounds what {@link #parseRequest} allocates. */
+  static int computeWorkspaceBytes(int frameBytes) {
+    return 2 * frameBytes + Math.min(frameBytes, MAX_INTEGER_COUNT) * PARSED_BYTES_PER_INTEGER;
+  }
 
   /** Throws {@link InvalidRequestException} for a malformed or unsupported request. */
   static Request parseRequest(ByteBuffer frame) {
@@ -53,10 +72,10 @@ final class RequestParser {
       if (version >= key.oldestVersion() && version <= MAX_VERSIONS.getOrDefault(key, -1)) {
         ApiMessage body = key.messageType.newRequest();
         body.read(reader, version);
-        return new Request(header, body);
+        return new Request(header, body, estimateHeapBytes(reader, body, version));
       }
       if (key == ApiKeys.API_VERSIONS) {
-        return new Request(header, null);
+        return new Request(header, null, estimateHeapBytes(reader, null, version));
       }
       throw new UnsupportedVersionException(
           "version " + version + " of " + key + " is not supported");
@@ -81,11 +100,22 @@ final class RequestParser {
     return response;
   }
 
+  private static long estimateHeapBytes(
+      BoundedReader reader, @Nullable ApiMessage body, short version) {
+    boolean listsAllTopics =
+        body instanceof MetadataRequestData request
+            && new MetadataRequest(request, version).isAllTopics();
+    return reader.copiedBytes
+        + (long) reader.integerCount * ANSWERED_BYTES_PER_INTEGER
+        + (listsAllTopics ? ALL_TOPICS_BYTES : 0);
+  }
+
   /**
    * An array element of one byte becomes an object, so the frame's size is not a sufficient bound.
    */
   private static final class BoundedReader extends ByteBufferAccessor {
     private int integerCount;
+    private long copiedBytes;
 
     BoundedReader(ByteBuffer frame) {
       super(frame);
@@ -113,6 +143,21 @@ final class RequestParser {
     public int readUnsignedVarint() {
       countInteger();
       return super.readUnsignedVarint();
+    }
+
+    @Override
+    public byte[] readArray(int sizeBytes) {
+      byte[] bytes = super.readArray(sizeBytes);
+      copiedBytes += sizeBytes;
+      return bytes;
+    }
+
+    /** A response repeats the string, and encodes it into a copy first. */
+    @Override
+    public String readString(int sizeBytes) {
+      String text = super.readString(sizeBytes);
+      copiedBytes += 2L * Utils.utf8Length(text);
+      return text;
     }
 
     private void countInteger() {

@@ -10,37 +10,30 @@ final class TokenClients implements AutoCloseable {
   /** A full buffer stops the reading of requests, before the memory budget refuses any. */
   private static final long SEND_BUFFER_BYTES = 16 << 20;
 
+  record TokenClient(RangelogClient client, MetadataCache metadata) {}
+
   private final KafkaServerConfig config;
   private final SharedClientThreads threads;
-  private final Map<String, RangelogClient> clientsByToken = new HashMap<>();
-  private final Map<RangelogClient, Integer> referenceCounts = new HashMap<>();
+  private final Map<String, TokenClient> clientsByToken = new HashMap<>();
+  private final Map<TokenClient, Integer> referenceCounts = new HashMap<>();
 
   TokenClients(KafkaServerConfig config) {
     this.config = config;
     this.threads = new SharedClientThreads("kafka", config.tls(), this::abortClients);
   }
 
-  synchronized RangelogClient acquireClient(String token) {
-    RangelogClient client =
-        clientsByToken.computeIfAbsent(
-            token,
-            _ ->
-                threads.createClient(
-                    config
-                        .clientConfigFactory()
-                        .apply(token)
-                        .setSendBufferBytes(SEND_BUFFER_BYTES)
-                        .build()));
+  synchronized TokenClient acquireClient(String token) {
+    TokenClient client = clientsByToken.computeIfAbsent(token, this::createClient);
     referenceCounts.merge(client, 1, Integer::sum);
     return client;
   }
 
-  synchronized void releaseClient(String token, RangelogClient client) {
+  synchronized void releaseClient(String token, TokenClient client) {
     if (referenceCounts.computeIfPresent(client, (_, count) -> count == 1 ? null : count - 1)
         == null) {
       clientsByToken.remove(token, client);
       // Closing waits for the client's sends.
-      Thread.startVirtualThread(client::close);
+      Thread.startVirtualThread(client.client()::close);
     }
   }
 
@@ -49,8 +42,19 @@ final class TokenClients implements AutoCloseable {
     threads.close();
   }
 
+  private TokenClient createClient(String token) {
+    RangelogClient client =
+        threads.createClient(
+            config
+                .clientConfigFactory()
+                .apply(token)
+                .setSendBufferBytes(SEND_BUFFER_BYTES)
+                .build());
+    return new TokenClient(client, new MetadataCache(client.getAdmin()));
+  }
+
   private synchronized void abortClients(Throwable error) {
-    clientsByToken.values().forEach(client -> client.abortAfterFatalError(error));
+    clientsByToken.values().forEach(entry -> entry.client().abortAfterFatalError(error));
     clientsByToken.clear();
   }
 }

@@ -5,7 +5,6 @@ import io.rangelog.kafka.KafkaServer;
 import io.rangelog.kafka.KafkaServerConfig;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.MemoryBudgets;
-import io.rangelog.runtime.ProduceBudget;
 import io.rangelog.runtime.netty.TlsContext;
 import io.rangelog.server.KafkaListener;
 import io.rangelog.server.LocalClients;
@@ -48,7 +47,8 @@ final class KafkaOptions {
                     HostAndPort.parse(cluster.advertisedAddress()),
                     address.port() - HostAndPort.parse(cluster.listenAddress()).port(),
                     tls,
-                    new ProduceBudget(memory.getKafkaRequestBytes(), memory.sharedHeap()),
+                    memory,
+                    clients::isFeatureEnabled,
                     clients::createConfig))));
   }
 }

@@ -1,0 +1,27 @@
+# Kafka producers stalled although their keys were available
+
+Found by independent model testers: `connectors/02`, `connectors/09` and `connectors/13`.
+
+## How it showed
+
+A broker that was cut off kept its producers for minutes. One record of an unavailable topic stopped a producer's other topics. A Metadata request during an outage of its shard stopped a connected producer.
+
+## Cause
+
+A batch waited for the native send timeout of 60 s, and then got `REQUEST_TIMED_OUT`, after which no client looks for another leader. Every listener always named itself. Responses leave in order, and each Metadata request waited for its shard.
+
+## Fix
+
+- A request ends at nine tenths of its own timeout, with `NOT_LEADER_OR_FOLLOWER`. The Java client and KafkaJS stop waiting at the full timeout.
+- A batch whose repetition is certain to be recognized ends after 3 s if its topic has keys without a leader. Others do not, because each repetition could store them again.
+- For 30 s after such an error, the listener names another broker as that topic's leader (`UnavailableTopics`). It need not know whether it is the one that is cut off.
+- `MetadataCache` returns the previous answer if a fresh one takes over 1 s, and at once while that call is still running.
+
+## Tests
+
+`ProduceHandlerTest.requestEndsWithinItsTimeout` and `unavailableKeysEndARequestEarlyAndMoveItsTopic`, and `MetadataHandlerTest`.
+
+## Cost
+
+A batch that a quota or an overload delays beyond its request's timeout now gets an error, so a producer without idempotence can store it twice, as with Kafka. A batch that was answered early may still be stored.
+A leader that is cut off holds its records without refusing them, so its producers leave only at their request's timeout.

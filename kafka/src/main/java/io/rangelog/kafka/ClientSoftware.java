@@ -1,0 +1,36 @@
+package io.rangelog.kafka;
+
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+
+/** The client library of a connection, as far as its ApiVersions request names a known one. */
+enum ClientSoftware {
+  JAVA,
+  /** Includes its bindings, which replace the name. */
+  LIBRDKAFKA,
+  OTHER;
+
+  static ClientSoftware fromRequest(ApiVersionsRequestData request) {
+    String name = request.clientSoftwareName();
+    if (name.equals("apache-kafka-java")) {
+      return JAVA;
+    }
+    return name.startsWith("confluent-kafka-")
+            || name.contains("rdkafka")
+            || request.clientSoftwareVersion().contains("rdkafka")
+        ? LIBRDKAFKA
+        : OTHER;
+  }
+
+  /** See {@link ProducerIds#hasExactRetries}. */
+  boolean hasExactRetries() {
+    return this != OTHER;
+  }
+
+  /**
+   * Records have no offsets, so each must get a negative one. librdkafka adds a record's index to
+   * the base offset even if that is -1.
+   */
+  long selectBaseOffset(int recordCount) {
+    return this == LIBRDKAFKA ? -recordCount : -1;
+  }
+}

@@ -1,0 +1,257 @@
+package io.rangelog.kafka;
+
+import io.rangelog.client.Futures;
+import io.rangelog.client.produce.SequenceAccess;
+import io.rangelog.client.produce.StoredSequences;
+import io.rangelog.protocol.SpanSet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.UnknownProducerIdException;
+import org.apache.kafka.common.errors.UnknownServerException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sequences the batches of a fingerprinted producer by {@link BatchSpan}. Before each run, it reads
+ * from the topic's leaders which of the producer's batches are stored.
+ */
+final class FingerprintSequencer implements Sequencer {
+  /** How long a batch waits for earlier ones at another listener, before it is refused. */
+  private static final Duration GAP_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
+
+  /**
+   * A client without exact retries may return from another listener with a sequence that it has
+   * used there. After a pause of this length, its run therefore continues only after a lookup. It
+   * is below the first retry delay of KafkaJS.
+   */
+  static final Duration RECHECK_TIMEOUT = Duration.ofMillis(200);
+
+  private static final long MIN_RETRY_DELAY_MILLIS = 2;
+  private static final long MAX_RETRY_DELAY_MILLIS = 100;
+
+  private record SentBatch(BatchSpan span, CompletableFuture<?> outcome) {
+    boolean hasSucceeded() {
+      return outcome.state() == CompletableFuture.State.SUCCESS;
+    }
+  }
+
+  private record Lookup(BatchSpan span, BatchSpan.Status status, StoredSequences stored) {
+    boolean isComplete() {
+      return stored.isComplete();
+    }
+  }
+
+  /** The state of a run that is admitted. */
+  private static final class Run {
+    SequenceAccess sequences;
+    final long firstSlot;
+    final Queue<SentBatch> unretiredBatches = new ArrayDeque<>(0);
+    long nextSlot;
+    @Nullable BatchSpan lastSpan;
+    Deadline recheckDeadline = Deadline.createAfter(RECHECK_TIMEOUT);
+
+    Run(SequenceAccess sequences, long firstSlot) {
+      this.sequences = sequences;
+      this.firstSlot = firstSlot;
+      this.nextSlot = firstSlot;
+    }
+  }
+
+  private final PartitionProducer.Key key;
+  private final ListenerContext context;
+  private final SequenceCheck sequenceCheck = new SequenceCheck();
+  private @Nullable Run run;
+
+  /** Set once the client was told to leave this epoch. Its later batches must not pass that one. */
+  private @Nullable ApiException epochError;
+
+  FingerprintSequencer(PartitionProducer.Key key, ListenerContext context) {
+    this.key = key;
+    this.context = context;
+  }
+
+  @Override
+  public boolean continuesRun(Batch batch) {
+    return run != null
+        && (run.nextSlot & Integer.MAX_VALUE) == batch.baseSequence()
+        && run.nextSlot <= BatchSpan.MAX_SLOT
+        && (ProducerIds.hasExactRetries(batch.producerId())
+            || !(run.recheckDeadline.hasPassed()
+                || context
+                    .conflicts()
+                    .repeatsDisplacedBatch(key, BatchSpan.createInSlot(batch, run.nextSlot))));
+  }
+
+  @Override
+  public void admitRun(Batch batch, RecordSender producer, Deadline deadline) {
+    Run previous = run;
+    run = null;
+    if (epochError != null) {
+      throw epochError;
+    }
+    boolean hasExactRetries = ProducerIds.hasExactRetries(batch.producerId());
+    // A lookup misses the records that still wait in this listener.
+    CompletableFuture<?> unresolvedSend = context.activeProducers().getResolution(key);
+    if (!unresolvedSend.isDone()
+        && ((hasExactRetries && producer.hasUnavailableKeys())
+            || !deadline.awaitCompletion(unresolvedSend))) {
+      throw new UnavailableTopicException("earlier batches of this producer have no outcome");
+    }
+    SequenceAccess sequences = ((RecordSender.Sequenced) producer).getSequences();
+    long slot = waitForSlot(batch, sequences, deadline);
+    boolean resumesRun =
+        previous != null
+            && previous.nextSlot == slot
+            && previous.unretiredBatches.stream().allMatch(SentBatch::hasSucceeded);
+    run = resumesRun ? Objects.requireNonNull(previous) : new Run(sequences, slot);
+    run.sequences = sequences;
+  }
+
+  /**
+   * The client has at most five batches in flight on a connection. It has thus received the outcome
+   * of the fifth batch before this one, and repeats none up to there that has succeeded.
+   */
+  @Override
+  public long assignSequences(Batch batch, CompletableFuture<?> outcome) {
+    Run current = Objects.requireNonNull(run);
+    sequenceCheck.recordSend();
+    Queue<SentBatch> batches = current.unretiredBatches;
+    if (batches.size() == BatchSpan.MAX_IN_FLIGHT_BATCH_COUNT) {
+      SentBatch oldest = batches.remove();
+      if (oldest.hasSucceeded()) {
+        current.sequences.retireSequences(
+            BatchSpan.getSlotStart(current.firstSlot),
+            BatchSpan.getSlotStart(oldest.span().getNextSlot()) - 1);
+      }
+    }
+    BatchSpan span = BatchSpan.createInSlot(batch, current.nextSlot);
+    batches.add(new SentBatch(span, outcome));
+    current.lastSpan = span;
+    current.recheckDeadline = Deadline.createAfter(RECHECK_TIMEOUT);
+    current.nextSlot = span.getNextSlot();
+    return span.firstSequence();
+  }
+
+  /** Every sequence of a retired slot is a duplicate, whichever batch had that slot. */
+  @Override
+  public Runnable createDuplicateCheck(Deadline deadline) {
+    SequenceAccess sequences = Objects.requireNonNull(run).sequences;
+    BatchSpan span = Objects.requireNonNull(run.lastSpan);
+    return () -> {
+      for (int attempt = 0; ; attempt++) {
+        StoredSequences stored = lookUpPage(sequences, BatchSpan.getSlotStart(span.slot() + 1));
+        if (span.isRetired(stored.spans())) {
+          throw new OutOfOrderSequenceException(
+              "the producer has had another batch with these sequences acknowledged");
+        }
+        if (stored.isComplete() || span.isStored(stored.spans())) {
+          return;
+        }
+        waitBeforeRetry(attempt, deadline);
+      }
+    };
+  }
+
+  @Override
+  public void recordRefusal(Batch batch) {
+    sequenceCheck.recordRefusal(batch.baseSequence());
+  }
+
+  private long waitForSlot(Batch batch, SequenceAccess sequences, Deadline deadline) {
+    boolean hasExactRetries = ProducerIds.hasExactRetries(batch.producerId());
+    Deadline gapDeadline = deadline.limitTo(GAP_TIMEOUT);
+    for (int attempt = 0; ; attempt++) {
+      Lookup lookup = lookUpBatch(batch, sequences, deadline);
+      if (lookup.span().slot() > BatchSpan.MAX_SLOT) {
+        throw endEpoch("the producer has sent 2^39 records to this partition");
+      }
+      if (context.conflicts().repeatsDisplacedBatch(key, lookup.span())) {
+        context.conflicts().removeConflict(key);
+        throw new UnknownServerException("this batch may be stored with an earlier sequence");
+      }
+      switch (lookup.status()) {
+        case IN_ORDER -> {
+          // A leader that has not answered may hold a part of another batch with these sequences.
+          if (lookup.isComplete() || hasExactRetries) {
+            return lookup.span().slot();
+          }
+        }
+        case AFTER_GAP -> {
+          // A gap is permanent if the brokers have forgotten an idle producer, or have lost data.
+          if (lookup.isComplete() && sequenceCheck.isRepetition(batch.baseSequence())) {
+            return lookup.span().slot();
+          }
+          if ((hasExactRetries && sequenceCheck.followsRefusedBatch(batch.baseSequence()))
+              || (lookup.isComplete() && gapDeadline.hasPassed())) {
+            throw SequenceCheck.createGapError();
+          }
+        }
+        case CONFLICTING -> {
+          SpanSet spans = lookup.stored().spans();
+          if (!hasExactRetries
+              && !lookup.span().isRetired(spans)
+              && context
+                  .conflicts()
+                  .addConflict(key, lookup.span().findFirstStoredSequence(spans))) {
+            return lookup.span().slot();
+          }
+          String message = "another batch of this producer has sequence " + batch.baseSequence();
+          // librdkafka's epochs wrap at 2^15, whereas KafkaJS has yet to repeat that other batch.
+          throw hasExactRetries ? endEpoch(message) : new OutOfOrderSequenceException(message);
+        }
+        case STALE ->
+            // After an error about its sequences, a client would send the batch as a new one.
+            throw new UnknownServerException(
+                "the brokers no longer know whether sequence %d of this producer is stored"
+                    .formatted(batch.baseSequence()));
+        case UNDECIDED -> {}
+      }
+      waitBeforeRetry(attempt, deadline);
+    }
+  }
+
+  /** Reads pages from the highest sequence downward, until they decide the batch's status. */
+  private static Lookup lookUpBatch(Batch batch, SequenceAccess sequences, Deadline deadline) {
+    StoredSequences stored = lookUpPage(sequences, SpanSet.MAX_VALUE);
+    BatchSpan span = BatchSpan.createNear(batch, stored);
+    if (span.slot() > BatchSpan.MAX_SLOT) {
+      return new Lookup(span, BatchSpan.Status.UNDECIDED, stored);
+    }
+    long endSequence = BatchSpan.getSlotStart(span.getNextSlot());
+    BatchSpan.Status status = span.findStatus(stored);
+    while (status == BatchSpan.Status.UNDECIDED && !deadline.hasPassed()) {
+      stored =
+          stored.addEarlierPage(
+              lookUpPage(sequences, Math.min(endSequence, stored.startSequence())));
+      status = span.findStatus(stored);
+    }
+    return new Lookup(span, status, stored);
+  }
+
+  private static StoredSequences lookUpPage(SequenceAccess sequences, long endSequence) {
+    return Futures.awaitResult(sequences.lookUpSequences(endSequence, LOOKUP_TIMEOUT));
+  }
+
+  private ApiException endEpoch(String cause) {
+    epochError = new UnknownProducerIdException(cause + "; start a new producer epoch");
+    return epochError;
+  }
+
+  private static void waitBeforeRetry(int attempt, Deadline deadline) {
+    if (deadline.hasPassed()) {
+      throw new UnavailableTopicException("not all leaders have reported the producer's batches");
+    }
+    try {
+      Thread.sleep(Math.min(MIN_RETRY_DELAY_MILLIS * (1L + attempt), MAX_RETRY_DELAY_MILLIS));
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.rangelog.kafka;
+
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * What the connections of one listener share. Thread-safe.
+ *
+ * @param batchListener receives the error code of each answered batch
+ */
+record ListenerContext(
+    KafkaServerConfig config,
+    ListenerMemory memory,
+    UnavailableTopics unavailableTopics,
+    ActiveProducers activeProducers,
+    SequenceConflicts conflicts,
+    Consumer<Errors> batchListener) {
+  ListenerContext(
+      KafkaServerConfig config, SequenceConflicts conflicts, Consumer<Errors> batchListener) {
+    this(
+        config,
+        new ListenerMemory(config.memory().getKafkaRequestBytes(), config.memory().sharedHeap()),
+        new UnavailableTopics(),
+        new ActiveProducers(),
+        conflicts,
+        batchListener);
+  }
+}
