@@ -50,6 +50,14 @@ public record ArchiveGenerations(List<ArchiveGeneration> laterGenerations) {
             .allMatch(each -> each.getSource().getRequest().getTakeOwnership());
   }
 
+  /** Returns whether these are the generations of {@code earlier}, or continue them. */
+  public boolean startsWith(ArchiveGenerations earlier) {
+    int count = earlier.laterGenerations.size();
+    return count <= laterGenerations.size()
+        && new ArchiveGenerations(laterGenerations.subList(0, count)).getPresentId()
+            == earlier.getPresentId();
+  }
+
   public boolean containsId(int generation) {
     return generation == 0
         || laterGenerations.stream().anyMatch(each -> each.getId() == generation);

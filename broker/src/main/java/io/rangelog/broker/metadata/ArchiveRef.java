@@ -12,6 +12,11 @@ public record ArchiveRef(long streamId, long archiveId) {
         streamId, ((long) generation << Integer.SIZE) | Integer.toUnsignedLong(uploadNumber));
   }
 
+  /** Returns the archive that the restore of {@code generation} makes from a stream's tail. */
+  public static ArchiveRef createRestoredTail(long streamId, int generation) {
+    return fromParts(streamId, generation, /* uploadNumber= */ -1);
+  }
+
   /** Returns the generation of {@link ArchiveLedger} in which the objects were written. */
   public int getGeneration() {
     return (int) (archiveId >>> Integer.SIZE);

@@ -198,8 +198,13 @@ final class LossChanges {
       topic.lossEpoch = floor;
       // A lost entry may have deleted or moved any copy, so each has to confirm its closure again.
       for (ClosedStream stream : List.copyOf(topic.getClosedStreams())) {
+        ClosedStream unconfirmed =
+            stream.withClosure(stream.endPosition(), stream.runs(), floor, floor);
+        // A released stream has no copy that could report its size again.
         topic.putClosedStream(
-            stream.withClosure(stream.endPosition(), stream.runs(), floor, floor));
+            metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
+                ? unconfirmed.withSize(stream.sizeBytes(), stream.idleNanos(), stream.runs())
+                : unconfirmed);
       }
     }
   }

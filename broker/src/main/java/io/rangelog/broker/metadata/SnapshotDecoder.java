@@ -8,13 +8,16 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.metadata.proto.Snapshot;
+import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicHistory;
 import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -88,6 +91,13 @@ public final class SnapshotDecoder {
             : decoder.addTopic(encoded.toByteString());
     encoded.getRangesList().forEach(range -> addRange(topic, range));
     encoded.getClosedStreamsList().forEach(stream -> decoder.addClosedStream(topic, stream));
+  }
+
+  /** Returns the record of a topic that {@link SnapshotEncoder#exportHeader} has encoded. */
+  public static TopicRecord createRecord(Snapshot.Topic header, FeatureVersion version) {
+    return new SnapshotDecoder(new ShardMetadata(/* shard= */ 0))
+        .addTopic(header.toByteString())
+        .createRecord(version, IntervalSet.ALL);
   }
 
   /** Returns the state, which is incomplete until {@link #decodeNext} has returned false. */

@@ -74,6 +74,7 @@ public final class SnapshotEncoder {
     return Snapshot.newBuilder()
         .setLastStreamNumber(metadata.lastStreamNumber)
         .setLastOperationId(metadata.lastOperationId)
+        .setLossFloor(metadata.lossFloor)
         .setTimeline(metadata.timeline.toBytes())
         .setArchive(
             Snapshot.Archive.newBuilder()

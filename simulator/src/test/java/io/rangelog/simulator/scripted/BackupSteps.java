@@ -7,6 +7,7 @@ import io.rangelog.client.SendResult;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
 import java.time.Duration;
@@ -68,16 +69,28 @@ final class BackupSteps {
 
   /** Empties the disks of the shard's members, and accepts that loss. */
   static void loseShardMembers(UncheckedCluster cluster) {
-    List<Integer> memberIds = cluster.listShardMemberIds();
-    cluster.getBrokers(memberIds).forEach(BrokerHost::wipeDisk);
-    cluster.getBrokers(memberIds).forEach(BrokerHost::configureClusterId);
+    loseDisks(cluster, cluster.listShardMemberIds());
+  }
+
+  static void loseDisks(UncheckedCluster cluster, List<Integer> brokerIds) {
+    for (BrokerHost broker : cluster.getBrokers(brokerIds)) {
+      broker.wipeDisk();
+    }
+    for (BrokerHost broker : cluster.getBrokers(brokerIds)) {
+      broker.start();
+      broker.configureClusterId();
+    }
     cluster.runForSeconds(10);
     // Only the last command ends the wait, so the others may fail.
-    memberIds.forEach(
+    brokerIds.forEach(
         id ->
             cluster.await(
                 cluster.getAdmin().declareBrokerLostAsync(id, true).handle((_, _) -> true)));
     cluster.runForSeconds(5);
+  }
+
+  static TopicState describeTopic(UncheckedCluster cluster) {
+    return cluster.await(cluster.getAdmin().describeTopicAsync(TOPIC, false));
   }
 
   static List<String> listKeys(UncheckedCluster cluster, String part) {

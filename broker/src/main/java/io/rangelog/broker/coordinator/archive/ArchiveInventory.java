@@ -1,11 +1,18 @@
 package io.rangelog.broker.coordinator.archive;
 
+import static java.util.Objects.requireNonNull;
+
+import io.rangelog.archive.ArchiveReader;
 import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.BackupStore;
+import io.rangelog.broker.archive.Backups;
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.backup.RecordedHistory;
 import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
-import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.BackupChange;
@@ -13,18 +20,25 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.SealedRun;
-import io.rangelog.protocol.Messages;
+import io.rangelog.broker.proto.StreamClosure;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,46 +52,81 @@ public final class ArchiveInventory {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveInventory.class);
   private static final int MAX_CONCURRENT_REQUEST_COUNT = 32;
 
+  /**
+   * An archive of the shard's history.
+   *
+   * @param copy its stream as that history has it
+   * @param closure what the objects hold
+   */
+  private record Finding(ArchiveRef archive, CopyList.Copy copy, StreamClosure closure) {}
+
   private final CoordinatorContext services;
-  private final @Nullable ArchiveStore store;
-
-  /** A restore has abandoned what a generation holds above its position here. */
-  private final Map<Integer, Long> endPositionsByGeneration = new LinkedHashMap<>();
-
+  private final ShardContext<?> context;
+  private final @Nullable Backups backups;
   private final ArrayDeque<Integer> unlistedGenerations = new ArrayDeque<>();
   private final ArrayDeque<ArchiveRef> unreadArchives = new ArrayDeque<>();
   private final Set<Long> confirmedStreamIds = new HashSet<>();
-  private final Map<ArchiveRef, CopyList.Copy> copiesByArchive = new LinkedHashMap<>();
+  private final Map<Long, Finding> findingsByStreamId = new TreeMap<>();
+  private final Map<ArchiveRef, Long> sizesByArchive = new LinkedHashMap<>();
   private ArchiveGenerations allGenerations = new ArchiveGenerations(List.of());
+  private Optional<RecordedHistory> recorded = Optional.empty();
+  private boolean isOwnPointRead;
+  private @Nullable HistoryFilter filter;
   private int requestCount;
   private @Nullable String error;
 
-  /** {@code store} is null if the coordinator's own broker has no archive. */
-  public ArchiveInventory(CoordinatorContext services, @Nullable ArchiveStore store) {
+  /** {@code backups} is null if the coordinator's own broker has no archive. */
+  public ArchiveInventory(
+      CoordinatorContext services, ShardContext<?> context, @Nullable Backups backups) {
     this.services = services;
-    this.store = store;
+    this.context = context;
+    this.backups = backups;
   }
 
   /**
-   * Starts or repeats the missing requests, and returns whether the inventory is complete.
+   * Starts or repeats the search for the shard's latest restore point. Returns a stream number that
+   * the lost log entries had reached, once the store has answered.
+   */
+  public OptionalLong findLastStreamNumber() {
+    if (backups == null || !context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+      return OptionalLong.of(0);
+    }
+    if (isOwnPointRead) {
+      return OptionalLong.of(recorded.map(RecordedHistory::getLastStreamNumber).orElse(0L));
+    }
+    if (requestCount == 0) {
+      long restoreId = context.getRestoreId();
+      List<BrokerInfo> brokers = context.getBrokers();
+      trackRequest(
+          readFromOwnStore(
+              backups, store -> RecordedHistory.loadOwnPoint(store, restoreId, brokers)),
+          found -> {
+            ArchiveGenerations known = services.metadata().getArchiveLedger().getGenerations();
+            recorded = found.filter(history -> history.getGenerations().startsWith(known));
+            isOwnPointRead = true;
+          },
+          () -> {});
+    }
+    return OptionalLong.empty();
+  }
+
+  /**
+   * Starts or repeats the missing requests, and returns whether the inventory is complete. It
+   * follows a result of {@link #findLastStreamNumber}.
    *
    * @param localCopies may name generations that the metadata has forgotten
    */
   public boolean advanceInventory(List<CopyList.Copy> localCopies) {
-    if (store == null) {
+    if (backups == null) {
       boolean isInUse = new ArchiveBrokers(services).isArchiveInUse();
       error = isInUse ? "the coordinator's broker was started without --archive" : null;
       return !isInUse;
     }
-    if (endPositionsByGeneration.isEmpty()) {
-      findGenerations(localCopies);
+    if (filter == null && requestCount == 0) {
+      findGenerations(backups, localCopies);
     }
-    sendRequests(store);
-    if (requestCount > 0) {
-      return false;
-    }
-    dropAbandonedTopics(localCopies);
-    return true;
+    sendRequests();
+    return requestCount == 0;
   }
 
   /** Returns the rest of a sentence about the topics, if a request has failed. */
@@ -85,9 +134,18 @@ public final class ArchiveInventory {
     return Optional.ofNullable(error).map(text -> "wait for the archive: " + text);
   }
 
-  /** Describes each archive that the metadata does not name as a closed copy of its stream. */
+  /**
+   * Describes each archive that the metadata does not name as a closed copy of its stream. An
+   * earlier generation does not change what the metadata knows of a closed stream.
+   */
   public Collection<CopyList.Copy> getCopies() {
-    return copiesByArchive.values();
+    return findingsByStreamId.values().stream()
+        .filter(
+            finding ->
+                requireNonNull(filter).isPresent(finding.archive())
+                    || services.metadata().findClosedStream(finding.archive().streamId()) == null)
+        .map(Finding::copy)
+        .toList();
   }
 
   /**
@@ -96,7 +154,7 @@ public final class ArchiveInventory {
    */
   public List<Change.Builder> planLosses(int brokerId) {
     Set<Long> presentIds = new HashSet<>(confirmedStreamIds);
-    copiesByArchive.keySet().forEach(archive -> presentIds.add(archive.streamId()));
+    presentIds.addAll(findingsByStreamId.keySet());
     return listArchivedStreams()
         .filter(stream -> stream.isReleased() && !presentIds.contains(stream.streamId()))
         .map(
@@ -106,58 +164,75 @@ public final class ArchiveInventory {
   }
 
   /** Returns the changes that follow the rebuild of the topics. */
-  public List<Change.Builder> planAdoptions(List<CopyList.Copy> localCopies) {
-    Set<Long> localIds = new HashSet<>();
-    localCopies.stream()
-        .filter(copy -> copy.getLastPosition() > 0)
-        .forEach(copy -> localIds.add(copy.getStream().getStreamId()));
+  public List<Change.Builder> planAdoptions() {
     List<Change.Builder> changes = new ArrayList<>();
-    if (!allGenerations.equals(services.metadata().getArchiveLedger().getGenerations())) {
+    if (filter == null) {
+      return changes;
+    }
+    Snapshot.Archive.Builder generations =
+        Snapshot.Archive.newBuilder().addAllLaterGenerations(allGenerations.laterGenerations());
+    if (recorded.isEmpty() && context.getRestoreId() != 0 && allGenerations.getPresentId() == 0) {
+      // Nothing names the generation of the cluster's restore, and generation 0 is the original's.
+      generations
+          .addLaterGenerationsBuilder()
+          .setId(services.loop().getRandom().nextInt() | 1)
+          .setRestorePosition(Long.MAX_VALUE);
+    }
+    if (!generations
+        .getLaterGenerationsList()
+        .equals(services.metadata().getArchiveLedger().getLaterGenerations())) {
       changes.add(
           Change.newBuilder()
-              .setBackup(
-                  BackupChange.newBuilder()
-                      .setRestoreGenerations(
-                          Snapshot.Archive.newBuilder()
-                              .addAllLaterGenerations(allGenerations.laterGenerations()))));
+              .setBackup(BackupChange.newBuilder().setRestoreGenerations(generations)));
     }
-    copiesByArchive.forEach(
-        (archive, copy) -> {
-          // The brokers do not list their copies of the streams that the metadata knows as closed.
-          ArchiveChange.Adopt.Builder adoption =
-              ArchiveChange.Adopt.newBuilder()
-                  .setEndPosition(copy.getLastPosition())
-                  .setOnlyCopy(
-                      !localIds.contains(archive.streamId())
-                          && services.metadata().findClosedStream(archive.streamId()) == null);
-          for (SealedRun run : copy.getClosure().getRunsList()) {
-            if (run.getLost()) {
-              adoption
-                  .addLostRunsBuilder()
-                  .setInterval(run.getInterval())
-                  .setStartPosition(run.getStartPosition())
-                  .setEndPosition(run.getEndPosition());
-            }
+    for (Finding finding : findingsByStreamId.values()) {
+      long streamId = finding.archive().streamId();
+      if (filter.isPresent(finding.archive()) || !confirmedStreamIds.contains(streamId)) {
+        changes.add(createAdoption(finding, !filter.mayHaveLocalCopy(streamId)));
+      }
+    }
+    changes.addAll(planSizes(filter));
+    return changes;
+  }
+
+  /** Only a local copy reports the size of its stream. */
+  private List<Change.Builder> planSizes(HistoryFilter present) {
+    List<Change.Builder> changes = new ArrayList<>();
+    sizesByArchive.forEach(
+        (archive, sizeBytes) -> {
+          long streamId = archive.streamId();
+          Finding finding = findingsByStreamId.get(streamId);
+          if (isConfirmed(archive)
+              || (finding != null
+                  && finding.archive().equals(archive)
+                  && !present.mayHaveLocalCopy(streamId))) {
+            changes.add(
+                Change.newBuilder()
+                    .setSetStreamSize(
+                        Change.SetStreamSize.newBuilder()
+                            .setStreamId(streamId)
+                            .setSizeBytes(sizeBytes)));
           }
-          changes.add(
-              ArchiveProposals.createChange(
-                  archive, ArchiveChange.newBuilder().setAdopt(adoption)));
         });
     return changes;
   }
 
-  /** A topic that only earlier generations know was created after the backup of a restore. */
-  private void dropAbandonedTopics(List<CopyList.Copy> localCopies) {
-    Set<Long> topicIds = new HashSet<>();
-    services.metadata().getTopics().forEach(topic -> topicIds.add(topic.getTopicId()));
-    localCopies.forEach(copy -> topicIds.add(copy.getStream().getTopicId()));
-    copiesByArchive.forEach(
-        (archive, copy) -> {
-          if (archive.getGeneration() == allGenerations.getPresentId()) {
-            topicIds.add(copy.getStream().getTopicId());
-          }
-        });
-    copiesByArchive.values().removeIf(copy -> !topicIds.contains(copy.getStream().getTopicId()));
+  private static Change.Builder createAdoption(Finding finding, boolean isOnlyCopy) {
+    ArchiveChange.Adopt.Builder adoption =
+        ArchiveChange.Adopt.newBuilder()
+            .setEndPosition(finding.closure().getEndPosition())
+            .setOnlyCopy(isOnlyCopy);
+    for (SealedRun run : finding.closure().getRunsList()) {
+      if (run.getLost()) {
+        adoption
+            .addLostRunsBuilder()
+            .setInterval(run.getInterval())
+            .setStartPosition(run.getStartPosition())
+            .setEndPosition(run.getEndPosition());
+      }
+    }
+    return ArchiveProposals.createChange(
+        finding.archive(), ArchiveChange.newBuilder().setAdopt(adoption));
   }
 
   private Stream<ClosedStream> listArchivedStreams() {
@@ -166,90 +241,169 @@ public final class ArchiveInventory {
         .filter(ClosedStream::isArchived);
   }
 
-  private void findGenerations(List<CopyList.Copy> localCopies) {
-    List<ArchiveGeneration> generations =
-        // Each list is in order, and only that of the metadata can have a generation that no copy
-        // has.
-        Stream.concat(
-                localCopies.stream()
-                    .flatMap(copy -> copy.getStream().getArchiveGenerationsList().stream()),
-                services.metadata().getArchiveLedger().getLaterGenerations().stream())
-            .distinct()
-            .toList();
-    allGenerations = new ArchiveGenerations(generations);
-    int previousId = 0;
-    for (ArchiveGeneration generation : generations) {
-      endPositionsByGeneration.put(previousId, generation.getRestorePosition());
-      previousId = generation.getId();
+  private void findGenerations(Backups present, List<CopyList.Copy> localCopies) {
+    ArchiveGenerations known =
+        new ArchiveGenerations(
+            // Each list is in order, and only that of the metadata can have a generation that no
+            // copy has.
+            Stream.concat(
+                    localCopies.stream()
+                        .flatMap(copy -> copy.getStream().getArchiveGenerationsList().stream()),
+                    services.metadata().getArchiveLedger().getLaterGenerations().stream())
+                .distinct()
+                .toList());
+    recorded = recorded.filter(history -> history.getGenerations().startsWith(known));
+    allGenerations = recorded.map(RecordedHistory::getGenerations).orElse(known);
+    if (recorded.isPresent()) {
+      startListings(localCopies);
+      return;
     }
-    endPositionsByGeneration.put(previousId, Long.MAX_VALUE);
-    listArchivedStreams()
-        .forEach(
-            stream ->
-                endPositionsByGeneration.putIfAbsent(stream.getArchive().getGeneration(), 0L));
-    unlistedGenerations.addAll(endPositionsByGeneration.keySet());
+    trackRequest(
+        present.runTask(
+            services.metadata().getShard(),
+            store -> RecordedHistory.loadImportedPoint(store, known)),
+        found -> {
+          recorded = found;
+          startListings(localCopies);
+        },
+        () -> {});
   }
 
-  private void addCopy(ArchiveRef archive, CopyList.Copy copy) {
-    if (copy.getLastPosition() <= endPositionsByGeneration.getOrDefault(archive.getGeneration(), 0L)
-        || services.metadata().findClosedStream(archive.streamId()) != null) {
-      copiesByArchive.put(archive, copy);
-    }
+  /** The archive of a source may be removed once none of its streams is needed. */
+  private void startListings(List<CopyList.Copy> localCopies) {
+    HistoryFilter created =
+        new HistoryFilter(services.metadata(), allGenerations, recorded, localCopies);
+    filter = created;
+    Set<Integer> generations = new LinkedHashSet<>();
+    Stream.concat(
+            Stream.of(0), allGenerations.laterGenerations().stream().map(ArchiveGeneration::getId))
+        .filter(id -> allGenerations.findWriter(id).isEmpty() || created.lacksRecordOfRestore())
+        .forEach(generations::add);
+    listArchivedStreams().forEach(stream -> generations.add(stream.getArchive().getGeneration()));
+    recorded.stream()
+        .flatMap(history -> history.getEntries().stream())
+        .map(entry -> new ArchiveRef(entry.stream().getStreamId(), entry.stream().getArchiveId()))
+        .filter(archive -> archive.archiveId() != 0 && created.needsManifest(archive))
+        .forEach(archive -> generations.add(archive.getGeneration()));
+    unlistedGenerations.addAll(generations);
   }
 
-  private void sendRequests(ArchiveStore archiveStore) {
+  private void sendRequests() {
+    Backups present = requireNonNull(backups);
+    ArchiveStore archiveStore = present.getArchive();
     while (!unlistedGenerations.isEmpty()) {
       int generation = unlistedGenerations.remove();
+      ArchiveStore writer = archiveStore.selectWriter(allGenerations, generation);
       trackRequest(
-          archiveStore,
-          archiveStore
-              .requireMarkers(services.loop(), new ArchiveBrokers(services).listAliveIds())
-              .thenCompose(
-                  _ ->
-                      archiveStore
-                          .selectWriter(allGenerations, generation)
-                          .listArchives(
-                              services.loop(), services.metadata().getShard(), generation)),
+          readFromOwnStore(
+              present, store -> writer.listArchives(store.loop(), store.shard(), generation)),
           this::addListing,
-          () -> unlistedGenerations.add(generation));
+          () -> onListingFailed(generation));
     }
     while (requestCount < MAX_CONCURRENT_REQUEST_COUNT && !unreadArchives.isEmpty()) {
       ArchiveRef archive = unreadArchives.remove();
       trackRequest(
-          archiveStore,
           archiveStore
               .openStream(services.loop(), allGenerations, archive)
-              .thenApply(
-                  reader ->
-                      Messages.parse(
-                          CopyList.Copy.parser(),
-                          reader.getManifest().getStreamMetadata().toByteArray())),
-          copy -> addCopy(archive, copy),
-          () -> unreadArchives.add(archive));
+              .thenApply(ArchiveReader::getManifest)
+              .thenApply(ManifestSummary::fromManifest),
+          manifest -> addManifest(archive, manifest),
+          () -> {
+            // No rebuild waits for a size.
+            if (!isConfirmed(archive)) {
+              unreadArchives.add(archive);
+            }
+          });
     }
   }
 
+  /** An empty listing proves something only in the store that all brokers use. */
+  private <T> CompletableFuture<T> readFromOwnStore(
+      Backups present, Function<BackupStore, CompletableFuture<T>> read) {
+    List<Integer> aliveIds = new ArchiveBrokers(services).listAliveIds();
+    return present.runTask(
+        services.metadata().getShard(),
+        store ->
+            store
+                .archive()
+                .requireMarkers(store.loop(), aliveIds)
+                .thenCompose(_ -> read.apply(store)));
+  }
+
+  /**
+   * A backup may name streams of a source that have expired since. They stay in the metadata until
+   * retention deletes them.
+   */
+  private void onListingFailed(int generation) {
+    List<ClosedStream> streams =
+        listArchivedStreams()
+            .filter(stream -> stream.getArchive().getGeneration() == generation)
+            .toList();
+    if (recorded.isEmpty()
+        && allGenerations.findWriter(generation).isPresent()
+        && !streams.isEmpty()
+        && streams.stream().allMatch(this::isExpired)) {
+      streams.forEach(stream -> confirmedStreamIds.add(stream.streamId()));
+    } else {
+      unlistedGenerations.add(generation);
+    }
+  }
+
+  private boolean isExpired(ClosedStream stream) {
+    return services.loop().getWallClockNanos() - stream.closeWallClockNanos()
+        > requireNonNull(services.metadata().findTopic(stream.topicId())).getRetentionNanos();
+  }
+
   private void addListing(List<ArchiveRef> archives) {
-    ShardMetadata metadata = services.metadata();
     for (ArchiveRef archive : archives) {
-      ClosedStream stream = metadata.findClosedStream(archive.streamId());
-      if (stream != null && stream.archiveId() == archive.archiveId()) {
+      if (isConfirmed(archive)) {
         confirmedStreamIds.add(archive.streamId());
-      } else if (archive.streamId() < metadata.getLossFloorId()
-          && !archive.isRestoredTail()
-          && !metadata.isStreamDeleted(archive.streamId())
-          && !metadata.getArchiveLedger().isDiscarded(archive)) {
+        if (lacksSize(archive.streamId())) {
+          unreadArchives.add(archive);
+        }
+      } else if (requireNonNull(filter).needsManifest(archive)) {
         unreadArchives.add(archive);
       }
     }
   }
 
+  private boolean isConfirmed(ArchiveRef archive) {
+    ClosedStream stream = services.metadata().findClosedStream(archive.streamId());
+    return stream != null && stream.archiveId() == archive.archiveId();
+  }
+
+  /** Before feature version 0.4, a loss of log entries clears the sizes of all closed streams. */
+  private boolean lacksSize(long streamId) {
+    ClosedStream stream = requireNonNull(services.metadata().findClosedStream(streamId));
+    return stream.sizeBytes() == 0 && stream.isReleased() && stream.computeLastRecordPosition() > 0;
+  }
+
+  private void addManifest(ArchiveRef archive, ManifestSummary summary) {
+    HistoryFilter present = requireNonNull(filter);
+    sizesByArchive.put(archive, present.findSizeBytes(archive).orElse(summary.sizeBytes()));
+    if (isConfirmed(archive)) {
+      return;
+    }
+    CopyList.Copy manifest = summary.copy();
+    // Of several uploads of a stream, the one after the latest loss counts.
+    Comparator<Finding> order =
+        Comparator.<Finding>comparingLong(finding -> finding.closure().getLossEpoch())
+            .thenComparing(finding -> present.isPresent(finding.archive()))
+            .thenComparing(finding -> !finding.archive().isRestoredTail())
+            .thenComparingLong(finding -> finding.archive().archiveId());
+    present
+        .describeCopy(archive, manifest)
+        .map(
+            copy ->
+                new Finding(archive, copy, (manifest.hasClosure() ? manifest : copy).getClosure()))
+        .ifPresent(
+            finding ->
+                findingsByStreamId.merge(archive.streamId(), finding, BinaryOperator.maxBy(order)));
+  }
+
   /** A damaged manifest is no evidence, so the records of its stream are reported as lost. */
   private <T> void trackRequest(
-      ArchiveStore archiveStore,
-      CompletableFuture<T> request,
-      Consumer<T> onResult,
-      Runnable requeue) {
+      CompletableFuture<T> request, Consumer<T> onResult, Runnable requeue) {
     requestCount++;
     ArchiveStore.deliverOutcome(
         request,
@@ -257,7 +411,7 @@ public final class ArchiveInventory {
         result -> {
           requestCount--;
           onResult.accept(result);
-          sendRequests(archiveStore);
+          sendRequests();
         },
         failure -> {
           requestCount--;

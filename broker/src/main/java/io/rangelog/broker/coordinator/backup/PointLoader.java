@@ -86,13 +86,9 @@ record PointLoader(BackupStore store) {
    * Also checks the producer snapshots and the newest blocks, without which no key accepts records.
    */
   CompletableFuture<LoadedPoint> loadPoint(String key) {
-    return loadIndexes(key)
+    return loadStreams(key)
         .thenCompose(
             loaded -> {
-              List<BackupExtent> streamExtents =
-                  loaded.point().getTopicsList().stream()
-                      .flatMap(topic -> topic.getBaseStreamsList().stream())
-                      .toList();
               List<BackupExtent> checkedExtents =
                   Stream.concat(
                           listSnapshotExtents(loaded.point()),
@@ -102,18 +98,29 @@ record PointLoader(BackupStore store) {
                       .toList();
               return AsyncSteps.runForEach(
                       checkedExtents, MAX_CONCURRENT_READ_COUNT, store::readExtent)
-                  .thenCompose(
-                      _ ->
-                          AsyncSteps.runForEach(
-                              streamExtents,
-                              MAX_CONCURRENT_READ_COUNT,
-                              extent ->
-                                  store
-                                      .readExtent(extent)
-                                      .thenAccept(
-                                          bytes -> loaded.streamsByExtent().put(extent, bytes))))
                   .thenApply(_ -> loaded);
             });
+  }
+
+  /** Returns the first of {@code keys} whose list of streams is intact. It reads no record. */
+  CompletableFuture<Optional<LoadedPoint>> loadStreamList(Stream<BackupStore.PointKey> keys) {
+    return findIntact(keys, this::loadStreams);
+  }
+
+  private CompletableFuture<LoadedPoint> loadStreams(String key) {
+    return loadIndexes(key)
+        .thenCompose(
+            loaded ->
+                AsyncSteps.runForEach(
+                        loaded.point().getTopicsList().stream()
+                            .flatMap(topic -> topic.getBaseStreamsList().stream())
+                            .toList(),
+                        MAX_CONCURRENT_READ_COUNT,
+                        extent ->
+                            store
+                                .readExtent(extent)
+                                .thenAccept(bytes -> loaded.streamsByExtent().put(extent, bytes)))
+                    .thenApply(_ -> loaded));
   }
 
   private CompletableFuture<Optional<LoadedPoint>> loadPinnedPoint(Chain chain, long maxTimeNanos) {

@@ -45,6 +45,7 @@ final class ShardImporter {
 
   /**
    * A stream that has ended this long before the point is within its cut, despite the clocks' skew.
+   * Only a rebuild by release 0.3.0 relies on that.
    */
   private static final long CLOCK_MARGIN_NANOS = 10_000_000_000L;
 
@@ -106,13 +107,9 @@ final class ShardImporter {
                 MAX_CONCURRENT_WRITE_COUNT,
                 tail ->
                     store.writeTailManifest(
-                        getTailArchive(tail.getStreamId()),
+                        ArchiveRef.createRestoredTail(tail.getStreamId(), generation),
                         store.selectSource(source.getRequest()),
                         tail)));
-  }
-
-  private ArchiveRef getTailArchive(long streamId) {
-    return ArchiveRef.fromParts(streamId, generation, /* uploadNumber= */ -1);
   }
 
   private Snapshot describeShard() {
@@ -189,21 +186,26 @@ final class ShardImporter {
     IntervalMap<Long> cut = PositionMaps.decodePositions(topic.getCutList());
     Snapshot.Topic.Builder part =
         Snapshot.Topic.newBuilder().setTopicId(topic.getHeader().getTopicId());
-    for (Snapshot.ClosedStream stream : streams) {
-      Snapshot.ClosedStream.Builder released =
-          stream.toBuilder().clearMembers().clearCompleteBrokerIds().clearRuns();
-      stream.getRunsList().forEach(run -> released.addAllRuns(cutRun(run, cut)));
-      if (stream.getArchiveId() == 0) {
-        released.setArchiveId(getTailArchive(stream.getStreamId()).archiveId());
-      }
-      if (stream.getCloseWallClockNanos() == 0) {
-        released
-            .setCloseElapsedNanos(point.getShard().getElapsedNanos())
-            .setCloseWallClockNanos(Math.max(point.getTimeNanos(), stream.getEndPosition()));
-      }
-      part.addClosedStreams(released);
-    }
+    streams.forEach(stream -> part.addClosedStreams(convertStream(point, stream, cut, generation)));
     return proposeChange(BackupChange.newBuilder().setImportTopic(part));
+  }
+
+  /** Returns a stream of {@code point} as the restore that starts {@code generation} imports it. */
+  static Snapshot.ClosedStream convertStream(
+      RestorePoint point, Snapshot.ClosedStream stream, IntervalMap<Long> cut, int generation) {
+    Snapshot.ClosedStream.Builder released =
+        stream.toBuilder().clearMembers().clearCompleteBrokerIds().clearRuns();
+    stream.getRunsList().forEach(run -> released.addAllRuns(cutRun(run, cut)));
+    if (stream.getArchiveId() == 0) {
+      released.setArchiveId(
+          ArchiveRef.createRestoredTail(stream.getStreamId(), generation).archiveId());
+    }
+    if (stream.getCloseWallClockNanos() == 0) {
+      released
+          .setCloseElapsedNanos(point.getShard().getElapsedNanos())
+          .setCloseWallClockNanos(Math.max(point.getTimeNanos(), stream.getEndPosition()));
+    }
+    return released.build();
   }
 
   /** Returns the parts of {@code run} that are at or below {@code cut}. */

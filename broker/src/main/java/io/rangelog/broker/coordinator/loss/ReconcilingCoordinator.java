@@ -1,6 +1,6 @@
 package io.rangelog.broker.coordinator.loss;
 
-import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.coordinator.BrokerTracker;
@@ -67,6 +67,7 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
   private final ArchiveInventory archives;
   private @Nullable MajorityCopier copier;
   private long forgottenPosition;
+  private boolean isFloorChecked;
   private boolean proposed;
   private @Nullable ShardCoordinator successor;
 
@@ -75,14 +76,14 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
       CoordinatorConfig config,
       ShardMetadata metadata,
       RangeBudget rangeBudget,
-      @Nullable ArchiveStore archiveStore,
+      @Nullable Backups backups,
       Supplier<ShardCoordinator> successorFactory) {
     this.context = context;
     this.loop = new TermLoop(context.getLoop());
     this.services =
         CoordinatorContext.createServices(context, config, loop, metadata, rangeBudget, _ -> {});
     this.successorFactory = successorFactory;
-    this.archives = new ArchiveInventory(services, archiveStore);
+    this.archives = new ArchiveInventory(services, context, backups);
     // The loss then contains the position to which a restore lowers the cursors that are ahead.
     this.forgottenPosition = metadata.getRestorePosition();
     for (Topic topic : services.metadata().getTopics()) {
@@ -114,7 +115,9 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
           Health.Finding.newBuilder()
               .setKind(Health.Finding.Kind.METADATA_UNAVAILABLE)
               .setShard(services.metadata().getShard())
-              .setError("it is reconciling after a loss of log entries")
+              .setError(
+                  "it is reconciling after a loss of log entries"
+                      + archives.describeWait().map(wait -> ", and its topics " + wait).orElse(""))
               .setWait(createWait());
       responder.accept(
           ControlResponse.newBuilder()
@@ -144,14 +147,7 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
           copiesByStream.get(services.metadata().findOpenStream(status.getStreamId()));
       if (Long.compareUnsigned(status.getRestoredStreamId(), services.metadata().getLastStreamId())
           > 0) {
-        services
-            .proposer()
-            .propose(
-                Change.newBuilder()
-                    .setBackup(
-                        BackupChange.newBuilder()
-                            .setRaiseLossFloor(ShardIds.getLocalId(status.getRestoredStreamId()))),
-                fencedBrokerIds::clear);
+        raiseLossFloor(ShardIds.getLocalId(status.getRestoredStreamId()));
       } else if (status.getStreamId() == services.metadata().getLossFloorId()) {
         fencedBrokerIds.add(sender.getBrokerId());
         forgottenPosition = Math.max(forgottenPosition, status.getLastPosition());
@@ -186,7 +182,26 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     }
   }
 
+  /** The lost log entries include a restore from an archive, whose stream numbers are higher. */
+  private void raiseLossFloor(long streamNumber) {
+    services
+        .proposer()
+        .propose(
+            Change.newBuilder()
+                .setBackup(BackupChange.newBuilder().setRaiseLossFloor(streamNumber)),
+            fencedBrokerIds::clear);
+  }
+
   private void advanceReconciliation() {
+    archives
+        .findLastStreamNumber()
+        .ifPresent(
+            number -> {
+              isFloorChecked = number <= ShardIds.getLocalId(services.metadata().getLastStreamId());
+              if (!isFloorChecked) {
+                raiseLossFloor(number);
+              }
+            });
     listUnfencedBrokerIds().forEach(services.sender()::sendShardFence);
     copiesByStream.forEach(this::sendCommands);
     if (areStreamsStopped()) {
@@ -198,7 +213,8 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
   /** Returns whether every stream is fenced, and a majority holds each that the metadata knows. */
   private boolean areStreamsStopped() {
     return listUnfencedBrokerIds().isEmpty()
-        && copiesByStream.values().stream().allMatch(SurvivingCopies::isHeldByMajority);
+        && copiesByStream.values().stream().allMatch(SurvivingCopies::isHeldByMajority)
+        && isFloorChecked;
   }
 
   private void sendCommands(OpenStream stream, SurvivingCopies copies) {
@@ -236,7 +252,7 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
                 brokerIds,
                 forgottenPosition,
                 copiesByStream),
-            archives.planAdoptions(localCopies))
+            archives.planAdoptions())
         .flatMap(List::stream)
         .forEach(services.proposer()::propose);
     services

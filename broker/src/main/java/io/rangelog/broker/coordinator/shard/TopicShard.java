@@ -151,12 +151,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
     }
     ReconcilingCoordinator coordinator =
         new ReconcilingCoordinator(
-            context,
-            config,
-            metadata,
-            rangeBudget,
-            backups == null ? null : backups.getArchive(),
-            () -> startTopicCoordinator(context));
+            context, config, metadata, rangeBudget, backups, () -> startTopicCoordinator(context));
     coordinator.start();
     return coordinator;
   }

@@ -1,0 +1,204 @@
+package io.rangelog.broker.coordinator.archive;
+
+import io.rangelog.broker.coordinator.backup.RecordedHistory;
+import io.rangelog.broker.metadata.ArchiveGenerations;
+import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.proto.ArchiveGeneration;
+import io.rangelog.broker.metadata.proto.Snapshot;
+import io.rangelog.broker.proto.CopyList;
+import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.StreamClosure;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Decides which archives belong to the history that a rebuild continues. The present generation has
+ * only that history, apart from what an earlier rebuild gave up. An earlier generation also has
+ * what its cluster wrote after the backup, so its archives need evidence:
+ *
+ * <ul>
+ *   <li>The latest restore point of the present generation lists those that it has inherited.
+ *   <li>During a restore of data directories, the restored disks know the streams.
+ * </ul>
+ */
+final class HistoryFilter {
+  private final ShardMetadata metadata;
+  private final ArchiveGenerations generations;
+  private final Optional<RecordedHistory> recorded;
+  private final Set<Long> localStreamIds = new HashSet<>();
+  private final Map<Long, Long> lastLocalIdsByTopicId = new HashMap<>();
+
+  /** {@code recorded} must be of the present one of {@code generations}. */
+  HistoryFilter(
+      ShardMetadata metadata,
+      ArchiveGenerations generations,
+      Optional<RecordedHistory> recorded,
+      List<CopyList.Copy> localCopies) {
+    this.metadata = metadata;
+    this.generations = generations;
+    this.recorded = recorded;
+    for (CopyList.Copy copy : localCopies) {
+      long streamId = copy.getStream().getStreamId();
+      lastLocalIdsByTopicId.merge(copy.getStream().getTopicId(), streamId, Math::max);
+      if (copy.getLastPosition() > 0) {
+        localStreamIds.add(streamId);
+      }
+    }
+  }
+
+  /** The brokers do not list their copies of the streams that the metadata knows as closed. */
+  boolean mayHaveLocalCopy(long streamId) {
+    return localStreamIds.contains(streamId) || metadata.findClosedStream(streamId) != null;
+  }
+
+  /** Returns whether neither a point nor the metadata tells what the last restore has inherited. */
+  boolean lacksRecordOfRestore() {
+    return recorded.isEmpty()
+        && metadata.getArchiveLedger().getGeneration() != generations.getPresentId();
+  }
+
+  /** Returns false if {@link #describeCopy} would reject {@code archive} with any manifest. */
+  boolean needsManifest(ArchiveRef archive) {
+    long streamId = archive.streamId();
+    if (streamId >= metadata.getLossFloorId()
+        || metadata.isStreamDeleted(streamId)
+        || metadata.getArchiveLedger().isDiscarded(archive)) {
+      return false;
+    }
+    if (archive.isRestoredTail()) {
+      return isRecorded(archive);
+    }
+    if (isPresent(archive)) {
+      return isKnown(streamId) || recorded.filter(each -> each.isGivenUp(streamId)).isEmpty();
+    }
+    if (recorded.isPresent()) {
+      return isRecorded(archive);
+    }
+    return lacksRecordOfRestore()
+        || (generations.findWriter(archive.getGeneration()).isEmpty()
+            && !localStreamIds.contains(streamId));
+  }
+
+  /**
+   * Returns the stream of {@code archive} as this history has it, if it does.
+   *
+   * @param manifest as its writer described the stream; empty for a restored tail
+   */
+  Optional<CopyList.Copy> describeCopy(ArchiveRef archive, CopyList.Copy manifest) {
+    long streamId = archive.streamId();
+    long topicId = manifest.getStream().getTopicId();
+    if (recorded.isPresent()) {
+      Optional<RecordedHistory.Entry> entry = recorded.get().findEntry(streamId);
+      if (!isPresent(archive) || archive.isRestoredTail()) {
+        return entry.map(inherited -> describeInheritedCopy(manifest, inherited));
+      }
+      return recorded.get().isTopicDeleted(topicId) && !isKnown(streamId)
+          ? Optional.empty()
+          : Optional.of(entry.map(own -> applyLaterLoss(manifest, own.stream())).orElse(manifest));
+    }
+    if (isPresent(archive)) {
+      return Optional.of(manifest);
+    }
+    // A snapshot that is later than that of the metadata may have released a stream.
+    boolean precedesBackup =
+        isKnown(streamId)
+            || streamId < lastLocalIdsByTopicId.getOrDefault(topicId, 0L)
+            || (lacksRecordOfRestore() && precedesRestorePosition(archive, manifest));
+    return precedesBackup ? Optional.of(removeSettings(manifest)) : Optional.empty();
+  }
+
+  /** Returns the size that a replica had reported for the stream of {@code archive}. */
+  Optional<Long> findSizeBytes(ArchiveRef archive) {
+    return recorded
+        .filter(_ -> isRecorded(archive))
+        .flatMap(history -> history.findEntry(archive.streamId()))
+        .map(entry -> entry.stream().getSizeBytes())
+        .filter(sizeBytes -> sizeBytes > 0);
+  }
+
+  boolean isPresent(ArchiveRef archive) {
+    return archive.getGeneration() == generations.getPresentId();
+  }
+
+  private boolean isKnown(long streamId) {
+    return metadata.findClosedStream(streamId) != null || metadata.findOpenStream(streamId) != null;
+  }
+
+  private boolean isRecorded(ArchiveRef archive) {
+    return recorded
+        .flatMap(history -> history.findEntry(archive.streamId()))
+        .filter(entry -> entry.stream().getArchiveId() == archive.archiveId())
+        .isPresent();
+  }
+
+  /** The last resort, if the shard has lost its log before its first point after a restore. */
+  private boolean precedesRestorePosition(ArchiveRef archive, CopyList.Copy manifest) {
+    return lastLocalIdsByTopicId.containsKey(manifest.getStream().getTopicId())
+        && generations.listSuccessors(archive.getGeneration()).stream()
+            .mapToLong(ArchiveGeneration::getRestorePosition)
+            .allMatch(position -> manifest.getLastPosition() <= position);
+  }
+
+  /** The writer may have changed the settings, or lost records, after the backup. */
+  private static CopyList.Copy removeSettings(CopyList.Copy manifest) {
+    CopyList.Copy.Builder copy = manifest.toBuilder();
+    copy.getStreamBuilder().getTopicBuilder().setSettingsVersion(-1).clearHistory();
+    return copy.build();
+  }
+
+  private static CopyList.Copy describeInheritedCopy(
+      CopyList.Copy manifest, RecordedHistory.Entry entry) {
+    CopyList.Copy.Builder copy = replaceClosure(manifest, entry.stream()).toBuilder();
+    copy.getStreamBuilder()
+        .setStreamId(entry.stream().getStreamId())
+        .setTopicId(entry.topicId())
+        .setTopic(entry.topic());
+    return copy.build();
+  }
+
+  /** The manifest may be that of an upload from before an accepted loss in its stream. */
+  private static CopyList.Copy applyLaterLoss(
+      CopyList.Copy manifest, Snapshot.ClosedStream stream) {
+    return stream.getCloseWallClockNanos() != 0
+            && stream.getLossEpoch() > manifest.getClosure().getLossEpoch()
+            && stream.getRunsList().stream().anyMatch(Snapshot.Run::getLost)
+        ? replaceClosure(manifest, stream)
+        : manifest;
+  }
+
+  private static CopyList.Copy replaceClosure(
+      CopyList.Copy manifest, Snapshot.ClosedStream stream) {
+    StreamClosure.Builder closure =
+        StreamClosure.newBuilder().setEndPosition(stream.getEndPosition());
+    long lastRecordPosition = 0;
+    for (Snapshot.Run run : stream.getRunsList()) {
+      lastRecordPosition = Math.max(lastRecordPosition, run.getLastRecordPosition());
+      closure.addRuns(
+          SealedRun.newBuilder()
+              .setInterval(run.getInterval())
+              .setStartPosition(run.getStartPosition())
+              .setEndPosition(run.getEndPosition())
+              .setLost(run.getLost()));
+    }
+    // Each rebuild raises the epochs of all closed streams, although it has not decided their ends.
+    closure.setLossEpoch(
+        stream.getRunsList().stream().anyMatch(Snapshot.Run::getLost)
+            ? stream.getLossEpoch()
+            : manifest.getClosure().getLossEpoch());
+    long endPosition =
+        manifest.hasClosure()
+            ? Math.min(manifest.getLastPosition(), stream.getEndPosition())
+            : stream.getEndPosition();
+    return manifest.toBuilder()
+        .setClosure(closure)
+        .setLastPosition(endPosition)
+        .setCommittedPosition(endPosition)
+        .setLastRecordPosition(Math.min(endPosition, lastRecordPosition))
+        .build();
+  }
+}

@@ -1,0 +1,158 @@
+package io.rangelog.broker.coordinator.backup;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangelog.broker.archive.BackupStore;
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.coordinator.backup.SeriesGraph.Chain;
+import io.rangelog.broker.metadata.ArchiveGenerations;
+import io.rangelog.broker.metadata.SnapshotDecoder;
+import io.rangelog.broker.metadata.proto.ArchiveDeletion;
+import io.rangelog.broker.metadata.proto.RestoreSource;
+import io.rangelog.broker.metadata.proto.Snapshot;
+import io.rangelog.broker.metadata.proto.TopicRecord;
+import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.cursor.PositionMaps;
+import io.rangelog.protocol.version.FeatureVersion;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/**
+ * What a restore point says about the history of a shard that has lost log entries: its
+ * generations, the streams that it has inherited from earlier ones, and those that it has given up.
+ */
+public final class RecordedHistory {
+  /** A stream of the point. One that was open has no {@code close_wall_clock_nanos}. */
+  public record Entry(long topicId, TopicRecord topic, Snapshot.ClosedStream stream) {}
+
+  private final ArchiveGenerations generations;
+  private final Snapshot counters;
+  private final Map<Long, Entry> entriesByStreamId = new LinkedHashMap<>();
+  private final Set<Long> deletedTopicIds = new HashSet<>();
+
+  private RecordedHistory(
+      LoadedPoint loaded,
+      ArchiveGenerations generations,
+      BiFunction<Snapshot.ClosedStream, IntervalMap<Long>, Snapshot.ClosedStream> conversion) {
+    this.generations = generations;
+    counters = loaded.point().getShard();
+    loaded.deletions().stream().map(ArchiveDeletion::getTopicId).forEach(deletedTopicIds::add);
+    for (RestorePoint.Topic topic : loaded.point().getTopicsList()) {
+      long topicId = topic.getHeader().getTopicId();
+      deletedTopicIds.remove(topicId);
+      // Every feature version with an archive has the same record.
+      TopicRecord record = SnapshotDecoder.createRecord(topic.getHeader(), FeatureVersion.V0_3);
+      IntervalMap<Long> cut = PositionMaps.decodePositions(topic.getCutList());
+      Stream.concat(
+              topic.getBaseStreamsList().stream()
+                  .map(extent -> requireNonNull(loaded.streamsByExtent().get(extent)))
+                  .map(bytes -> Messages.parse(Snapshot.Topic.parser(), bytes))
+                  .flatMap(part -> part.getClosedStreamsList().stream()),
+              topic.getChangedStreamsList().stream())
+          .forEach(
+              stream ->
+                  entriesByStreamId.put(
+                      stream.getStreamId(),
+                      new Entry(topicId, record, conversion.apply(stream, cut))));
+      topic.getDeletedStreamIdsList().forEach(entriesByStreamId::remove);
+    }
+  }
+
+  /**
+   * Reads the latest point that the cluster of {@code brokers} has written since its restore {@code
+   * restoreId}. The store must be known to be the cluster's.
+   */
+  public static CompletableFuture<Optional<RecordedHistory>> loadOwnPoint(
+      BackupStore store, long restoreId, List<BrokerInfo> brokers) {
+    List<Long> incarnations = SeriesHeaders.listIncarnations(brokers);
+    Comparator<Chain> order =
+        Comparator.<Chain, Boolean>comparing(
+                chain -> chain.getEnd().sharesDiskGeneration(incarnations))
+            .thenComparingLong(chain -> chain.getEnd().getLatestTimeNanos());
+    return SeriesGraph.loadGraph(store)
+        .thenCompose(
+            graph ->
+                new PointLoader(store)
+                    .loadStreamList(
+                        graph.listChains(/* includesSuperseded= */ false).stream()
+                            .filter(chain -> chain.getBranch() == restoreId)
+                            .max(order)
+                            .stream()
+                            .flatMap(Chain::listPoints)))
+        .thenApply(
+            found ->
+                found.map(
+                    loaded ->
+                        new RecordedHistory(
+                            loaded,
+                            new ArchiveGenerations(
+                                loaded.point().getShard().getArchive().getLaterGenerationsList()),
+                            (stream, _) -> stream)));
+  }
+
+  /** Reads what the present generation has imported, if a restore from an archive started it. */
+  public static CompletableFuture<Optional<RecordedHistory>> loadImportedPoint(
+      BackupStore store, ArchiveGenerations generations) {
+    int generation = generations.getPresentId();
+    Optional<RestoreSource> source = generations.findSource(generation);
+    if (source.isEmpty() || generations.getDirectoryRestoreId() != 0) {
+      return completedFuture(Optional.empty());
+    }
+    BackupStore.PointKey key =
+        new BackupStore.PointKey(source.get().getPointKey(), source.get().getPointTimeNanos());
+    return new PointLoader(store.selectSource(source.get().getRequest()))
+        .loadStreamList(Stream.of(key))
+        .thenApply(
+            found ->
+                found.map(
+                    loaded ->
+                        new RecordedHistory(
+                            loaded,
+                            generations,
+                            (stream, cut) ->
+                                ShardImporter.convertStream(
+                                    loaded.point(), stream, cut, generation))));
+  }
+
+  public ArchiveGenerations getGenerations() {
+    return generations;
+  }
+
+  public long getLastStreamNumber() {
+    return counters.getLastStreamNumber();
+  }
+
+  public Collection<Entry> getEntries() {
+    return entriesByStreamId.values();
+  }
+
+  public Optional<Entry> findEntry(long streamId) {
+    return Optional.ofNullable(entriesByStreamId.get(streamId));
+  }
+
+  /**
+   * Returns whether a rebuild before the point has given the stream up, or it has expired since.
+   */
+  public boolean isGivenUp(long streamId) {
+    return ShardIds.getLocalId(streamId) < counters.getLossFloor()
+        && !entriesByStreamId.containsKey(streamId);
+  }
+
+  /** Knows only the topics whose objects were waiting for their deletion. */
+  public boolean isTopicDeleted(long topicId) {
+    return deletedTopicIds.contains(topicId);
+  }
+}

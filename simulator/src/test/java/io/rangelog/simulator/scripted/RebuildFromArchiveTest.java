@@ -1,0 +1,203 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
+import static io.rangelog.simulator.scripted.BackupSteps.describeTopic;
+import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
+import static io.rangelog.simulator.scripted.BackupSteps.loseShardMembers;
+import static io.rangelog.simulator.scripted.BackupSteps.releaseStreams;
+import static io.rangelog.simulator.scripted.BackupSteps.restoreCluster;
+import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.SendResult;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.simulator.cluster.BrokerHost;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A shard that has lost its log finds the archives of its own history, and no others. */
+class RebuildFromArchiveTest {
+  @SeededTest
+  void rebuildWithoutAnyCopyFindsBothGenerationsButNoAbandonedRecord(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    backUpRecord(cluster, 1);
+    releaseStreams(cluster);
+    UncheckedCluster.startOnNewMachines(snapshots);
+    cluster.declareRestore();
+    backUpRecord(cluster, 2);
+    moveStreams(cluster, cluster.listShardMemberIds().subList(0, 3));
+    List<String> originalKeys = listKeys(cluster, "/00000000/");
+
+    loseShardMembers(cluster);
+
+    assertThat(readRecords(cluster)).containsExactly("0", "2");
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.runForSeconds(50);
+    assertThat(listKeys(cluster, "/00000000/")).isEqualTo(originalKeys);
+  }
+
+  @SeededTest
+  void rebuildWithoutAnyCopyFindsTheStreamsOfItsSource(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    restoreCluster(cluster, cluster.replaceCluster(8));
+    backUpRecord(cluster, 1);
+    moveStreams(cluster, cluster.listShardMemberIds().subList(0, 3));
+
+    loseShardMembers(cluster);
+
+    assertThat(readRecords(cluster)).containsExactly("0", "1");
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+  }
+
+  @SeededTest
+  void rebuildKeepsAStreamThatClosedJustBeforeTheRestorePoint(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.handOff(Keys.LOWER, List.of());
+    cluster.runForSeconds(5);
+    restoreCluster(cluster, cluster.replaceCluster(8));
+    moveStreams(cluster, cluster.selectNonMemberIds());
+
+    loseShardMembers(cluster);
+
+    assertThat(readRecords(cluster)).containsExactly("0");
+  }
+
+  @SeededTest
+  void rebuildBeforeTheFirstOwnPointKeepsTheRestoredTails(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(4);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(8);
+    restoreCluster(cluster, request);
+    moveStreams(cluster, cluster.selectNonMemberIds());
+    List<Integer> memberIds = cluster.listShardMemberIds();
+    cluster.getBrokers(memberIds).forEach(BrokerHost::crash);
+    // What remains of the new cluster's objects is what the restore itself has written.
+    String sourceId = ClusterIds.formatId(request.getSourceClusterId());
+    listKeys(cluster, "").stream()
+        .filter(key -> key.contains("/points/") || key.contains("/manifests/"))
+        .filter(key -> !key.startsWith(sourceId) && !key.endsWith("-ffffffff"))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+
+    BackupSteps.loseDisks(cluster, memberIds);
+
+    assertThat(readRecords(cluster)).containsExactly("0");
+  }
+
+  @SeededTest
+  void rebuildDoesNotAdoptAStreamThatAnEarlierRebuildHasGivenUp(long seed) throws IOException {
+    checkGivenUpRecordStaysLost(seed, BackupSteps::loseShardMembers);
+  }
+
+  @SeededTest
+  void rebuildDoesNotAdoptAnUploadFromBeforeTheTruncationOfItsStream(long seed) throws IOException {
+    checkGivenUpRecordStaysLost(
+        seed,
+        cluster -> {
+          assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
+              .hasMessageContaining("ARCHIVE_DAMAGED");
+          cluster.runForSeconds(5);
+          int brokerId = cluster.getHealth().getFindings(0).getWait().getBrokerIds(0);
+          cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true));
+        });
+  }
+
+  @SeededTest
+  void removedSourceBlocksNoRebuildOnceItsRecordsAreGone(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(8);
+    restoreCluster(cluster, request);
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.await(
+        cluster.getAdmin().createTopicAsync(TOPIC, 2, TopicSettings.getDefaultInstance()));
+    backUpRecord(cluster, 1);
+    moveStreams(cluster, cluster.selectNonMemberIds());
+    listKeys(cluster, ClusterIds.formatId(request.getSourceClusterId()))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+
+    loseShardMembers(cluster);
+    assertThat(readRecords(cluster)).containsExactly("1");
+    UncheckedCluster.startOnNewMachines(UncheckedCluster.takeSnapshots(cluster.getBrokers()));
+    cluster.declareRestore();
+
+    assertThat(readRecords(cluster)).containsExactly("1");
+  }
+
+  @SeededTest
+  void adoptedStreamsHaveTheirSizes(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    backUpRecord(cluster, 0);
+    moveStreams(cluster, cluster.selectNonMemberIds());
+    long sizeBytes = describeTopic(cluster).getReleasedSizeBytes();
+
+    loseShardMembers(cluster);
+
+    assertThat(describeTopic(cluster).getReleasedSizeBytes()).isEqualTo(sizeBytes).isPositive();
+  }
+
+  /**
+   * Has {@code giveUpRecord} accept the loss of a record whose upload appears later. The lost run
+   * that replaces it has no manifest at the next rebuild, as if its upload were outstanding.
+   */
+  private static void checkGivenUpRecordStaysLost(
+      long seed, Consumer<UncheckedCluster> giveUpRecord) throws IOException {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    moveStreams(cluster, cluster.selectNonMemberIds());
+    List<String> earlierKeys = cluster.getArchive().listStreamKeys();
+    backUpRecord(cluster, 0);
+    moveStreams(cluster, cluster.selectNonMemberIds().reversed());
+    Map<String, byte[]> lateObjectsByKey = new TreeMap<>();
+    for (String key : cluster.getArchive().listStreamKeys()) {
+      if (!earlierKeys.contains(key)) {
+        lateObjectsByKey.put(key, store.getObject(key));
+        store.deleteObject(key);
+      }
+    }
+    giveUpRecord.accept(cluster);
+    cluster.runForSeconds(10);
+    List<String> lostRunKeys = listKeys(cluster, "/manifests/");
+    cluster.await(cluster.getAdmin().acknowledgeLossAsync());
+    backUpRecord(cluster, 0);
+    moveStreams(cluster, cluster.selectNonMemberIds());
+    lostRunKeys.forEach(store::deleteObject);
+    lateObjectsByKey.forEach(store::putObject);
+
+    loseShardMembers(cluster);
+
+    assertThat(readRecords(cluster)).containsExactly("0");
+  }
+
+  /** Moves all keys, and waits until the earlier streams exist only in the archive. */
+  private static void moveStreams(UncheckedCluster cluster, List<Integer> brokerIds) {
+    cluster.handOff(Keys.LOWER, brokerIds);
+    cluster.handOff(Keys.UPPER, brokerIds);
+    cluster.runForSeconds(20);
+  }
+
+  private static List<String> readRecords(UncheckedCluster cluster) {
+    return cluster.readToEnd(StartPosition.earliest()).stream()
+        .filter(value -> !value.equals(DATA_LOST))
+        .toList();
+  }
+}
