@@ -129,6 +129,7 @@ class IdempotenceTest extends ProduceFixture {
     cluster.holdSends("a");
     var _ = startRequest(first, createBatch(TOPIC, 0, "a", "b"));
     var _ = startRequest(first, createBatch(TOPIC, 2, "c"));
+    assertThat(sendBatch(openConnection(), 3, "d")).isEqualTo(NOT_ENOUGH_REPLICAS);
     cluster.afterLookup = cluster::releaseSends;
     timeoutMillis = 30_000;
 
