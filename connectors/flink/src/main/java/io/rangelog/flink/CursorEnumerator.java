@@ -6,12 +6,14 @@ import io.rangelog.client.StartPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.flink.api.connector.source.SplitEnumerator;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.api.connector.source.SplitsAssignment;
+import org.apache.flink.runtime.metrics.scope.ScopeFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,15 +86,25 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
   }
 
   private List<CursorSplit> createSplits() {
-    List<Cursor> cursors =
-        client.resolveCursor(settings.topic(), settings.start().get()).split(settings.splitCount());
-    Cursor end =
+    Map<String, String> variables = context.metricGroup().getAllVariables();
+    InitialCursors initial =
+        InitialCursors.getOrResolve(
+            new InitialCursors.SourceId(
+                Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_JOB_ID)),
+                Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_OPERATOR_ID))),
+            this::resolveCursors);
+    List<Cursor> cursors = initial.start().split(settings.splitCount());
+    return IntStream.range(0, cursors.size())
+        .mapToObj(i -> new CursorSplit(Integer.toString(i), cursors.get(i), initial.end()))
+        .toList();
+  }
+
+  private InitialCursors resolveCursors() {
+    return new InitialCursors(
+        client.resolveCursor(settings.topic(), settings.start().get()),
         settings.isBounded()
             ? client.resolveCursor(settings.topic(), StartPosition.latest())
-            : null;
-    return IntStream.range(0, cursors.size())
-        .mapToObj(i -> new CursorSplit(Integer.toString(i), cursors.get(i), end))
-        .toList();
+            : null);
   }
 
   /**

@@ -17,11 +17,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.eventtime.Watermark;
-import org.apache.flink.api.common.functions.util.ListCollector;
 import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceReader;
 import org.apache.flink.core.io.InputStatus;
 import org.apache.flink.metrics.Counter;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.util.Collector;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,13 +36,23 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
 
   private static final long WATERMARK_INTERVAL_NANOS = 100_000_000;
 
+  /** Emits each element at once, because a deserializer may reuse the object for the next. */
+  private record OutputCollector<T>(ReaderOutput<T> output, long timestampMillis)
+      implements Collector<T> {
+    @Override
+    public void collect(T element) {
+      output.collect(element, timestampMillis);
+    }
+
+    @Override
+    public void close() {}
+  }
+
   private final RangelogClient client;
   private final SourceSettings settings;
   private final RecordDeserializer<T> deserializer;
   private final Counter recordCounter;
   private final List<CursorSplit> splits = new ArrayList<>();
-  private final List<T> elements = new ArrayList<>();
-  private final Collector<T> collector = new ListCollector<>(elements);
   private @Nullable Cursor startCursor;
   private CompletableFuture<Consumer> consumer = new CompletableFuture<>();
   private CompletableFuture<Void> availability = new CompletableFuture<>();
@@ -67,6 +77,15 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
   public void addSplits(List<CursorSplit> newSplits) {
     if (hasAllSplits) {
       throw new IllegalStateException("splits arrived after the signal that none would follow");
+    }
+    // A bounded job's state lacks the keys of the subtasks that have finished.
+    if (newSplits.stream().anyMatch(split -> (split.end() != null) != settings.isBounded())) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              String.format(
+                  "the source of topic %s has setBounded(%s), but the job's savepoint or checkpoint"
+                      + " was taken with setBounded(%s); use that value, or start without the state",
+                  settings.topic(), settings.isBounded(), !settings.isBounded())));
     }
     splits.addAll(newSplits);
   }
@@ -106,12 +125,8 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
       return InputStatus.NOTHING_AVAILABLE;
     }
     for (ConsumerRecord record : batch) {
-      deserializer.deserializeRecord(record, collector);
       long appendMillis = TimeUnit.NANOSECONDS.toMillis(record.getAppendTimeNanos());
-      for (T element : elements) {
-        output.collect(element, appendMillis);
-      }
-      elements.clear();
+      deserializer.deserializeRecord(record, new OutputCollector<>(output, appendMillis));
     }
     recordCounter.inc(batch.getRecordCount());
     emitWatermark(output);

@@ -53,9 +53,13 @@ public final class RangelogSource<T>
     return new Builder<>(topic, type, deserializer);
   }
 
+  /**
+   * Reports even a source with an end as unbounded, which keeps its job out of the runtime mode
+   * BATCH. That mode sorts a key's elements by their timestamps, and reorders equal ones.
+   */
   @Override
   public Boundedness getBoundedness() {
-    return settings.isBounded() ? Boundedness.BOUNDED : Boundedness.CONTINUOUS_UNBOUNDED;
+    return Boundedness.CONTINUOUS_UNBOUNDED;
   }
 
   @Override

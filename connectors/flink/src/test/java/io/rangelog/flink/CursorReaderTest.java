@@ -38,6 +38,19 @@ class CursorReaderTest {
   }
 
   @Test
+  void refusesTheStateOfABoundedJob() {
+    CursorReader<String> reader =
+        new CursorReader<>(
+            null,
+            new SourceSettings(null, "parcels", null, null, /* isBounded= */ false, 1, null, false),
+            (_, _) -> {},
+            new SimpleCounter());
+
+    assertThatThrownBy(() -> reader.addSplits(List.of(new CursorSplit("0", START, AFTER_LOSS))))
+        .hasStackTraceContaining("was taken with setBounded(true)");
+  }
+
+  @Test
   void restoresSplitsAndRefusesUnknownVersion() throws IOException {
     List<CursorSplit> splits =
         List.of(new CursorSplit("0", START, null), new CursorSplit("1", START, AFTER_LOSS));

@@ -10,6 +10,7 @@ import io.rangelog.client.Header;
 import io.rangelog.client.HeaderFilter;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
 import io.rangelog.examples.testing.ExampleFixture;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -24,11 +25,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.apache.flink.api.common.RuntimeExecutionMode;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.serialization.SimpleStringSchema;
 import org.apache.flink.api.common.state.CheckpointListener;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.StateRecoveryOptions;
@@ -56,6 +59,7 @@ class RangelogSourceIT {
   private static final Queue<String> violations = new ConcurrentLinkedQueue<>();
   private static final Map<Integer, Integer> countsByKey = new ConcurrentHashMap<>();
   private static final AtomicBoolean isFailureRequested = new AtomicBoolean();
+  private static final AtomicLong startCount = new AtomicLong();
   private static final AtomicLong lastCheckpointId = new AtomicLong();
   private static final AtomicLong lastTimestamp = new AtomicLong();
   private static final AtomicLong lastTimerTimestamp = new AtomicLong();
@@ -173,6 +177,65 @@ class RangelogSourceIT {
   }
 
   @Test
+  void deserializerMayReuseItsElement() throws Exception {
+    produceRecords(1);
+    RangelogSource<int[]> source =
+        RangelogSource.<int[]>createBuilder(
+                topic,
+                PrimitiveArrayTypeInfo.INT_PRIMITIVE_ARRAY_TYPE_INFO,
+                (_, output) -> {
+                  for (int[] element = {0}; element[0] < 3; element[0]++) {
+                    output.collect(element);
+                  }
+                })
+            .setBootstrap(fixture.getCluster().getBootstrap())
+            .setBounded(true)
+            .build();
+
+    assertThat(createStream(source, 1, null).executeAndCollect(10))
+        .containsExactly(new int[] {0}, new int[] {1}, new int[] {2});
+  }
+
+  @Test
+  void boundedJobKeepsTheOrderOrRefusesBatchMode() throws Exception {
+    produceRecords(10_000);
+    RangelogSource<String> source = createBuilder().setBounded(true).build();
+
+    countByKey(createStream(source, 2, null))
+        .setRuntimeMode(RuntimeExecutionMode.AUTOMATIC)
+        .execute();
+    waitForAllRecords();
+    assertThatThrownBy(
+            countByKey(createStream(source, 2, null)).setRuntimeMode(RuntimeExecutionMode.BATCH)
+                ::execute)
+        .hasMessageContaining("BATCH");
+  }
+
+  /** The adaptive scheduler creates a new enumerator at each restart. */
+  @Test
+  void globalRestartBeforeFirstCheckpointKeepsTheCursors() throws Exception {
+    produceRecords(10);
+    startCount.set(0);
+    isFailureRequested.set(true);
+    RangelogSource<String> source =
+        createBuilder()
+            .setBounded(true)
+            .setStart(
+                () ->
+                    startCount.getAndIncrement() == 0
+                        ? StartPosition.earliest()
+                        : StartPosition.latest())
+            .build();
+    StreamExecutionEnvironment environment = countByKey(createStream(source, 1, null));
+    environment.configure(Configuration.fromMap(Map.of("jobmanager.scheduler", "Adaptive")));
+    environment.getCheckpointConfig().disableCheckpointing();
+    environment.execute();
+
+    assertThat(isFailureRequested).isFalse();
+    assertThat(countsByKey).hasSize(10);
+  }
+
+  @Test
   void missingTopicFailsJob() {
     topic = "missing";
 
@@ -238,8 +301,8 @@ class RangelogSourceIT {
     return values.getExecutionEnvironment();
   }
 
-  private static DataStream<String> createStream(
-      RangelogSource<String> source, int parallelism, String savepoint) {
+  private static <T> DataStream<T> createStream(
+      RangelogSource<T> source, int parallelism, String savepoint) {
     Configuration config =
         Configuration.fromMap(
             Map.of(
