@@ -13,15 +13,16 @@ A batch waited for the native send timeout of 60 s, and then got `REQUEST_TIMED_
 ## Fix
 
 - A request ends at nine tenths of its own timeout, with `NOT_LEADER_OR_FOLLOWER`. The Java client and KafkaJS stop waiting at the full timeout.
+  It goes on waiting while its topic stores other batches. The first version did not, and would have failed and repeated every batch that a quota had queued for longer.
 - A batch whose repetition is certain to be recognized ends after 3 s if its topic has keys without a leader. Others do not, because each repetition could store them again.
-- For 30 s after such an error, the listener names another broker as that topic's leader (`UnavailableTopics`). It need not know whether it is the one that is cut off.
+- For 30 s after such an error, the listener names another broker as that topic's leader. It need not know whether it is the one that is cut off.
 - `MetadataCache` returns the previous answer if a fresh one takes over 1 s, and at once while that call is still running.
 
 ## Tests
 
-`ProduceHandlerTest.requestEndsWithinItsTimeout` and `unavailableKeysEndARequestEarlyAndMoveItsTopic`, and `MetadataHandlerTest`.
+`ProduceHandlerTest.requestEndsWithinItsTimeout`, `batchOutlastsItsTimeoutWhileItsTopicStoresOthers` and `unavailableKeysEndARequestEarlyAndMoveItsTopic`, and `MetadataHandlerTest`.
 
 ## Cost
 
-A batch that a quota or an overload delays beyond its request's timeout now gets an error, so a producer without idempotence can store it twice, as with Kafka. A batch that was answered early may still be stored.
+A batch that was answered with an error may still be stored, so a producer without idempotence can store it twice, as with Kafka. That now happens after its own timeout, instead of 60 s.
 A leader that is cut off holds its records without refusing them, so its producers leave only at their request's timeout.

@@ -6,12 +6,14 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * What the connections of one listener share. Thread-safe.
  *
+ * @param unavailableBatches have failed with {@link UnavailableTopicException}
  * @param batchListener receives the error code of each answered batch
  */
 record ListenerContext(
     KafkaServerConfig config,
     ListenerMemory memory,
-    UnavailableTopics unavailableTopics,
+    TopicEvents storedBatches,
+    TopicEvents unavailableBatches,
     ActiveProducers activeProducers,
     SequenceConflicts conflicts,
     Consumer<Errors> batchListener) {
@@ -20,7 +22,8 @@ record ListenerContext(
     this(
         config,
         new ListenerMemory(config.memory().getKafkaRequestBytes(), config.memory().sharedHeap()),
-        new UnavailableTopics(),
+        new TopicEvents(),
+        new TopicEvents(),
         new ActiveProducers(),
         conflicts,
         batchListener);

@@ -25,6 +25,10 @@ final class ListenerMemory {
   final MemoryPool producers;
 
   private final Semaphore workspaceBytes;
+
+  /** Keeps a queue of the largest tasks from delaying all ordinary ones. */
+  private final Semaphore largeTaskSlots;
+
   private final SharedHeapBudget.Account workspaceAccount;
 
   ListenerMemory(long poolBytes, SharedHeapBudget heap) {
@@ -36,6 +40,9 @@ final class ListenerMemory {
         new Semaphore(
             Math.clamp(poolBytes / 2, BatchDecoder.MAX_WORKSPACE_BYTES, Integer.MAX_VALUE),
             /* fair= */ true);
+    largeTaskSlots =
+        new Semaphore(
+            workspaceBytes.availablePermits() / BatchDecoder.MAX_WORKSPACE_BYTES, /* fair= */ true);
     workspaceAccount = heap.createAccount(1);
   }
 
@@ -44,6 +51,10 @@ final class ListenerMemory {
    * block, and must either reserve its result in a pool or drop it.
    */
   <T> T runInWorkspace(int maxBytes, Supplier<T> task) {
+    boolean isLarge = maxBytes > BatchDecoder.MAX_WORKSPACE_BYTES / 2;
+    if (isLarge) {
+      largeTaskSlots.acquireUninterruptibly();
+    }
     workspaceBytes.acquireUninterruptibly(maxBytes);
     workspaceAccount.addUsedBytes(maxBytes);
     try {
@@ -51,6 +62,9 @@ final class ListenerMemory {
     } finally {
       workspaceAccount.addUsedBytes(-maxBytes);
       workspaceBytes.release(maxBytes);
+      if (isLarge) {
+        largeTaskSlots.release();
+      }
     }
   }
 }

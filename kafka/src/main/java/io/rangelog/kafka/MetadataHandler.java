@@ -5,6 +5,7 @@ import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.runtime.HostAndPort;
+import java.time.Duration;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -17,12 +18,15 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
- * Answers Metadata requests. This listener names itself as the leader of every partition, except of
- * {@link UnavailableTopics}.
+ * Answers Metadata requests. This listener names itself as the leader of every partition, unless it
+ * has recently failed to store a batch of the topic. It cannot tell whether its own broker is cut
+ * off, so it then names another.
  */
 record MetadataHandler(ListenerContext context, MetadataCache cache) {
   /** Keeps a response below 32 MiB. */
   static final int MAX_PARTITION_COUNT = 900_000;
+
+  private static final Duration REDIRECT_PERIOD = Duration.ofSeconds(30);
 
   /** Creates each element when it is read, so that a response takes no heap per partition. */
   private static final class PartitionList extends AbstractList<MetadataResponsePartition> {
@@ -114,7 +118,7 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
 
   /** A broker that is cut off sees none of its peers alive. */
   private int selectLeader(String topic, List<ClusterStatus.Broker> peers) {
-    if (peers.isEmpty() || !context.unavailableTopics().containsTopic(topic)) {
+    if (peers.isEmpty() || !context.unavailableBatches().hasEventWithin(topic, REDIRECT_PERIOD)) {
       return context.config().brokerId();
     }
     List<ClusterStatus.Broker> livePeers =

@@ -31,11 +31,13 @@ final class ProduceOutcomes {
     }
   }
 
-  private record PendingSend(PartitionProducer.Send send, Deadline unavailableDeadline) {}
+  private record PendingSend(
+      String topic, PartitionProducer.Send send, Deadline unavailableDeadline) {}
 
   private final ListenerContext context;
   private final ClientSoftware software;
   private final Deadline deadline;
+  private final Duration timeout;
   private final List<CompletableFuture<Answer>> answers = new ArrayList<>();
   private final List<PendingSend> sends = new ArrayList<>();
 
@@ -43,6 +45,7 @@ final class ProduceOutcomes {
     this.context = context;
     this.software = software;
     this.deadline = deadline;
+    this.timeout = Duration.ofNanos(deadline.getRemainingNanos());
   }
 
   int getBatchCount() {
@@ -56,7 +59,8 @@ final class ProduceOutcomes {
   void addSend(String topic, int partition, Batch batch, PartitionProducer.Send send) {
     boolean mayFailEarly = ProducerIds.hasExactRetries(batch.producerId());
     sends.add(
-        new PendingSend(send, mayFailEarly ? deadline.limitTo(UNAVAILABLE_TIMEOUT) : deadline));
+        new PendingSend(
+            topic, send, mayFailEarly ? deadline.limitTo(UNAVAILABLE_TIMEOUT) : deadline));
     addOutcome(topic, partition, software.selectBaseOffset(batch.recordCount()), send.outcome());
   }
 
@@ -79,7 +83,8 @@ final class ProduceOutcomes {
 
   /**
    * Responses leave in order, so a batch with unavailable keys delays those of all other topics. It
-   * fails early if its repetition is certain to be recognized. Its records may still be stored.
+   * fails early if its repetition is certain to be recognized. Its records may still be stored. A
+   * batch that only queues behind others of its topic, as under a quota, does not time out.
    */
   private void failOverdueSends() {
     for (PendingSend pending : sends) {
@@ -87,7 +92,8 @@ final class ProduceOutcomes {
       if (pending.unavailableDeadline().hasPassed() && send.sender().hasUnavailableKeys()) {
         send.outcome()
             .completeExceptionally(new UnavailableTopicException("some keys have no leader"));
-      } else if (deadline.hasPassed()) {
+      } else if (deadline.hasPassed()
+          && !context.storedBatches().hasEventWithin(pending.topic(), timeout)) {
         send.outcome()
             .completeExceptionally(
                 new UnavailableTopicException("the batch was not stored within its timeout"));
@@ -102,8 +108,10 @@ final class ProduceOutcomes {
             (_, failure) -> {
               ApiError error =
                   failure == null ? ApiError.NONE : KafkaErrors.convertFailure(failure);
-              if (error.is(Errors.NOT_LEADER_OR_FOLLOWER)) {
-                context.unavailableTopics().addTopic(topic);
+              if (failure == null) {
+                context.storedBatches().addEvent(topic);
+              } else if (error.is(Errors.NOT_LEADER_OR_FOLLOWER)) {
+                context.unavailableBatches().addEvent(topic);
               }
               context.batchListener().accept(error.error());
               // Without a log start, the Java client never starts a new epoch.

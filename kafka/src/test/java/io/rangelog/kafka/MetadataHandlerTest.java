@@ -77,7 +77,7 @@ class MetadataHandlerTest {
 
   @Test
   void liveBrokerLeadsAnUnavailableTopic() {
-    listener.unavailableTopics().addTopic("parcels");
+    listener.unavailableBatches().addEvent("parcels");
 
     assertThat(describeTopic("parcels").partitions().getFirst().leaderId()).isEqualTo(2);
     assertThat(describeTopic("invoices").partitions().getFirst().leaderId()).isZero();

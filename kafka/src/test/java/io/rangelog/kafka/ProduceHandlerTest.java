@@ -60,6 +60,24 @@ class ProduceHandlerTest extends ProduceFixture {
   }
 
   @Test
+  void batchOutlastsItsTimeoutWhileItsTopicStoresOthers() {
+    timeoutMillis = 5000;
+    cluster.holdSends("queued");
+    var response = startRequest(openConnection(listener), createBatch(TOPIC, 0, "queued"));
+    var stalled = startRequest(openConnection(listener), createBatch("stalled", 0, "queued"));
+    producerId++;
+    ProduceHandler other = openConnection(listener);
+    for (int sequence = 0; !stalled.isDone(); sequence++) {
+      sendBatch(other, sequence, "stored");
+      Deadline.createAfter(Duration.ofMillis(100)).awaitCompletion(stalled);
+    }
+    cluster.releaseSends();
+
+    assertThat(listErrors(stalled)).containsExactly(NOT_LEADER_OR_FOLLOWER);
+    assertThat(listErrors(response)).containsExactly(NONE);
+  }
+
+  @Test
   void unavailableKeysEndARequestEarlyAndMoveItsTopic() {
     timeoutMillis = Integer.MAX_VALUE;
     cluster.holdSends("unavailable");
@@ -74,8 +92,9 @@ class ProduceHandlerTest extends ProduceFixture {
                         createBatch("other", 0, "available"))
                     .orTimeout(30, TimeUnit.SECONDS)))
         .containsExactly(NOT_LEADER_OR_FOLLOWER, NONE);
-    assertThat(listener.unavailableTopics().containsTopic(TOPIC)).isTrue();
-    assertThat(listener.unavailableTopics().containsTopic("other")).isFalse();
+    assertThat(listener.unavailableBatches().hasEventWithin(TOPIC, Duration.ofHours(1))).isTrue();
+    assertThat(listener.unavailableBatches().hasEventWithin("other", Duration.ofHours(1)))
+        .isFalse();
   }
 
   @ParameterizedTest
