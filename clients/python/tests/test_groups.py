@@ -104,6 +104,18 @@ class TransactionalWorkerTest(TopicTestCase):
         wait_until("the output has all records", process_batch)
         self.assertEqual(sort_by_key(self.read_output()), sort_by_key(expected))
 
+    def test_callback_whose_body_does_not_run_commits_nothing(self) -> None:
+        async def write_later(*_: object) -> None:
+            pass
+
+        worker = self.join_group()
+        callbacks: list[Any] = [write_later, lambda _, records: (record for record in records)]
+        for callback in callbacks:
+            with self.assertRaisesRegex(TypeError, "write_output must finish its work"):
+                worker.commit(next(iter(worker)), callback)
+
+        self.assert_output_completes(worker)
+
     def test_partial_failed_and_skipped_commits_resume_at_the_stored_cursor(self) -> None:
         def hide_failed_statement(
             connection: Connection, records: Sequence[rangelog.Record]

@@ -4,6 +4,7 @@ import signal
 import unittest
 from collections.abc import Iterable
 from datetime import UTC, datetime
+from decimal import Decimal
 from typing import Any
 from unittest import mock
 
@@ -42,6 +43,13 @@ class TopicTestCase(unittest.TestCase):
 
 
 class ProducerTest(TopicTestCase):
+    def test_sequence_that_is_no_integer_is_refused(self) -> None:
+        producer = self.client.create_producer(self.topic, producer_id="outbox")
+        sequences: list[Any] = [1.5, Decimal("1.5")]
+        for sequence in sequences:
+            with self.assertRaises(TypeError):
+                producer.send("k", "v", sequence=sequence)
+
     def test_bytes_text_and_headers_are_preserved_with_and_without_compression(self) -> None:
         all_bytes, largest_value = bytes(range(256)), bytes(2**20 - 1)
         with self.client.create_producer(self.topic) as producer:

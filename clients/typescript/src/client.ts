@@ -80,6 +80,7 @@ export class Client {
       method: "POST",
       path: ["cursors", "split"],
       body: { cursor, count: sliceCount },
+      requiredFields: ["cursors"],
     };
     return (await this.#transport.sendToAnyBroker<{ cursors: string[] }>(request)).cursors;
   }
@@ -98,7 +99,8 @@ export class Client {
   }
 
   async #requestCursor(request: Request): Promise<string> {
-    return (await this.#transport.sendToAnyBroker<{ cursor: string }>(request)).cursor;
+    const checked = { ...request, requiredFields: ["cursor"] };
+    return (await this.#transport.sendToAnyBroker<{ cursor: string }>(checked)).cursor;
   }
 
   #addResource<T extends Resource>(resource: T): T {

@@ -41,6 +41,7 @@ export class Consumer {
           maxBytes: MAX_BATCH_BYTES,
         },
         pollTimeoutMillis: timeoutMillis,
+        requiredFields: ["records", "cursor", "atEnd"],
       });
     this.cursor = response.cursor;
     this.isAtEnd = response.atEnd;

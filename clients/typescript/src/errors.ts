@@ -60,9 +60,12 @@ const TYPES_BY_CODE: [RegExp, typeof RangelogError][] = [
   [/^WRONG_CLUSTER$/, UnavailableError],
 ];
 
+export function findErrorType(code: string): typeof RangelogError | undefined {
+  return TYPES_BY_CODE.find(([pattern]) => pattern.test(code))?.[1];
+}
+
 export function createError(response: ErrorResponse): RangelogError {
-  const entry = TYPES_BY_CODE.find(([pattern]) => pattern.test(response.code));
-  return new (entry?.[1] ?? RangelogError)(response);
+  return new (findErrorType(response.code) ?? RangelogError)(response);
 }
 
 export function hasCode(error: unknown, ...codes: string[]): error is RangelogError {

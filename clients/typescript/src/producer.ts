@@ -1,5 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setImmediate } from "node:timers/promises";
+import { types } from "node:util";
 import { type ErrorResponse, hasCode, RangelogError, SendError } from "./errors.js";
 import type { Request, Transport } from "./transport.js";
 
@@ -9,6 +10,24 @@ const MAX_BATCH_COUNT = 64;
 const MAX_TEXT_LENGTH = 64 << 10;
 const SENDS_PER_YIELD = 256;
 const MAX_SEQUENCE = 2n ** 63n - 2n;
+/** A request that has failed with one of these codes, and without `failures`, has stored nothing. */
+const NOT_STORED_CODES = [
+  "HOST_NOT_ALLOWED",
+  "INVALID_ARGUMENT",
+  "MALFORMED_INPUT",
+  "MALFORMED_REQUEST",
+  "OVERLOADED",
+  "PERMISSION_DENIED",
+  "RECORD_TOO_LARGE",
+  "REQUEST_TOO_LARGE",
+  "RESOURCE_EXHAUSTED",
+  "TLS_FAILED",
+  "TOPIC_NOT_FOUND",
+  "TOPIC_REPLACED",
+  "UNAUTHENTICATED",
+  "UNSUPPORTED_VERSION",
+  "WRONG_CLUSTER",
+];
 
 /** A string is stored as UTF-8. */
 type Bytes = string | Uint8Array;
@@ -186,6 +205,7 @@ export class Producer {
       path: ["topics", this.topic, "records"],
       query: { producerId: this.#producerId, topicId: this.#topicId },
       body,
+      requiredFields: ["duplicateLines", "failures"],
     };
     return this.transport.sendRequest(origin, request, timeoutMillis);
   }
@@ -202,7 +222,7 @@ export class Producer {
         if (error instanceof RangelogError && error.response.failures) {
           return error.response as ErrorResponse & ProduceResponse;
         }
-        mayBeStored ||= hasCode(error, "NO_RESPONSE", "INTERNAL", "CLOSED");
+        mayBeStored ||= !hasCode(error, ...NOT_STORED_CODES);
         throw error;
       });
     };
@@ -252,12 +272,16 @@ function createProducerId(): string {
 }
 
 function encodeField(name: string, data: Bytes): string {
-  return typeof data === "string" && data.length <= MAX_TEXT_LENGTH
-    ? `"${name}":${JSON.stringify(data.toWellFormed())}`
+  return typeof data === "string" && data.length <= MAX_TEXT_LENGTH && data.isWellFormed()
+    ? `"${name}":${JSON.stringify(data)}`
     : `"${name}Base64":"${encodeBase64(data)}"`;
 }
 
 function encodeBase64(data: Bytes): string {
+  // Buffer.from would replace an unpaired surrogate, and truncate the elements of another array.
+  if (typeof data === "string" ? !data.isWellFormed() : !types.isUint8Array(data)) {
+    throw new TypeError("a key or value must be a Uint8Array or a well-formed string");
+  }
   return Buffer.from(data).toString("base64");
 }
 

@@ -17,9 +17,10 @@ export interface PollOptions {
 
 export const DEFAULT_POLL_TIMEOUT_MILLIS = 5000;
 
-export type RecordRow = [Buffer, Buffer, ConsumerRecord["headers"], bigint];
+export type RecordRow = [Buffer, Buffer, [Buffer, Buffer][] | null, bigint];
 
-export function createRecord([key, value, headers, appendTimeNanos]: RecordRow): ConsumerRecord {
+export function createRecord([key, value, pairs, appendTimeNanos]: RecordRow): ConsumerRecord {
+  const headers = pairs?.map(([name, bytes]) => [name.toString(), bytes] as const) ?? null;
   return { key, value, headers, appendTimeNanos };
 }
 

@@ -1,5 +1,10 @@
 import { hasCode, UnavailableError } from "./errors.js";
-import { FIRST_RESPONSE_TIMEOUT_MILLIS, type Request, type Transport } from "./transport.js";
+import {
+  BROKER_REFUSAL_CODES,
+  FIRST_RESPONSE_TIMEOUT_MILLIS,
+  type Request,
+  type Transport,
+} from "./transport.js";
 
 /** After an error with one of these codes, the session's broker no longer serves the worker. */
 const SESSION_END_CODES = [
@@ -7,7 +12,7 @@ const SESSION_END_CODES = [
   "UNSUPPORTED_VERSION",
   "WORKER_BUSY",
   "WORKER_NOT_FOUND",
-  "WRONG_CLUSTER",
+  ...BROKER_REFUSAL_CODES,
 ];
 
 /** One membership in a group, through one broker. A timer sends its heartbeats. */
@@ -38,8 +43,8 @@ export class Session {
       } else if (!hasCode(error, "STALE_BATCH")) {
         throw error;
       }
-      // The failover would ascribe WRONG_CLUSTER to its own URL, not to the session's.
-      const code = error.code === "WRONG_CLUSTER" ? "WORKER_NOT_FOUND" : error.code;
+      // The failover would ascribe a refusal to its own URL, not to the session's.
+      const code = BROKER_REFUSAL_CODES.includes(error.code) ? "WORKER_NOT_FOUND" : error.code;
       throw new UnavailableError({ ...error.response, code }, { cause: error });
     }
   }

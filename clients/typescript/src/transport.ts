@@ -3,14 +3,15 @@ import { stringify } from "node:querystring";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { gunzip } from "node:zlib";
-import { decode } from "@msgpack/msgpack";
 import { Agent } from "undici";
-import { AccessError, createError, RangelogError, UnavailableError } from "./errors.js";
+import { AccessError, RangelogError, UnavailableError } from "./errors.js";
+import { decodeResponse, MESSAGE_PACK_TYPE, requireFields } from "./responses.js";
+import { createRevocationOptions } from "./revocation.js";
 
 export interface ClientOptions {
   /** The bearer token. It requires HTTPS. */
   token?: string | undefined;
-  /** The trusted certificates in PEM format; by default, those of Node.js. */
+  /** The trusted certificates and revocation lists in PEM format; by default, those of Node.js. */
   ca?: string | Buffer | undefined;
   /** For how long a request is repeated through other brokers; by default, 60,000. */
   retryTimeoutMillis?: number;
@@ -35,6 +36,8 @@ export interface Request {
   body?: object;
   /** For how long the broker may wait for records. */
   pollTimeoutMillis?: number;
+  /** A successful response without one of these fields is an error. */
+  requiredFields?: readonly string[];
 }
 
 // A paused broker never answers. The timeout doubles with each attempt, because an outage of some
@@ -42,10 +45,10 @@ export interface Request {
 export const FIRST_RESPONSE_TIMEOUT_MILLIS = 5000;
 const MAX_RESPONSE_TIMEOUT_MILLIS = 80_000;
 const MAX_BACKOFF_MILLIS = 1000;
-const MESSAGE_PACK_TYPE = "application/vnd.msgpack";
 const CLUSTER_ID_HEADER = "rangelog-cluster-id";
-// How a broker of release 0.3 refuses the first parameter of a request that names its cluster.
-const OLD_BROKER_MESSAGE = "unknown parameter 'clusterId'";
+/** One broker's refusal with such a code is not the cluster's answer. */
+export const BROKER_REFUSAL_CODES = ["TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"];
+const CONCLUSIVE_ACCESS_REFUSAL_COUNT = 3;
 
 /** The connections of one client, with failover between the brokers of one cluster. */
 export class Transport {
@@ -76,7 +79,9 @@ export class Transport {
     this.onRetry = options.onRetry ?? (() => {});
     this.#origins = urls.map((url) => new URL(url).origin);
     this.#originIndex = randomInt(urls.length);
-    this.#agent = new Agent({ connect: { ca: options.ca } });
+    this.#agent = new Agent({
+      connect: { ca: options.ca, ...createRevocationOptions(options.ca) },
+    });
     this.#headers = {
       accept: `${MESSAGE_PACK_TYPE}, application/json`,
       ...(options.compression && { "accept-encoding": "gzip" }),
@@ -104,18 +109,9 @@ export class Transport {
       const bytes = Buffer.from(await body.arrayBuffer());
       this.#bindCluster(origin, headers[CLUSTER_ID_HEADER]?.toString());
       const content = headers["content-encoding"] ? await promisify(gunzip)(bytes) : bytes;
-      if (headers["content-type"] === MESSAGE_PACK_TYPE) {
-        return decode(content, { useBigInt64: true }) as T;
-      }
-      const result = headers["content-type"] === "application/json" && JSON.parse(`${content}`);
-      if (result && statusCode < 300) {
-        return result;
-      }
-      if (`${result?.message}`.startsWith(OLD_BROKER_MESSAGE)) {
-        const message = `${target}: the broker is older than release 0.4`;
-        throw new UnavailableError({ code: "UNSUPPORTED_VERSION", message });
-      }
-      throw result?.code ? createError(result) : new Error(`status ${statusCode}`);
+      const fields = decodeResponse(target, statusCode, `${headers["content-type"]}`, content);
+      requireFields(target, fields, request.requiredFields ?? []);
+      return fields as T;
     } catch (cause) {
       if (cause instanceof RangelogError) {
         throw cause;
@@ -131,14 +127,14 @@ export class Transport {
   }
 
   /**
-   * Calls `attempt` with each broker in turn while it throws UnavailableError. Throws WRONG_CLUSTER
-   * once all URLs belong to other clusters.
+   * Calls `attempt` with each broker in turn while it is unavailable or refuses the client. Throws a
+   * refusal once all URLs have given one, or three have refused the client's access.
    */
   async runWithFailover<T>(
     attempt: (origin: string, timeoutMillis: number) => Promise<T>,
     deadlineMillis = performance.now() + this.retryTimeoutMillis,
   ): Promise<T> {
-    const foreignIndexes = new Set<number>();
+    const refusalsByIndex = new Map<number, RangelogError>();
     for (let attemptIndex = 0; ; attemptIndex++) {
       const originIndex = this.#originIndex;
       const backoffMillis = Math.min(20 * 2 ** attemptIndex, MAX_BACKOFF_MILLIS);
@@ -150,20 +146,26 @@ export class Transport {
       try {
         return await attempt(this.#origins[originIndex] as string, timeoutMillis);
       } catch (error) {
-        if (!(error instanceof UnavailableError)) {
+        if (!(error instanceof RangelogError)) {
+          throw error;
+        }
+        if (BROKER_REFUSAL_CODES.includes(error.code)) {
+          refusalsByIndex.set(originIndex, error);
+        } else if (error instanceof UnavailableError) {
+          refusalsByIndex.delete(originIndex);
+        } else {
           throw error;
         }
         this.#originIndex = (originIndex + 1) % this.#origins.length;
-        if (error.code === "WRONG_CLUSTER") {
-          foreignIndexes.add(originIndex);
-        } else {
-          foreignIndexes.delete(originIndex);
-        }
-        if (foreignIndexes.size === this.#origins.length) {
-          throw new RangelogError(error.response, { cause: error });
+        if (this.#isConclusive([...refusalsByIndex.values()])) {
+          throw error instanceof AccessError
+            ? error
+            : new RangelogError(error.response, { cause: error });
         }
         if (performance.now() + backoffMillis >= deadlineMillis) {
-          throw error;
+          throw error instanceof UnavailableError
+            ? error
+            : new UnavailableError(error.response, { cause: error });
         }
         this.onRetry(error);
       }
@@ -178,6 +180,13 @@ export class Transport {
 
   close(): Promise<void> {
     return this.#agent.destroy();
+  }
+
+  #isConclusive(refusals: readonly RangelogError[]): boolean {
+    const accessCount = refusals.filter((refusal) => refusal instanceof AccessError).length;
+    return (
+      refusals.length === this.#origins.length || accessCount >= CONCLUSIVE_ACCESS_REFUSAL_COUNT
+    );
   }
 
   /** Only a request that began before the first response can reach another cluster. */

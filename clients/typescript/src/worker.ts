@@ -1,4 +1,5 @@
 import { hostname } from "node:os";
+import { types } from "node:util";
 import type { CheckpointStore, GroupId } from "./checkpoints.js";
 import { DataLostError, hasCode, RangelogError, UnavailableError } from "./errors.js";
 import {
@@ -142,6 +143,7 @@ abstract class BaseWorker {
       const { records, ...fields } = await session.sendRequest<PollResponse>("poll", {
         query: { timeout: `${timeoutMillis}ms`, maxRecords },
         pollTimeoutMillis: timeoutMillis,
+        requiredFields: ["records", "generation", "batchId"],
       });
       const batch = { records: records.map(createRecord), generation: BigInt(fields.generation) };
       this.#recordGeneration(batch.generation);
@@ -176,7 +178,7 @@ abstract class BaseWorker {
       };
       const { workerId, groupId, generation } = await this.transport.sendRequest<JoinResponse>(
         origin,
-        { method: "POST", path, body },
+        { method: "POST", path, body, requiredFields: ["workerId"] },
         timeoutMillis,
       );
       this.#groupId = groupId;
@@ -251,7 +253,10 @@ export class TransactionalWorker<Transaction> extends BaseWorker {
     }
     const { generation, expectedCursor, cursor } = selection.checkpoint;
     const writeAsOwner = async (transaction: Transaction) => {
-      await writeOutput(transaction, batch.records.slice(0, recordCount));
+      const result = await writeOutput(transaction, batch.records.slice(0, recordCount));
+      if (types.isGeneratorObject(result)) {
+        throw new TypeError("writeOutput has returned a generator, whose body has not run");
+      }
       // Until a successor has claimed the keys, only this check fences a replaced worker.
       return (await session.sendBatchRequest("checkpoint", batchId)) !== undefined;
     };

@@ -112,6 +112,12 @@ test("a retry after a lost response stores nothing twice", async (context) => {
   assertExactPairs(await readRecords());
 });
 
+test("a key that has no exact encoding is refused", () => {
+  const producer = client.createProducer(topic);
+  assert.throws(() => producer.send("\ud800", "v"), TypeError);
+  assert.throws(() => producer.send(new Uint16Array([256]) as never, "v"), TypeError);
+});
+
 test("a client of another cluster stores and joins nothing", async () => {
   const foreignClient = new Client(RANGELOG_URLS, { ...SECURITY, clusterId: "1".repeat(16) });
   const send = foreignClient.createProducer(topic).send("k", "v");

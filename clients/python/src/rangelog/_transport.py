@@ -8,13 +8,15 @@ import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
+from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote
 
 import httpx
-import msgpack
 
-from rangelog.errors import AccessError, RangelogError, UnavailableError, create_error
+from rangelog._process import ProcessLocal
+from rangelog._responses import CLUSTER_ID_HEADER, MESSAGE_PACK_TYPE, decode_response
+from rangelog.errors import AccessError, RangelogError, UnavailableError
 
 T = TypeVar("T")
 
@@ -25,10 +27,9 @@ LOGGER = logging.getLogger("rangelog")
 FIRST_RESPONSE_TIMEOUT = 5.0
 _MAX_RESPONSE_TIMEOUT = 80.0
 _MAX_BACKOFF = 1.0
-_MESSAGE_PACK_TYPE = "application/vnd.msgpack"
-_CLUSTER_ID_HEADER = "Rangelog-Cluster-Id"
-# How a broker of release 0.3 refuses the first parameter of a request that names its cluster.
-_OLD_BROKER_MESSAGE = "unknown parameter 'clusterId'"
+# One broker's refusal with such a code is not the cluster's answer.
+BROKER_REFUSAL_CODES = {"TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"}
+_CONCLUSIVE_ACCESS_REFUSAL_COUNT = 3
 
 
 def format_duration(seconds: float) -> str:
@@ -46,10 +47,20 @@ def _is_untrusted_certificate(error: BaseException | None) -> bool:
     return error is not None
 
 
+def _create_tls_context(ca_file: str | PathLike[str] | None) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=ca_file)
+    if ca_file is not None and context.cert_store_stats()["crl"] > 0:
+        # Most CA files have no list, and need not load its library.
+        from rangelog._revocation import apply_revocation_lists
+
+        apply_revocation_lists(context, Path(ca_file).read_bytes())
+    return context
+
+
 class Transport:
     """The connections of one client, to the configured cluster or the first that answers.
 
-    Thread-safe.
+    Thread-safe. After a fork, the child opens connections of its own.
     """
 
     def __init__(
@@ -73,19 +84,22 @@ class Transport:
             raise ValueError(f"cluster_id must be 16 hexadecimal digits, but is {cluster_id!r}")
         self.retry_timeout = retry_timeout
         self._cluster_id = cluster_id and cluster_id.lower()
-        self._binding_lock = threading.Lock()
+        self._binding_lock = ProcessLocal(threading.Lock)
         self._urls = [url.rstrip("/") for url in random.sample(urls, len(urls))]
         self._url_index = 0
-        self._http = httpx.Client(
-            headers={
-                "Accept": f"{_MESSAGE_PACK_TYPE}, application/json",
-                "Accept-Encoding": "gzip" if compression else "identity",
-                **({"Authorization": f"Bearer {token}"} if token else {}),
-            },
-            verify=ssl.create_default_context(cafile=ca_file),
-            # A heartbeat must never wait for the connection of a long poll.
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
-            trust_env=False,
+        tls_context = _create_tls_context(ca_file)
+        self._http = ProcessLocal(
+            lambda: httpx.Client(
+                headers={
+                    "Accept": f"{MESSAGE_PACK_TYPE}, application/json",
+                    "Accept-Encoding": "gzip" if compression else "identity",
+                    **({"Authorization": f"Bearer {token}"} if token else {}),
+                },
+                verify=tls_context,
+                # A heartbeat must never wait for the connection of a long poll.
+                limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
+                trust_env=False,
+            )
         )
 
     def send_request(
@@ -99,7 +113,7 @@ class Transport:
     ) -> Any:
         """Returns the decoded response. Omits the entries of `query` and `body` that are None."""
         try:
-            response = self._http.request(
+            response = self._http.get_value().request(
                 method,
                 url,
                 params=_omit_none({"clusterId": self._cluster_id, **(query or {})}),
@@ -107,50 +121,39 @@ class Transport:
                 json=_omit_none(body) if isinstance(body, Mapping) else None,
                 timeout=timeout,
             )
-        except httpx.TransportError as error:
+        except httpx.RequestError as error:
             if _is_untrusted_certificate(error):
                 raise AccessError("TLS_FAILED", f"{method} {url}: {error}") from error
             raise UnavailableError("NO_RESPONSE", f"{method} {url}: {error!r}") from error
-        self._bind_cluster(url, response.headers.get(_CLUSTER_ID_HEADER))
-        content_type = response.headers.get("Content-Type")
-        if content_type == _MESSAGE_PACK_TYPE:
-            return msgpack.unpackb(response.content, use_list=False)
-        result = response.json() if content_type == "application/json" else None
-        if isinstance(result, dict) and response.is_success:
-            return result
-        if isinstance(result, dict) and {"code", "message"} <= result.keys():
-            if str(result["message"]).startswith(_OLD_BROKER_MESSAGE):
-                raise UnavailableError(
-                    "UNSUPPORTED_VERSION", f"{method} {url}: the broker is older than release 0.4"
-                )
-            raise create_error(result)
-        raise UnavailableError(
-            "NO_RESPONSE", f"{method} {url}: status {response.status_code}, not from a broker"
-        )
+        self._bind_cluster(url, response.headers.get(CLUSTER_ID_HEADER))
+        return decode_response(response, f"{method} {url}")
 
     def run_with_failover(
         self, attempt: Callable[[str, float], T], deadline: float | None = None
     ) -> T:
-        """Calls `attempt(api_url, timeout)` with each broker in turn while it raises
-        UnavailableError, until the monotonic time `deadline`. Raises WRONG_CLUSTER once all URLs
-        belong to other clusters."""
+        """Calls `attempt(api_url, timeout)` with each broker in turn while it is unavailable or
+        refuses the client, until the monotonic time `deadline`. Raises a refusal once all URLs have
+        given one, or three have refused the client's access."""
         deadline = deadline or time.monotonic() + self.retry_timeout
         timeout, backoff = FIRST_RESPONSE_TIMEOUT, 0.02
-        foreign_indexes: set[int] = set()
+        refusals_by_index: dict[int, RangelogError] = {}
         while True:
             url_index = self._url_index
             try:
                 return attempt(self._urls[url_index] + "/v1", timeout)
-            except UnavailableError as error:
-                self._url_index = (url_index + 1) % len(self._urls)
-                if error.code == "WRONG_CLUSTER":
-                    foreign_indexes.add(url_index)
+            except RangelogError as error:
+                if error.code in BROKER_REFUSAL_CODES:
+                    refusals_by_index[url_index] = error
+                elif isinstance(error, UnavailableError):
+                    refusals_by_index.pop(url_index, None)
                 else:
-                    foreign_indexes.discard(url_index)
-                if len(foreign_indexes) == len(self._urls):
-                    raise RangelogError(error.code, error.message, error.fields) from error
-                if time.monotonic() + backoff >= deadline:
                     raise
+                self._url_index = (url_index + 1) % len(self._urls)
+                if self._is_conclusive(list(refusals_by_index.values())):
+                    error_type = AccessError if isinstance(error, AccessError) else RangelogError
+                    raise error_type(error.code, error.message, error.fields) from error
+                if time.monotonic() + backoff >= deadline:
+                    raise UnavailableError(error.code, error.message, error.fields) from error
                 LOGGER.info("Retrying after %s", error)
             time.sleep(random.uniform(backoff / 2, backoff))
             remaining_timeout = max(FIRST_RESPONSE_TIMEOUT, deadline - time.monotonic())
@@ -175,11 +178,15 @@ class Transport:
         return self.run_with_failover(send_once)
 
     def close(self) -> None:
-        self._http.close()
+        self._http.get_value().close()
+
+    def _is_conclusive(self, refusals: list[RangelogError]) -> bool:
+        access_count = sum(isinstance(refusal, AccessError) for refusal in refusals)
+        return len(refusals) == len(self._urls) or access_count >= _CONCLUSIVE_ACCESS_REFUSAL_COUNT
 
     def _bind_cluster(self, url: str, cluster_id: str | None) -> None:
         """Only a request that began before the first response can reach another cluster."""
-        with self._binding_lock:
+        with self._binding_lock.get_value():
             self._cluster_id = self._cluster_id or cluster_id
         if cluster_id not in (None, self._cluster_id):
             raise UnavailableError(

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack
 from typing import Any, Self, TypeAlias, overload
 
+from rangelog._process import ProcessLocal
 from rangelog._transport import Transport, format_duration, format_path
 from rangelog.checkpoints import CheckpointStore, GroupId
 from rangelog.consumer import Consumer
@@ -47,7 +48,7 @@ class Client:
             url_list, token, ca_file, retry_timeout, compression, cluster_id
         )
         self._resources: list[_Resource] = []
-        self._lock = threading.Lock()
+        self._lock = ProcessLocal(threading.Lock)
 
     def create_producer(self, topic: str, *, producer_id: str | None = None) -> Producer:
         """With `producer_id`, each send takes a sequence, and is safe to repeat after a restart."""
@@ -185,7 +186,7 @@ class Client:
         self.close()
 
     def _add_resource(self, resource: _Resource) -> None:
-        with self._lock:
+        with self._lock.get_value():
             self._resources = [*(kept for kept in self._resources if not kept.is_closed), resource]
 
 

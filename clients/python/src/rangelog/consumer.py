@@ -42,8 +42,9 @@ class Consumer:
         response = self._transport.send_to_any_broker(
             "GET", self._path, query=query, poll_timeout=timeout
         )
-        self.cursor, self.is_at_end = response["cursor"], response["atEnd"]
-        return Batch(RecordList(response["records"]), self.cursor)
+        batch = Batch(RecordList(response["records"]), response["cursor"])
+        self.cursor, self.is_at_end = batch.cursor, response["atEnd"]
+        return batch
 
     def __iter__(self) -> Iterator[Batch]:
         """Yields empty batches too, because their cursors may have advanced."""

@@ -77,6 +77,10 @@ _TYPES_BY_CODE: dict[str, type[RangelogError]] = {
 }
 
 
+def has_error_type(code: str) -> bool:
+    return code in _TYPES_BY_CODE
+
+
 def create_error(response: Mapping[str, Any]) -> RangelogError:
     error_type = _TYPES_BY_CODE.get(response["code"], RangelogError)
     return error_type(response["code"], response["message"], response)

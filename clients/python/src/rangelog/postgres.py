@@ -4,10 +4,12 @@ import secrets
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 import psycopg
 
+from rangelog._process import ProcessLocal
 from rangelog._transport import LOGGER, format_duration
 from rangelog.checkpoints import Checkpoint, CheckpointChanges, GroupId
 
@@ -52,9 +54,16 @@ _TERMINATE_STALLED_OWNER = f"""
       AND backend_xid IN (SELECT xmax FROM rangelog_checkpoints {_WHERE_CHECKPOINT})"""
 
 
+@dataclass
+class _ConnectionState:
+    connection: Connection | None = None
+    lock: threading.Lock = field(default_factory=threading.Lock)
+
+
 class PostgresStore:
     """A CheckpointStore with one connection, which it opens again after a failure. Thread-safe,
-    but its transactions run one at a time, so give each worker its own store.
+    but its transactions run one at a time, so give each worker its own store. After a fork,
+    the child opens a connection of its own.
 
     PostgreSQL rolls a transaction back once it has waited for its worker, or for a lock, for
     `stall_timeout` seconds.
@@ -65,8 +74,7 @@ class PostgresStore:
             raise ValueError(f"stall_timeout must be at least 0.001, but is {stall_timeout}")
         self._conninfo = conninfo
         self._stall_timeout = format_duration(stall_timeout)
-        self._connection: Connection | None = None
-        self._lock = threading.Lock()
+        self._state = ProcessLocal(_ConnectionState)
 
     def create_tables(self) -> None:
         """Creates the store's two tables unless they exist. Workers may call this concurrently."""
@@ -120,9 +128,10 @@ class PostgresStore:
         return is_committed
 
     def close(self) -> None:
-        with self._lock:
-            if self._connection is not None:
-                self._connection.close()
+        state = self._state.get_value()
+        with state.lock:
+            if state.connection is not None:
+                state.connection.close()
 
     def __enter__(self) -> Self:
         return self
@@ -132,14 +141,15 @@ class PostgresStore:
 
     @contextmanager
     def _open_transaction(self) -> Iterator[Connection]:
-        with self._lock:
-            if self._connection is None or self._connection.closed:
-                self._connection = psycopg.connect(self._conninfo)
-                self._connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
+        state = self._state.get_value()
+        with state.lock:
+            if state.connection is None or state.connection.closed:
+                state.connection = psycopg.connect(self._conninfo)
+                state.connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
             # Rollback escapes the transaction if PostgreSQL has already ended the session.
-            with suppress(psycopg.Rollback), self._connection.transaction():
-                self._connection.execute(_SET_TIMEOUTS, {"timeout": self._stall_timeout})
-                yield self._connection
+            with suppress(psycopg.Rollback), state.connection.transaction():
+                state.connection.execute(_SET_TIMEOUTS, {"timeout": self._stall_timeout})
+                yield state.connection
 
 
 def _read_or_insert_store_id(connection: Connection) -> int:

@@ -1,11 +1,14 @@
 """The workers of a consumer group."""
 
+import inspect
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic, Self, TypeVar
 
+from rangelog._process import describe_inheritance, get_process_key
 from rangelog._transport import (
+    BROKER_REFUSAL_CODES,
     FIRST_RESPONSE_TIMEOUT,
     LOGGER,
     Transport,
@@ -25,7 +28,7 @@ _SESSION_END_CODES = {
     "UNSUPPORTED_VERSION",
     "WORKER_BUSY",
     "WORKER_NOT_FOUND",
-    "WRONG_CLUSTER",
+    *BROKER_REFUSAL_CODES,
 }
 
 
@@ -55,8 +58,8 @@ class _Session:
         except RangelogError as error:
             if error.code in _SESSION_END_CODES:
                 self.ended.set()
-                # The failover would ascribe WRONG_CLUSTER to its own URL, not to the session's.
-                code = "WORKER_NOT_FOUND" if error.code == "WRONG_CLUSTER" else error.code
+                # The failover would ascribe a refusal to its own URL, not to the session's.
+                code = "WORKER_NOT_FOUND" if error.code in BROKER_REFUSAL_CODES else error.code
                 raise UnavailableError(code, error.message) from error
             raise
 
@@ -101,7 +104,7 @@ class GroupBatch:
 class _BaseWorker:
     """Joins the same group again, through any broker, whenever its session has ended.
 
-    Not thread-safe.
+    Not thread-safe. It works only in the process that created it.
     """
 
     def __init__(
@@ -112,6 +115,7 @@ class _BaseWorker:
         join_fields: Mapping[str, Any],
         on_data_lost: DataLostHandler | None,
     ) -> None:
+        self._process_key = get_process_key()
         self._transport = transport
         self._group = group
         self._session_timeout = session_timeout
@@ -127,6 +131,7 @@ class _BaseWorker:
 
         After DataLostError, the next poll continues after the loss.
         """
+        self._require_process()
         if self._is_closed:
             raise RangelogError("CLOSED", "the worker is closed")
         query = {"timeout": format_duration(timeout), "maxRecords": max_records}
@@ -143,8 +148,11 @@ class _BaseWorker:
         return self._is_closed
 
     def close(self) -> None:
-        """Leaves the group, which frees the worker's keys at once. Commits nothing."""
-        if not self._is_closed:
+        """Leaves the group, which frees the worker's keys at once. Commits nothing.
+
+        In a forked child, it does nothing.
+        """
+        if not self._is_closed and self._process_key == get_process_key():
             self._is_closed = True
             self._session.leave_group()
 
@@ -160,7 +168,7 @@ class _BaseWorker:
                 if self._on_data_lost is None:
                     error.add_note("To continue after the loss, pass on_data_lost to join_group.")
                     raise
-                self._on_data_lost(error)
+                _require_completion("on_data_lost", self._on_data_lost(error))
                 continue
             if batch.records:
                 yield batch
@@ -170,6 +178,10 @@ class _BaseWorker:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _require_process(self) -> None:
+        if self._process_key != get_process_key():
+            raise RangelogError("CLOSED", describe_inheritance("worker"))
 
     def _join_group(self, api_url: str, timeout: float) -> _Session:
         topic, name = self._group
@@ -214,6 +226,7 @@ class Worker(_BaseWorker):
 
         Returns False if the records may be delivered again, as after the worker was replaced.
         """
+        self._require_process()
         return batch._send_request("commit", record_count) is not None
 
 
@@ -251,6 +264,7 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
         Returns False, and writes nothing, if the batch is outdated. After that or an exception,
         continue with the next poll: it resumes at the cursor that the store holds.
         """
+        self._require_process()
         checkpoint = batch._checkpoint
         if checkpoint is None:
             return True
@@ -261,7 +275,9 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
             checkpoint = dict(response["checkpoint"])
 
         def write_as_owner(transaction: Transaction) -> bool:
-            write_output(transaction, batch.records[:record_count])
+            _require_completion(
+                "write_output", write_output(transaction, batch.records[:record_count])
+            )
             # Until a successor has claimed the keys, only this check fences a replaced worker.
             return batch._send_request("checkpoint", None) is not None
 
@@ -296,3 +312,14 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
             for name in ("delete", "insert")
         )
         return CheckpointChanges(deleted, inserted)
+
+
+def _require_completion(callback_name: str, result: object) -> None:
+    """The body of a coroutine or generator function has not run when its call returns."""
+    if inspect.iscoroutine(result):
+        result.close()
+    if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+        raise TypeError(
+            f"{callback_name} must finish its work before it returns,"
+            f" but has returned a {type(result).__name__}"
+        )

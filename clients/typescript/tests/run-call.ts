@@ -1,0 +1,24 @@
+// Makes the call of clients/tests/test_faults.py, and prints its result as that file describes it.
+
+import { readFileSync } from "node:fs";
+import { Client, RangelogError, SendError } from "rangelog";
+
+const [call, urls = "", caFile] = process.argv.slice(2);
+const client = new Client(urls, { retryTimeoutMillis: 60_000, ca: caFile && readFileSync(caFile) });
+
+async function makeCall(): Promise<string> {
+  if (call === "send") {
+    return await client.createProducer("parcels").send("k", "v");
+  }
+  const { records } = await (await client.createConsumer("parcels", { cursor: "c" })).poll();
+  return records.map(({ key, headers }) => `${key} ${headers?.[0]?.[0]}`).join();
+}
+
+const result = await makeCall().catch((error) => {
+  if (!(error instanceof RangelogError)) {
+    throw error;
+  }
+  return error instanceof SendError ? `${error.code} ${error.outcome}` : error.code;
+});
+console.log(JSON.stringify(result));
+await client.close().catch(() => {});
