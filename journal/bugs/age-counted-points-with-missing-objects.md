@@ -9,8 +9,11 @@ An independent model tester found this (`backup/03`).
 **Fix.** `ManifestAudit` lists the manifests at the start of each term, when the generation or the store changes, and every hour. It has each stream without a manifest checked, which uploads it again.
 `BackupAge` counts no point before the first audit has ended, or while a stream with local copies is suspected or damaged. Such damage also clears the time of the earlier points.
 
-**Tests.** `ArchiveCheckTest#restoredDirectoriesUploadTheStreamsWhoseObjectsAreGone` and `#ageDoesNotCountPointsWhileADamagedStreamIsNotUploadedAgain`.
+The same held for the backup's own objects, which nothing read after their upload. `ExtentAudit` has the coordinator see each object before a point names it. In the background, it compares them with a listing every 30 s,
+and reads four extents per point. A lost object clears the age, and its tails are uploaded again.
 
-**Cost.** One listing of a shard's manifests per term and hour. After a failover, the age grows until that listing has ended, although points are written.
+**Tests.** `ArchiveCheckTest#lostObjectOfTheBackupIsUploadedAgain`, `#pointNamesNoObjectThatOnlyItsWriterSees`, `ArchiveCheckTest#restoredDirectoriesUploadTheStreamsWhoseObjectsAreGone` and `#ageDoesNotCountPointsWhileADamagedStreamIsNotUploadedAgain`.
 
-**What remains.** A Parquet object that is gone while its manifest exists is found only by a read, by the check before the release, or by the check after the loss of a copy.
+**Cost.** One listing of a shard's manifests per term and hour. After a failover, the age grows until that listing has ended, although points are written. Each point waits for one small read per new object, and the first of a term for a listing if it names more than 256.
+
+**What remains.** Flipped bits in an extent are found only when the sample reaches it, which can be after its stream is archived. A Parquet object that is gone while its manifest exists is found only by a read, by the check before the release, or by the check after the loss of a copy.

@@ -17,14 +17,14 @@ broker's own. Uploads tested after writing, and listings and deletions not at al
 - An upload is committed only after another broker has read it. A release needs the checks of two brokers, so one is not the uploader, also for uploads of 0.3.0.
 - No stream is released while a running broker sees the old markers but not the new ones.
 
-**Tests.** `SharedStoreTest`, `RoundMarkerFuzzTest`. The simulated store now has a view per broker.
+**Tests.** `SharedStoreTest`, `RoundMarkerFuzzTest`. The simulated store now has a view per broker, and random runs with three or more running brokers show one of them an empty, copied or hung store.
 
 **Cost.** An archived byte is read four times instead of twice. Each put and listing takes two more small reads. Each round takes one put, one deletion and a few listings per broker. A restarted broker
 uses the store about a second later. The backup stops while half of the registered brokers are down, and a shard's backup stops while its coordinator or a leader has no proven store. A store that refuses deletions
 accumulates the round markers. Gossip has four new fields, which 0.3.0 ignores.
 
 **Departures from design.md.** Listings are allowed with the old markers alone if the store refuses writes and no running broker has proven another one. Otherwise a drill with read-only credentials could not
-finish its restore. Objects of the backup are not read by a second broker. They rely on the guard, which tests for this process's latest round marker.
+finish its restore. An object of the backup is read by the coordinator before a point names it, which is no second broker if the coordinator wrote it.
 
 **What remains.** A broker of 0.3.0 writes no round markers, so its permanent one counts during a rolling upgrade. A running broker whose mount changes to a copy that is younger than its latest round is noticed only
-in the next round, after at most 40 s. Its uploads do not count meanwhile, but its backup objects do.
+in the next round, after at most 40 s. Its uploads do not count meanwhile, but as a coordinator it counts its own points and deletions. A cluster of one broker cannot tell a complete copy from its store.

@@ -33,6 +33,12 @@ public final class PackedObject {
     return ObjectReader.openStored(client, key).readExtent(extent);
   }
 
+  public static CompletableFuture<byte[]> readLastByte(
+      StoreClient client, String key, Extent extent) {
+    return ObjectReader.openStored(client, key)
+        .readRange((long) extent.getOffsetBytes() + extent.getSizeBytes() - 1, 1);
+  }
+
   /** Returns an object with one frame, after that frame's checksum and uncompressed size. */
   public static byte[] encodeSingleFrame(byte[] content) {
     PackedObject object = new PackedObject();

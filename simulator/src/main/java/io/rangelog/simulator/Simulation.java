@@ -110,7 +110,7 @@ public final class Simulation {
     archiveFaults =
         cluster
             .findArchive()
-            .map(archive -> new ArchiveFaults(scheduler, archive, this::handleArchiveEvent));
+            .map(_ -> new ArchiveFaults(scheduler, cluster, this::handleArchiveEvent));
     archiveFaults.ifPresent(model::addListener);
   }
 

@@ -176,6 +176,13 @@ public final class ArchiveStore {
             });
   }
 
+  /** Deletes the records of an archive, but not its manifest, which a restore point may name. */
+  public CompletableFuture<Integer> deleteRecords(
+      EventLoop loop, String topicName, long topicId, ArchiveRef archive) {
+    String objectPrefix = getObjectPrefix(topicName, topicId, archive);
+    return createClient(loop).submit(store -> deleteKeys(store, objectPrefix));
+  }
+
   /**
    * Fails unless the store has the marker of each of {@code brokerIds}. Only then does a missing
    * object prove anything.

@@ -36,7 +36,7 @@ import java.util.regex.Pattern;
 public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int objectBytes) {
   private static final int FORMAT_VERSION = 1;
   private static final String CLUSTER_INDEX_PREFIX = "backups/";
-  private static final Pattern CLUSTER_KEY = Pattern.compile(".*/([0-9a-f]{16})");
+  private static final Pattern ID_KEY = Pattern.compile(".*/([0-9a-f]{16})");
   private static final Pattern SERIES_KEY =
       Pattern.compile(".*/([0-9a-f]{14})/([0-9a-f]{16})-([0-9a-f]{8})");
   private static final Pattern POINT_KEY = Pattern.compile(".*/[0-9a-f]{8}-([0-9a-f]{16})");
@@ -64,7 +64,7 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
   /** Returns the clusters that have a topic in a backup of this store. */
   public CompletableFuture<List<Long>> listClusterIds() {
     return listKeys(
-        CLUSTER_INDEX_PREFIX, CLUSTER_KEY, key -> HexFormat.fromHexDigitsToLong(key.group(1)));
+        CLUSTER_INDEX_PREFIX, ID_KEY, key -> HexFormat.fromHexDigitsToLong(key.group(1)));
   }
 
   public CompletableFuture<?> publishCluster() {
@@ -139,6 +139,17 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
     return PackedObject.readExtent(createClient(), getObjectKey(extent), extent.getExtent());
   }
 
+  /** Fails unless the object of {@code extent} exists, and is long enough. */
+  public CompletableFuture<byte[]> readLastByte(BackupExtent extent) {
+    return PackedObject.readLastByte(createClient(), getObjectKey(extent), extent.getExtent());
+  }
+
+  /** Returns the IDs of the objects that hold the extents of {@code series}. */
+  public CompletableFuture<List<Long>> listObjectIds(long series) {
+    return listKeys(
+        getPrefix(series) + "data/", ID_KEY, key -> HexFormat.fromHexDigitsToLong(key.group(1)));
+  }
+
   /** Makes the blocks of {@code tail}, which stay in {@code source}, readable as {@code target}. */
   public CompletableFuture<?> writeTailManifest(
       ArchiveRef target, BackupStore source, BackupTail tail) {
@@ -209,9 +220,9 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
             });
   }
 
-  /** Stores and verifies an object. An empty mount point does not count as the store. */
+  /** Stores and verifies an object. */
   CompletableFuture<?> writeObject(String key, byte[] content) {
-    return requireAnyMarker().thenCompose(_ -> createClient().putAndReadBack(key, content));
+    return createClient().putAndReadBack(key, content);
   }
 
   /** Fails unless a broker of the cluster has used the store. */

@@ -2,7 +2,9 @@ package io.rangelog.simulator.fault;
 
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedArchive;
+import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener;
@@ -17,11 +19,13 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
- * Makes the object store slow, unreliable or unreachable, and loses or damages the objects of
- * uploads. It also checks that no stream's copies are released without an intact archive.
+ * Makes the object store slow, unreliable or unreachable, shows one broker a hung store, an empty
+ * one or a copy, and loses or damages the objects of uploads. It also checks that no stream's
+ * copies are released without an intact archive.
  */
 public final class ArchiveFaults implements ClusterListener {
   private final Scheduler scheduler;
+  private final SimulatedCluster cluster;
   private final SimulatedArchive archive;
   private final Consumer<String> counter;
   private final RandomGenerator random;
@@ -32,13 +36,20 @@ public final class ArchiveFaults implements ClusterListener {
       key -> SimulatedArchive.isStreamKey(key) && !recordedKeys.contains(key);
 
   /** {@code counter} receives the name of each event. */
-  public ArchiveFaults(Scheduler scheduler, SimulatedArchive archive, Consumer<String> counter) {
+  public ArchiveFaults(Scheduler scheduler, SimulatedCluster cluster, Consumer<String> counter) {
     this.scheduler = scheduler;
-    this.archive = archive;
+    this.cluster = cluster;
+    this.archive = cluster.findArchive().orElseThrow();
     this.counter = counter;
     this.random = scheduler.splitRandom();
     // A repeated or late write repairs an object.
-    archive.getStore().setPutListener(damagedKeys::remove);
+    archive
+        .getStore()
+        .setPutListener(
+            key -> {
+              damagedKeys.remove(key);
+              archive.getStore().setUnreadable(key, false);
+            });
   }
 
   /** Replaces the default, which is the objects of the uploads that no metadata has recorded. */
@@ -95,10 +106,35 @@ public final class ArchiveFaults implements ClusterListener {
       // Later damage to a recorded archive could follow its last check, and would then be a loss.
       case 4 ->
           damageObject(archive.getStore().listKeys("").stream().filter(isDamageable).toList());
+      case 5 -> startBrokerFault();
       default -> {}
     }
     scheduler.schedule(
         Math.min(remainingNanos, Draws.drawNanos(random, 200, 15_000)), this::startNextPhase);
+  }
+
+  /** Affects a minority. Whatever a cluster's only broker sees is that cluster's store. */
+  private void startBrokerFault() {
+    List<BrokerHost> brokers =
+        cluster.getBrokers().stream().filter(broker -> broker.getRunningBroker() != null).toList();
+    if (brokers.size() < 3) {
+      return;
+    }
+    int brokerId = Draws.drawElement(random, brokers).getBrokerId();
+    switch (random.nextInt(3)) {
+      case 0 -> {
+        counter.accept("fault UNMOUNTED_STORE");
+        archive.setView(brokerId, archive.getStore().createEmptyStore());
+      }
+      case 1 -> {
+        counter.accept("fault COPIED_STORE");
+        archive.setView(brokerId, archive.getStore().createCopy());
+      }
+      default -> {
+        counter.accept("fault HUNG_STORE");
+        archive.hangRequests(brokerId);
+      }
+    }
   }
 
   private void startFailures(String name, double probability) {
@@ -114,7 +150,10 @@ public final class ArchiveFaults implements ClusterListener {
     counter.accept("fault DAMAGED_OBJECT");
     String key = Draws.drawElement(random, intactKeys);
     damagedKeys.add(key);
-    if (random.nextBoolean()) {
+    if (key.endsWith(".parquet") && Draws.drawChance(random, 0.3)) {
+      counter.accept("fault UNREADABLE_OBJECT");
+      archive.getStore().setUnreadable(key, true);
+    } else if (random.nextBoolean()) {
       archive.getStore().deleteObject(key);
     } else {
       archive.getStore().damageObject(key, random.nextInt());

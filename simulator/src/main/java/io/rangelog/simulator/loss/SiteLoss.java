@@ -157,9 +157,7 @@ record SiteLoss(
   private void startFaults(long durationNanos) {
     ArchiveFaults storeFaults =
         new ArchiveFaults(
-            scheduler,
-            cluster.findArchive().orElseThrow(),
-            name -> listener.accept(name.replace("fault ", "") + ": store"));
+            scheduler, cluster, name -> listener.accept(name.replace("fault ", "") + ": store"));
     String pointPattern = ClusterIds.formatId(cluster.findClusterId()) + "/.*/points/.*";
     storeFaults.setDamageableKeys(key -> key.matches(pointPattern));
     storeFaults.start(durationNanos);

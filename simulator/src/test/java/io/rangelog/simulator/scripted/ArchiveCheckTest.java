@@ -16,6 +16,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.runtime.ObjectStore;
@@ -31,6 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Objects that are missing or unreadable, and requests that fail or hang, in the right store. */
 class ArchiveCheckTest {
@@ -183,6 +186,83 @@ class ArchiveCheckTest {
     cluster.runForSeconds(30);
     assertThat(getPointAgeMillis(cluster)).isLessThan(5_000);
     assertThat(restoreAndRead(cluster)).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "damaged", "unreadable"})
+  void lostObjectOfTheBackupIsUploadedAgain(String fault) {
+    UncheckedCluster cluster = startCluster(1, 3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(10);
+    for (String key : listKeys(cluster, "/data/")) {
+      switch (fault) {
+        case "missing" -> store.deleteObject(key);
+        case "damaged" -> store.damageObject(key, 10);
+        default -> store.setUnreadable(key, true);
+      }
+    }
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.runForSeconds(20);
+
+    assertThat(getPointAgeMillis(cluster)).isLessThan(5_000);
+    assertThat(restoreAndRead(cluster)).containsExactly("0", "1");
+  }
+
+  @SeededTest
+  void pointNamesNoObjectThatOnlyItsWriterSees(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    List<Integer> leaderIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, leaderIds);
+    SimulatedObjectStore shared = cluster.getArchive().getStore();
+    SimulatedObjectStore own = shared.createEmptyStore();
+    cluster
+        .getArchive()
+        .setView(
+            leaderIds.getFirst(),
+            new RoutedObjectStore((_, key) -> key.contains("/data/") ? own : shared));
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(20);
+
+    assertThat(getPointAgeMillis(cluster)).isGreaterThan(20_000);
+
+    cluster.getArchive().endFaults();
+    cluster.runForSeconds(10);
+    assertThat(restoreAndRead(cluster)).containsExactly("0");
+  }
+
+  @SeededTest
+  void fullStoreDeletesTheRecordsOfADeletedTopic(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    archiveRecord(cluster, 0);
+    failCalls(cluster, RoutedObjectStore.Call.PUT, _ -> true);
+    cluster.runForSeconds(5);
+
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.runForSeconds(25);
+    assertThat(listKeys(cluster, ".parquet")).isNotEmpty();
+    cluster.runForSeconds(45);
+
+    assertThat(listKeys(cluster, ".parquet")).isEmpty();
+    assertThat(listKeys(cluster, "/manifests/")).isNotEmpty();
+    cluster.getArchive().endFaults();
+    cluster.runForSeconds(15);
+    assertThat(cluster.getArchive().listStreamKeys()).isEmpty();
+  }
+
+  @SeededTest
+  void latestPointOfAFullStoreKeepsItsRecords(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    archiveRecord(cluster, 0);
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.runForSeconds(40);
+    failCalls(cluster, RoutedObjectStore.Call.PUT, _ -> true);
+    cluster.runForSeconds(120);
+
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    cluster.getArchive().endFaults();
+
+    assertThat(restoreAndRead(cluster, request)).containsExactly("0", "1");
   }
 
   @SeededTest

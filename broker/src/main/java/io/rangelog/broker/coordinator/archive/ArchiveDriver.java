@@ -63,7 +63,10 @@ public final class ArchiveDriver {
     replays = new ReplayDriver(services, assignments);
     deleter =
         Optional.ofNullable(backups)
-            .map(present -> new ObjectDeleter(services, present, this::getUnpinnedNanos));
+            .map(
+                present ->
+                    new ObjectDeleter(
+                        services, present, this::getUnpinnedNanos, backupAge::isStalled));
     backup =
         Optional.ofNullable(backups)
             .map(
@@ -169,7 +172,7 @@ public final class ArchiveDriver {
     audit.flatMap(ManifestAudit::findError).ifPresent(findings::addJobError);
     findings.addDamage(verifier);
     findings.addUncheckedStreams(releases.listUncheckedStreams());
-    findings.addRestorePointAge(backupAge.getAgeNanos());
+    findings.addRestorePointAge(backupAge);
     return response.toBuilder().setHealth(findings.health()).build();
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.backup.BackupAge;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Run;
@@ -39,9 +40,11 @@ record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
     }
   }
 
-  void addRestorePointAge(long ageNanos) {
-    health.getShardsBuilder(0).setRestorePointAgeMillis(TimeUnit.NANOSECONDS.toMillis(ageNanos));
-    if (ageNanos > TimeUnit.MINUTES.toNanos(1) && !services.metadata().getTopics().isEmpty()) {
+  void addRestorePointAge(BackupAge age) {
+    health
+        .getShardsBuilder(0)
+        .setRestorePointAgeMillis(TimeUnit.NANOSECONDS.toMillis(age.getAgeNanos()));
+    if (age.isStalled() && !services.metadata().getTopics().isEmpty()) {
       addJobError("the shard's latest restore point is older than a minute");
     }
   }

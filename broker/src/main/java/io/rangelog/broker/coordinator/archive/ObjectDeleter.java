@@ -19,9 +19,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** Deletes the objects whose abandonment or expiry is committed. */
+/**
+ * Deletes the objects whose abandonment or expiry is committed.
+ *
+ * <p>The latest restore point pins objects, but a full store takes no later one. While the backup
+ * is stalled, retired series and expired records therefore go once the pin has passed by the
+ * present time. The manifests stay, so that the latest point still restores all other records.
+ */
 final class ObjectDeleter {
   /**
    * For each generation, so that the store of a restore's source cannot block the cluster's own.
@@ -31,6 +38,8 @@ final class ObjectDeleter {
   private final CoordinatorContext services;
   private final Backups backups;
   private final LongSupplier unpinnedNanos;
+  private final BooleanSupplier isBackupStalled;
+  private final Set<ArchiveRef> archivesWithoutRecords = new HashSet<>();
   private final Set<ArchiveRef> runningDeletions = new HashSet<>();
   private final OwnershipGuard ownership;
   private final Map<ArchiveRef, Backoff> backoffsByArchive = new LinkedHashMap<>();
@@ -38,7 +47,12 @@ final class ObjectDeleter {
   /**
    * {@code unpinnedNanos} returns the latest elapsed time of a deletion that no restore point pins.
    */
-  ObjectDeleter(CoordinatorContext services, Backups backups, LongSupplier unpinnedNanos) {
+  ObjectDeleter(
+      CoordinatorContext services,
+      Backups backups,
+      LongSupplier unpinnedNanos,
+      BooleanSupplier isBackupStalled) {
+    this.isBackupStalled = isBackupStalled;
     this.services = services;
     this.backups = backups;
     this.unpinnedNanos = unpinnedNanos;
@@ -57,10 +71,13 @@ final class ObjectDeleter {
     if (!backups.getArchive().permitsDeletions()) {
       return;
     }
+    long nowNanos = services.getElapsedNanos();
     long maxElapsedNanos =
         Math.min(
-            unpinnedNanos.getAsLong(),
-            services.getElapsedNanos() - services.config().maintenance().repairDelayNanos());
+            isBackupStalled.getAsBoolean()
+                ? nowNanos - backups.getPinNanos()
+                : unpinnedNanos.getAsLong(),
+            nowNanos - services.config().maintenance().repairDelayNanos());
     ArchiveLedger ledger = services.metadata().getArchiveLedger();
     backoffsByArchive.keySet().removeIf(archive -> !ledger.isDiscarded(archive));
     // A failed deletion gets only the slots that the others leave.
@@ -81,15 +98,33 @@ final class ObjectDeleter {
 
   private void startDeletion(ArchiveDeletion deletion) {
     ArchiveRef archive = getArchive(deletion);
+    boolean isPinned = deletion.getElapsedNanos() > unpinnedNanos.getAsLong();
+    boolean keepsManifest = isPinned && !deletion.getTopicName().isEmpty();
     if (!hasFreeSlot(archive.getGeneration())
+        || (isPinned && !isDeletableWhilePinned(deletion, archive))
         || isSourceBackupInUse(deletion, archive)
         || !runningDeletions.add(archive)) {
       return;
     }
+    CompletableFuture<?> result =
+        keepsManifest
+            ? backups
+                .getArchive()
+                .deleteRecords(
+                    services.loop(), deletion.getTopicName(), deletion.getTopicId(), archive)
+            : deleteObjects(deletion, archive);
     ArchiveStore.deliverOutcome(
-        deleteObjects(deletion, archive),
+        result,
         services.loop(),
-        _ -> finishDeletion(archive),
+        _ -> {
+          if (keepsManifest) {
+            archivesWithoutRecords.add(archive);
+            backoffsByArchive.remove(archive);
+            runningDeletions.remove(archive);
+          } else {
+            finishDeletion(archive);
+          }
+        },
         failure -> {
           runningDeletions.remove(archive);
           backoffsByArchive.put(
@@ -101,6 +136,14 @@ final class ObjectDeleter {
                       "expired objects cannot be deleted: " + ArchiveStore.describeFailure(failure),
                       services.getElapsedNanos()));
         });
+  }
+
+  /** The latest point may need the replaced archive of a stream that still exists. */
+  private boolean isDeletableWhilePinned(ArchiveDeletion deletion, ArchiveRef archive) {
+    return archive.getGeneration() == services.metadata().getArchiveLedger().getGeneration()
+        && (deletion.getTopicName().isEmpty()
+            || (services.metadata().findClosedStream(archive.streamId()) == null
+                && !archivesWithoutRecords.contains(archive)));
   }
 
   private boolean hasFreeSlot(int generation) {
@@ -154,6 +197,7 @@ final class ObjectDeleter {
 
   private void finishDeletion(ArchiveRef archive) {
     backoffsByArchive.remove(archive);
+    archivesWithoutRecords.remove(archive);
     services
         .proposer()
         .propose(

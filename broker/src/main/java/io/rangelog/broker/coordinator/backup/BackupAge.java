@@ -4,6 +4,7 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.BackupTime;
 import io.rangelog.broker.metadata.proto.Change;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** Replicates the time of a shard's latest restore point, so that its age outlasts the term. */
@@ -27,6 +28,11 @@ public final class BackupAge {
     // Elapsed time omits the gaps between terms, and a wall clock can go back.
     long wallClockAgeNanos = services.loop().getWallClockNanos() - time.getWallClockNanos();
     return Math.max(elapsedAgeNanos, isTimeOfThisTerm ? 0 : wallClockAgeNanos);
+  }
+
+  /** Returns whether the latest restore point is older than a minute. */
+  public boolean isStalled() {
+    return getAgeNanos() > TimeUnit.MINUTES.toNanos(1);
   }
 
   /** A stored point has all records that were acknowledged before {@code time}. */

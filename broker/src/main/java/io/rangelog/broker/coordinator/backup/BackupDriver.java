@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +47,7 @@ public final class BackupDriver {
   private final BooleanSupplier mayLackStreams;
   private final ArchiveLedger ledger;
   private final Map<Topic, SnapshotIndex> snapshotsByTopic = new LinkedHashMap<>();
+  private final ExtentAudit audit = new ExtentAudit();
   private TailIndex tails = new TailIndex();
   private PointBase base;
   private JobTracker jobs;
@@ -230,7 +230,8 @@ public final class BackupDriver {
                     point -> {
                       if (point.isPresent()) {
                         base.completePoint(point.get(), tails);
-                        runUnlessStoreReplaced(() -> writePoint(point.get().build(), startTime));
+                        runUnlessStoreReplaced(
+                            () -> writePointIfIntact(point.get().build(), startTime));
                       } else if (mayRepeat) {
                         startRound(/* mayRepeat= */ false);
                       } else {
@@ -289,6 +290,34 @@ public final class BackupDriver {
     }
   }
 
+  /** The next round uploads the contents of lost objects again. */
+  private void writePointIfIntact(RestorePoint point, BackupTime startTime) {
+    List<BackupTail> pointTails = tails.listTails();
+    awaitResult(
+        backups.runTask(
+            services.metadata().getShard(),
+            store -> audit.findLostObjects(store, point, pointTails)),
+        lostIds -> {
+          if (lostIds.isEmpty()) {
+            writePoint(point, startTime);
+            return;
+          }
+          LOG.warn(
+              "The backup of shard {} has {} missing, damaged or unreadable objects",
+              services.metadata().getShard(),
+              lostIds.size());
+          age.onPointsLost();
+          tails.removeTails(
+              tail ->
+                  tail.getPartsList().stream()
+                      .map(part -> ExtentAudit.ObjectId.fromExtent(part.getExtent()))
+                      .anyMatch(lostIds::contains));
+          snapshotsByTopic.clear();
+          base = new PointBase(services.metadata());
+          running = false;
+        });
+  }
+
   /** An idle shard skips every second point. {@code point} has no times yet, so it is unchanged. */
   private void writePoint(RestorePoint point, BackupTime startTime) {
     long startNanos = startTime.getElapsedNanos();
@@ -335,15 +364,11 @@ public final class BackupDriver {
 
   private void retireUnusedSeries(RestorePoint point) {
     long oldestSeries =
-        Stream.of(
-                point.getBaseIndexesList().stream(),
-                point.getTopicsList().stream()
-                    .flatMap(topic -> topic.getBaseStreamsList().stream()),
-                PointLoader.listSnapshotExtents(point),
+        Stream.concat(
+                ExtentAudit.listMetadataExtents(point),
                 tails.listTails().stream()
                     .flatMap(tail -> tail.getPartsList().stream().limit(1))
                     .map(BackupTail.Part::getExtent))
-            .flatMap(Function.identity())
             .mapToLong(BackupExtent::getSeries)
             .reduce(series, Math::min);
     for (long number : ledger.getLiveSeries().headMap(oldestSeries).keySet()) {

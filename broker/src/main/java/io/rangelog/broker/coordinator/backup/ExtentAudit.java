@@ -1,0 +1,139 @@
+package io.rangelog.broker.coordinator.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.AsyncSteps;
+import io.rangelog.broker.archive.BackupStore;
+import io.rangelog.broker.metadata.proto.BackupExtent;
+import io.rangelog.broker.proto.BackupTail;
+import io.rangelog.broker.proto.RestorePoint;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Checks the objects whose extents a restore point names. The coordinator must have seen each
+ * before the point is written, and it checks them again in the background. Only the loop of the
+ * backups uses this.
+ */
+final class ExtentAudit {
+  private static final int MAX_CONCURRENT_READ_COUNT = 16;
+
+  /** A listing finds more objects faster than reads do. */
+  private static final int MAX_PROBED_OBJECT_COUNT = 256;
+
+  private static final int SAMPLED_EXTENTS_PER_POINT = 4;
+  private static final long MIN_LISTING_INTERVAL_NANOS = 30_000_000_000L;
+  private static final long LISTING_INTERVAL_NANOS_PER_OBJECT = 1_000_000;
+
+  /** Names one object of a shard's backup. */
+  record ObjectId(long series, long objectId) {
+    static ObjectId fromExtent(BackupExtent extent) {
+      return new ObjectId(extent.getSeries(), extent.getObjectId());
+    }
+  }
+
+  private final Set<ObjectId> seenIds = new HashSet<>();
+  private final Set<ObjectId> lostIds = new HashSet<>();
+  private int storeChangeCount;
+  private long nextListingNanos;
+  private int sampleIndex;
+  private CompletableFuture<?> backgroundCheck = completedFuture(true);
+
+  /** Returns the extents that {@code point} names besides those of tails. */
+  static Stream<BackupExtent> listMetadataExtents(RestorePoint point) {
+    return Stream.of(
+            point.getBaseIndexesList().stream(),
+            point.getTopicsList().stream().flatMap(topic -> topic.getBaseStreamsList().stream()),
+            PointLoader.listSnapshotExtents(point))
+        .flatMap(Function.identity());
+  }
+
+  /** Returns the objects of the point that are known to be missing, damaged or unreadable. */
+  CompletableFuture<Set<ObjectId>> findLostObjects(
+      BackupStore store, RestorePoint point, List<BackupTail> tails) {
+    List<BackupExtent> extents =
+        Stream.concat(
+                listMetadataExtents(point),
+                tails.stream()
+                    .flatMap(tail -> tail.getPartsList().stream())
+                    .map(BackupTail.Part::getExtent))
+            .toList();
+    Map<ObjectId, BackupExtent> extentsByObjectId = new LinkedHashMap<>();
+    extents.forEach(extent -> extentsByObjectId.put(ObjectId.fromExtent(extent), extent));
+    if (storeChangeCount != store.archive().getStoreChangeCount()) {
+      storeChangeCount = store.archive().getStoreChangeCount();
+      seenIds.clear();
+    }
+    seenIds.retainAll(extentsByObjectId.keySet());
+    lostIds.retainAll(extentsByObjectId.keySet());
+    if (backgroundCheck.isDone() && !seenIds.isEmpty()) {
+      backgroundCheck = checkAgain(store, extents);
+    }
+    extentsByObjectId.keySet().removeAll(seenIds);
+    CompletableFuture<?> firstCheck =
+        extentsByObjectId.size() > MAX_PROBED_OBJECT_COUNT
+            ? compareWithListing(store, extentsByObjectId.keySet())
+            : readExtents(extentsByObjectId.values(), store::readLastByte);
+    return firstCheck.thenApply(
+        _ -> {
+          seenIds.addAll(extentsByObjectId.keySet());
+          return Set.copyOf(lostIds);
+        });
+  }
+
+  /** A failure of the store ends this check. The point's own requests report that. */
+  private CompletableFuture<?> checkAgain(BackupStore store, List<BackupExtent> extents) {
+    long nowNanos = store.loop().getMonotonicNanos();
+    if (nowNanos >= nextListingNanos) {
+      nextListingNanos =
+          nowNanos
+              + Math.max(
+                  MIN_LISTING_INTERVAL_NANOS, seenIds.size() * LISTING_INTERVAL_NANOS_PER_OBJECT);
+      return compareWithListing(store, new HashSet<>(seenIds));
+    }
+    int startIndex = sampleIndex < extents.size() ? sampleIndex : 0;
+    sampleIndex = Math.min(startIndex + SAMPLED_EXTENTS_PER_POINT, extents.size());
+    return readExtents(extents.subList(startIndex, sampleIndex), store::readExtent);
+  }
+
+  private CompletableFuture<?> compareWithListing(BackupStore store, Set<ObjectId> objectIds) {
+    Set<ObjectId> unlistedIds = new HashSet<>(objectIds);
+    return AsyncSteps.runForEach(
+            objectIds.stream().map(ObjectId::series).distinct().sorted().toList(),
+            1,
+            series ->
+                store
+                    .listObjectIds(series)
+                    .thenAccept(
+                        listed ->
+                            listed.forEach(id -> unlistedIds.remove(new ObjectId(series, id)))))
+        .thenRun(() -> lostIds.addAll(unlistedIds));
+  }
+
+  private CompletableFuture<?> readExtents(
+      Collection<BackupExtent> extents, Function<BackupExtent, CompletableFuture<byte[]>> reader) {
+    return AsyncSteps.runForEach(
+        extents,
+        MAX_CONCURRENT_READ_COUNT,
+        extent ->
+            reader
+                .apply(extent)
+                .exceptionallyCompose(
+                    failure -> {
+                      if (!ArchiveStore.isDamage(failure) && !ArchiveStore.isUnreadable(failure)) {
+                        return failedFuture(failure);
+                      }
+                      lostIds.add(ObjectId.fromExtent(extent));
+                      return completedFuture(new byte[0]);
+                    }));
+  }
+}
