@@ -10,6 +10,8 @@ Independent model testers found this (`contracts/05`, `runtime/02`, `tiering/07`
 A coordinator gives up the jobs of a broker whose archive no longer works, and counts slots per broker. Failed deletions get only spare slots, and each generation has its own.
 Two leads were fixed with it: the deletion of a missing object succeeds although a server answers 404, and a deletion no longer removes a symbolic link above its object.
 
-**Tests.** `ArchiveCheckTest#brokerWithAHungStoreIsNamedAndBlocksNoRelease`, `#deletionsThatAlwaysFailBlockNoOther`, `ArchiveTest#uploadOfABrokerWithAHungDiskMovesToAnother`, `LocalBlockReaderTest`, `S3ResponseTest`, and `ObjectStoreContractTest#directoryStoreKeepsALinkToOtherObjects`.
+**Tests.** `ArchiveCheckTest#brokerWithAHungStoreIsNamedAndBlocksNoRelease`, `#deletionsThatAlwaysFailBlockNoOther`, `LocalBlockReaderTest`, `S3ResponseTest`, and `ObjectStoreContractTest#directoryStoreKeepsALinkToOtherObjects`.
+
+**Failed attempt.** A scripted test with a hung simulated disk passed without the fix, and was removed. Only `tiering/07` shows that the upload then moves to another broker.
 
 **Cost.** One timer per request. An S3 object must now arrive within 30 s, which needs about 5 to 11 Mbit/s, as its upload already did. The thread of a hung call stays blocked until the mount returns.

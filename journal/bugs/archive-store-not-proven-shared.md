@@ -15,6 +15,7 @@ broker's own. Uploads tested after writing, and listings and deletions not at al
 - Every request passes through `GuardedObjectStore`. A put, a listing, a deletion and the conclusion that an object is missing need the probe's verdict, and find the probed marker before and after the call.
 - A broker creates its permanent marker in an empty store only if it has heard from a majority, and no broker has used a store.
 - An upload is committed only after another broker has read it. A release needs the checks of two brokers, so one is not the uploader, also for uploads of 0.3.0.
+- `cluster restore --from` repeats a step that has timed out or found the new cluster's store unproven.
 - No stream is released while a running broker sees the old markers but not the new ones.
 
 **Tests.** `SharedStoreTest`, `RoundMarkerFuzzTest`. The simulated store now has a view per broker, and random runs with three or more running brokers show one of them an empty, copied or hung store.

@@ -274,11 +274,16 @@ public final class ArchiveStore {
     return unwrapFailure(failure) instanceof UnreadableObjectException;
   }
 
+  /** Returns whether a request has timed out, or has found the broker's own store unproven. */
+  public static boolean isTransient(Throwable failure) {
+    Throwable cause = unwrapFailure(failure);
+    return cause instanceof InterruptedIOException || cause instanceof UnprovenStoreException;
+  }
+
   public static String describeFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
     return cause.getClass() == IOException.class
-            || cause instanceof UnprovenStoreException
-            || cause instanceof InterruptedIOException
+            || isTransient(cause)
             || isUnreadable(cause)
             || cause instanceof IllegalArgumentException
             || isDamage(cause)
@@ -402,13 +407,16 @@ public final class ArchiveStore {
     StoreVerdict present = verdict;
     if (present.access() != Access.ALL
         && (operation == Operation.PUT || present.access() != Access.LIST_AND_DELETE)) {
-      throw new UnprovenStoreException(present);
+      throw new UnprovenStoreException(present.access(), present.error());
     }
     try {
       store.getObject(present.markerKey());
     } catch (MissingObjectException | UnreadableObjectException e) {
-      throw new IOException(
-          "the archive is not the checked one, or refuses all reads: " + e.getMessage(), e);
+      // This starts a probe.
+      failureCount.increment();
+      throw new UnprovenStoreException(
+          present.access(),
+          "the archive is not the checked one, or refuses all reads: " + e.getMessage());
     }
   }
 

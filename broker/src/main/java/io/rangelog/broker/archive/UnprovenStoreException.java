@@ -2,18 +2,18 @@ package io.rangelog.broker.archive;
 
 import java.io.IOException;
 
-/** The {@link StoreVerdict} does not permit a call. */
+/** The {@link StoreVerdict} does not permit a call, or is about another store. */
 final class UnprovenStoreException extends IOException {
   private static final long serialVersionUID = 1;
 
-  private final boolean pending;
+  private final StoreVerdict.Access access;
 
-  UnprovenStoreException(StoreVerdict verdict) {
-    super(verdict.error());
-    pending = verdict.access() == StoreVerdict.Access.PENDING;
+  UnprovenStoreException(StoreVerdict.Access access, String message) {
+    super(message);
+    this.access = access;
   }
 
   boolean isPending() {
-    return pending;
+    return access == StoreVerdict.Access.PENDING;
   }
 }

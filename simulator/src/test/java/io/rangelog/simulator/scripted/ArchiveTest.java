@@ -109,39 +109,6 @@ class ArchiveTest {
   }
 
   @SeededTest
-  void uploadOfABrokerWithAHungDiskMovesToAnother(long seed) {
-    ScriptedRun run = startRun(new RunBuilder(ArchivePlan.FIRST_SEED + seed));
-    run.getArchive().getStore().setFailureProbability(1);
-    StreamModel stream = closeStream(run);
-    run.runFor(Duration.ofSeconds(10));
-    // The restart empties the caches, so an upload reads the disk.
-    for (int brokerId : stream.getInitialBrokerIds()) {
-      run.getBroker(brokerId).crash();
-      run.getBroker(brokerId).start();
-    }
-    run.runFor(Duration.ofSeconds(10));
-    Set<Integer> hungIds = new HashSet<>();
-    run.getModel()
-        .addListener(
-            new ClusterListener() {
-              @Override
-              public void onCommand(int coordinatorId, int brokerId, StreamCommand command) {
-                if (hungIds.isEmpty()
-                    && command.getStream().getStreamId() == stream.getStreamId()
-                    && command.getArchive().getAction() == StreamCommand.Archive.Action.UPLOAD) {
-                  hungIds.add(brokerId);
-                  run.getBroker(brokerId).getDisk().setHung(true);
-                }
-              }
-            });
-    run.getArchive().endFaults();
-
-    waitForArchive(run, stream);
-
-    assertThat(hungIds).hasSize(1);
-  }
-
-  @SeededTest
   void keyReadUsesTheIndexAndSurvivesAnOutageWhileCopiesExist(long seed) {
     ScriptedRun run =
         startRun(

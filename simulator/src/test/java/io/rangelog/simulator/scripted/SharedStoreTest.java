@@ -17,12 +17,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedArchive;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Brokers that see another store than the cluster's: an empty mount point or a copy. */
 class SharedStoreTest {
@@ -165,6 +167,25 @@ class SharedStoreTest {
     assertThat(topic.getArchivedSizeBytes()).isZero();
     assertThat(topic.getReleasedSizeBytes()).isZero();
     assertThat(listProblems(cluster)).anyMatch(row -> row.getError().contains("cannot read it"));
+  }
+
+  @SeededTest
+  void restoreWaitsWhileTheNewClusterLacksItsMount(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(10);
+    RestoreFromArchive request = cluster.replaceCluster(3).build();
+    cluster.runForSeconds(5);
+    SimulatedObjectStore mountPoint = cluster.getArchive().getStore().createEmptyStore();
+    List.of(0, 1, 2).forEach(id -> cluster.getArchive().setView(id, mountPoint));
+
+    CompletableFuture<?> restore = cluster.getAdmin().restoreFromArchiveAsync(request);
+    cluster.runForSeconds(5);
+    assertThat(mountPoint.listKeys("")).isEmpty();
+    cluster.getArchive().endFaults();
+
+    cluster.await(restore);
+    assertThat(readRecords(cluster)).containsExactly("0", ResumingConsumer.DATA_LOST);
   }
 
   @SeededTest

@@ -318,7 +318,16 @@ public final class RestoreSteps {
         future,
         services.loop(),
         onResult,
-        failure -> refuseRequest(ArchiveStore.describeFailure(failure), responder));
+        failure -> {
+          String reason = ArchiveStore.describeFailure(failure);
+          if (ArchiveStore.isTransient(failure)) {
+            // The client repeats its request.
+            responder.accept(
+                Responses.createFailure(StatusCode.UNAVAILABLE, "cannot restore yet: " + reason));
+          } else {
+            refuseRequest(reason, responder);
+          }
+        });
   }
 
   private static void refuseRequest(String reason, Consumer<ControlResponse> responder) {
