@@ -106,6 +106,7 @@ them, and its connection after 60 s. `/healthz`, `/readyz`, `/metrics` and `/v1/
 | Bodies in transfer | 48 MiB in each direction | The longest stalled transfer fails. Otherwise the new request gets `OVERLOADED`, and an event stream is closed. Every cursor stays valid. |
 | Produce requests that wait for their outcomes | 288 MiB, of which a request needs about four times its size | While a fraction *f* is free, one token may hold *f*² for one topic. Its further requests get `OVERLOADED`, so those that wait for unavailable keys leave room for others. |
 | Prefetched records | 240 MiB | The longest waiting consumer or worker fetches them again later, and a partial commit may get `STALE_BATCH`. If none waits, the newest long poll gets `OVERLOADED`. |
+| Cursors, filters and encoded records of waiting polls, streams and workers | 120 MiB of the budget for prefetched records; 90 MiB per token | A consumer that waits for its client is dropped; else `OVERLOADED`. A poll that has records returns them at once. A worker whose cursor grows too large leaves its group. |
 | Responses that are being encoded | 48 MiB | Polls wait. |
 
 A broker that is stopped gracefully refuses new requests, ends long polls and streams, and waits up to 5 s to answer the other running requests.

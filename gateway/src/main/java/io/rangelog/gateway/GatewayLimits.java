@@ -10,7 +10,7 @@ import java.time.Duration;
  * The resources from which all limits of a gateway follow.
  *
  * <p>Of 16 shares of the heap, request heads, request bodies and unsent responses get one each,
- * encoding two, prefetched records five, and produce requests six.
+ * encoding two, prefetched records and the state of their consumers five, and produce requests six.
  *
  * @param heapBytes the gateway's part of the broker's heap
  * @param socketCount the socket budget of the whole process

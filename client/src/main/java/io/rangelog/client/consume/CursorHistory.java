@@ -21,12 +21,19 @@ final class CursorHistory {
 
   private static final int MAX_CHAIN_LIMIT = 256;
 
+  /**
+   * Each delivery has its own copy of the subscribed intervals. The chain holds at most this many
+   * of them, or as many as the base has steps, so its heap is proportional to the cursor.
+   */
+  private static final int MIN_INTERVAL_LIMIT = 512;
+
   private final TopicCursor base;
   private final @Nullable IntervalMap<Long> endPositions;
   private final @Nullable CursorHistory previous;
   private final IntervalSet intervals;
   private final long position;
   private final int chainLength;
+  private final int chainIntervalCount;
 
   /** {@code endPositions}, if present, is at or above {@code base} and caps every advance. */
   CursorHistory(TopicCursor base, @Nullable IntervalMap<Long> endPositions) {
@@ -36,6 +43,7 @@ final class CursorHistory {
     this.intervals = IntervalSet.EMPTY;
     this.position = 0;
     this.chainLength = 0;
+    this.chainIntervalCount = 0;
   }
 
   private CursorHistory(CursorHistory previous, IntervalSet intervals, long position) {
@@ -45,6 +53,7 @@ final class CursorHistory {
     this.intervals = intervals;
     this.position = position;
     this.chainLength = previous.chainLength + 1;
+    this.chainIntervalCount = previous.chainIntervalCount + intervals.getIntervals().size();
   }
 
   static Cursor toCursor(TopicCursor cursor) {
@@ -70,9 +79,16 @@ final class CursorHistory {
   CursorHistory advanceIntervals(IntervalSet advancedIntervals, long newPosition) {
     int chainLimit =
         Math.max(MIN_CHAIN_LIMIT, Math.min(MAX_CHAIN_LIMIT, base.positions().getStepCount()));
+    int intervalLimit = Math.max(MIN_INTERVAL_LIMIT, base.positions().getStepCount());
     CursorHistory start =
-        chainLength < chainLimit ? this : new CursorHistory(computeTopicCursor(), endPositions);
+        chainLength < chainLimit && chainIntervalCount < intervalLimit
+            ? this
+            : new CursorHistory(computeTopicCursor(), endPositions);
     return new CursorHistory(start, advancedIntervals, newPosition);
+  }
+
+  int getChainIntervalCount() {
+    return chainIntervalCount;
   }
 
   /** Returns this cursor in the timeline of {@code start}, and with its end position map. */

@@ -16,6 +16,9 @@ final class PrefetchQueue {
   /** The approximate size of the objects around a payload. */
   private static final int DELIVERY_OVERHEAD_BYTES = 256;
 
+  /** A parsed interval of a delivery. The overhead includes the first. */
+  private static final int BYTES_PER_INTERVAL = 32;
+
   sealed interface Item {}
 
   /** {@code crossesEnd} says that some of the records may lie above the consumer's end. */
@@ -50,7 +53,9 @@ final class PrefetchQueue {
   }
 
   void addRecords(Delivery delivery, int payloadBytes, boolean crossesEnd) {
-    Records records = new Records(delivery, payloadBytes + DELIVERY_OVERHEAD_BYTES, crossesEnd);
+    int intervalBytes = (delivery.getIntervals().getIntervals().size() - 1) * BYTES_PER_INTERVAL;
+    Records records =
+        new Records(delivery, payloadBytes + DELIVERY_OVERHEAD_BYTES + intervalBytes, crossesEnd);
     runLocked(
         () -> {
           if (failure == null) {

@@ -51,7 +51,10 @@ final class ReplicaConnection implements ConnectionHandler {
   private final LoopContext context;
   private final String address;
   private final Listener listener;
-  private final HeaderFilter filter;
+
+  /** A consumer has a session per broker, which must not each hold a parsed copy. */
+  private final io.rangelog.client.HeaderFilter filter;
+
   private final LagMeter lagMeter;
   private final SharedConnectionPool.Entry poolEntry;
   private final SharedConnection sharedConnection;
@@ -77,7 +80,7 @@ final class ReplicaConnection implements ConnectionHandler {
       LagMeter lagMeter,
       Listener listener) {
     this.lagMeter = lagMeter;
-    this.filter = HeaderFilter.parseConditions(options.filter().formatConditions());
+    this.filter = options.filter();
     this.context = context;
     this.address = address;
     this.listener = listener;
@@ -118,7 +121,7 @@ final class ReplicaConnection implements ConnectionHandler {
             .addAllPositions(FetchProgress.toProto(positions))
             .setPositionsOnly(positionsOnly);
     if (!filter.matchesAll() && connection.getWireVersion() >= WireVersion.V0_3) {
-      request.setFilter(filter.toProto());
+      request.setFilter(HeaderFilter.parseConditions(filter.formatConditions()).toProto());
     }
     sendRequest(FrameType.SUBSCRIBE, request.build());
   }

@@ -134,7 +134,8 @@ public final class GroupJoiner {
           var unused = session.getStopFuture().thenRun(() -> sessions.remove(session));
           GroupConsumer consumer =
               new GroupConsumerHandle(context, group, worker, session, options.checkpointStore());
-          if (!call.onJoined().test(new JoinedWorker(consumer, session.getMembership()))) {
+          if (!call.onJoined()
+              .test(new JoinedWorker(consumer, session.getMembership(), worker::getStepCount))) {
             var unusedClose = consumer.closeAsync();
           }
         };

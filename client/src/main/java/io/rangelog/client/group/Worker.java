@@ -245,6 +245,13 @@ final class Worker {
     return reader.getPrefetchedBytes();
   }
 
+  /** Returns the steps of the worker's largest position map, to which its heap is proportional. */
+  synchronized int getStepCount() {
+    return Math.max(
+        reader.getCommittedPositions().getStepCount(),
+        reader.getAssignment().startPositions().getStepCount());
+  }
+
   synchronized Progress getProgress() {
     return new Progress(
         reader.getAssignment(),

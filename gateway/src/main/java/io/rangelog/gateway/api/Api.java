@@ -38,7 +38,7 @@ public final class Api implements AutoCloseable {
     routes.addAll(new ConsumeEndpoints(consumers, encodingBudget).createRoutes(clients));
     routes.addAll(new WorkerEndpoints(workers, encodingBudget).createRoutes(clients));
     routes.addAll(new GroupEndpoints().createRoutes(clients));
-    routes.addAll(CursorEndpoints.createRoutes(clients));
+    routes.addAll(CursorEndpoints.createRoutes(clients, consumers.getStateBudget()));
     return routes.stream().map(new ClusterCheck(clusterId)::wrapRoute).toList();
   }
 
@@ -59,7 +59,8 @@ public final class Api implements AutoCloseable {
     workers.closeExpiredWorkers();
     consumers.closeExpiredLeases();
     prefetchBudget.enforceLimit(
-        Stream.concat(consumers.listHolders().stream(), workers.listHolders().stream()).toList());
+        Stream.concat(consumers.listHolders().stream(), workers.listHolders().stream()).toList(),
+        consumers.getStateBudget().getUsedBytes());
     clients.closeIdleClients();
     // Consumers prefetch about a gigabyte per second, without any request.
     return Duration.ofMillis(consumers.hasConsumers() ? 20 : 1000);

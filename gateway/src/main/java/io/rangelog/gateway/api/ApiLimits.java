@@ -8,7 +8,8 @@ import java.time.Duration;
  *
  * @param maxClientCount bearer tokens that have a running request or a worker
  * @param maxConsumerCount open consumers and workers, idle ones included
- * @param maxPrefetchedBytes of all consumers and workers
+ * @param maxPrefetchedBytes of all consumers and workers. Their cursors, filters and encoded
+ *     records may take half of it.
  * @param maxEncodingBytes of the responses that are being encoded
  * @param maxProduceBytes of the produce requests that wait for their outcomes
  * @param sendTimeout how long a record waits for buffer space, and then for its acknowledgement

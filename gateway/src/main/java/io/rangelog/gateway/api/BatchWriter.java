@@ -15,6 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /** Waits for the records of one response or event, and passes them to its encoder. */
@@ -41,12 +42,14 @@ final class BatchWriter {
    * Waits for the first record or, with {@code untilEnd}, for the consumer's end. Afterwards the
    * consumer's cursor follows exactly the written records.
    *
+   * @param tryHoldBytes reserves the encoder's buffer for a wait. Otherwise the batch ends early.
    * @return the count of records
    */
-  int writeBatch(Consumer consumer, boolean untilEnd) {
+  int writeBatch(Consumer consumer, boolean untilEnd, LongPredicate tryHoldBytes) {
     int recordCount = 0;
     while (recordCount < settings.maxRecordCount()
-        && encoder.getSizeBytes() < settings.maxBytes()) {
+        && encoder.getSizeBytes() < settings.maxBytes()
+        && (recordCount == 0 || tryHoldBytes.test(encoder.getCapacityBytes()))) {
       long waitNanos = recordCount > 0 && !untilEnd ? 0 : computeWaitNanos();
       int previousCount = recordCount;
       int pollCount =

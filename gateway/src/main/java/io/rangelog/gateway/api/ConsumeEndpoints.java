@@ -9,6 +9,7 @@ import io.rangelog.client.HeaderFilter;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.api.HttpConsumerPool.Lease;
+import io.rangelog.gateway.api.StateBudget.Reservation;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import io.rangelog.gateway.http.Route;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -67,6 +69,14 @@ final class ConsumeEndpoints {
   }
 
   private Response pollRecords(Request request, Session session) {
+    long parsedBytes = StateSizes.estimateParsedBytes(request);
+    try (Reservation reservation = consumers.getStateBudget().reserveBytes(session, parsedBytes)) {
+      return pollRecords(
+          request, session, heldBytes -> reservation.tryResize(parsedBytes + heldBytes));
+    }
+  }
+
+  private Response pollRecords(Request request, Session session, LongPredicate tryHoldBytes) {
     String topic = request.getPathParameter("topic");
     ConsumerOptions options = readOptions(request);
     PollSettings settings =
@@ -91,7 +101,10 @@ final class ConsumeEndpoints {
         awaitResult(confirmation);
       }
       new BatchWriter(encodingBudget, encoder, settings, request)
-          .writeBatch(lease.consumer(), options.hasEnd());
+          .writeBatch(lease.consumer(), options.hasEnd(), tryHoldBytes);
+      if (!confirmation.isDone() && !tryHoldBytes.test(encoder.getCapacityBytes())) {
+        throw StateBudget.createOverloadError();
+      }
       awaitResult(confirmation);
     } catch (RuntimeException e) {
       consumers.closeLease(lease);
@@ -102,7 +115,7 @@ final class ConsumeEndpoints {
     if (isAtEnd) {
       consumers.closeLease(lease);
     } else {
-      consumers.releaseLease(lease, new Continuation(topic, cursor, options));
+      consumers.releaseLease(lease, new Continuation(topic, cursor, options), cursor);
     }
     // The end of a reused consumer predates this request, so it counts only if the request names
     // it.
@@ -121,15 +134,24 @@ final class ConsumeEndpoints {
         lastEventId == null || lastEventId.isEmpty()
             ? request.findParameter("cursor")
             : lastEventId;
-    return Response.createStream(
-            Response.EVENT_STREAM_TYPE,
-            new EventStream(
-                consumers,
-                encodingBudget,
-                session,
-                request,
-                readStart(request, cursorText),
-                readOptions(request)))
+    Reservation reservation =
+        consumers.getStateBudget().reserveBytes(session, StateSizes.estimateParsedBytes(request));
+    EventStream events;
+    try {
+      events =
+          new EventStream(
+              consumers,
+              encodingBudget,
+              session,
+              request,
+              reservation,
+              readStart(request, cursorText),
+              readOptions(request));
+    } catch (RuntimeException e) {
+      reservation.close();
+      throw e;
+    }
+    return Response.createStream(Response.EVENT_STREAM_TYPE, events)
         // nginx otherwise holds events back until its buffer is full.
         .withHeader("x-accel-buffering", "no");
   }

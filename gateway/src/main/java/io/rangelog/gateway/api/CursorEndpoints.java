@@ -21,12 +21,12 @@ final class CursorEndpoints {
 
   private CursorEndpoints() {}
 
-  static List<Route> createRoutes(ClientPool clients) {
+  static List<Route> createRoutes(ClientPool clients, StateBudget stateBudget) {
     return List.of(
         Route.create(
             HttpMethod.GET,
             "/v1/topics/{topic}/cursor",
-            clients.wrapHandler(CursorEndpoints::resolveCursor),
+            clients.wrapHandler((request, session) -> resolveCursor(request, session, stateBudget)),
             "from",
             "cursor"),
         Route.create(
@@ -39,13 +39,16 @@ final class CursorEndpoints {
             clients.wrapHandler((request, _) -> mergeCursors(request))));
   }
 
-  private static Response resolveCursor(Request request, Session session) {
-    return createResponse(
-        session
-            .getClient()
-            .resolveCursor(
-                request.getPathParameter("topic"),
-                ConsumeEndpoints.readStart(request, request.findParameter("cursor"))));
+  private static Response resolveCursor(Request request, Session session, StateBudget stateBudget) {
+    // The lookup may wait for a coordinator, and holds the cursor and its rebased copy.
+    try (var _ = stateBudget.reserveBytes(session, 2 * StateSizes.estimateParsedBytes(request))) {
+      return createResponse(
+          session
+              .getClient()
+              .resolveCursor(
+                  request.getPathParameter("topic"),
+                  ConsumeEndpoints.readStart(request, request.findParameter("cursor"))));
+    }
   }
 
   private static Response splitCursor(Request request) throws IOException {

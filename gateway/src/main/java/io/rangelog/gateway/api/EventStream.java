@@ -10,6 +10,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.api.HttpConsumerPool.Lease;
+import io.rangelog.gateway.api.StateBudget.Reservation;
 import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
@@ -30,6 +31,11 @@ final class EventStream implements Response.ChunkSource {
   private final EncodingBudget encodingBudget;
   private final Session session;
   private final Request request;
+
+  /** Covers the parsed request until the stream is closed, and each event while it is encoded. */
+  private final Reservation reservation;
+
+  private final long parsedBytes;
   private final PollSettings settings;
   private final ConsumerOptions options;
   private Cursor cursor;
@@ -42,12 +48,15 @@ final class EventStream implements Response.ChunkSource {
       EncodingBudget encodingBudget,
       Session session,
       Request request,
+      Reservation reservation,
       StartPosition start,
       ConsumerOptions options) {
     this.consumers = consumers;
     this.encodingBudget = encodingBudget;
     this.session = session;
     this.request = request;
+    this.reservation = reservation;
+    this.parsedBytes = StateSizes.estimateParsedBytes(request);
     this.settings = PollSettings.readRequest(request, MIN_HEARTBEAT_INTERVAL);
     Lease lease = openLease(start, options);
     // The pool may close an idle consumer, and its successor must stop at the same end.
@@ -86,6 +95,7 @@ final class EventStream implements Response.ChunkSource {
     if (lease != null) {
       consumers.closeLease(lease);
     }
+    reservation.close();
     session.release();
   }
 
@@ -96,7 +106,10 @@ final class EventStream implements Response.ChunkSource {
       JsonEncoder encoder = new JsonEncoder("data: ", settings);
       int recordCount =
           new BatchWriter(encodingBudget, encoder, settings, request)
-              .writeBatch(lease.consumer(), /* untilEnd= */ false);
+              .writeBatch(
+                  lease.consumer(),
+                  /* untilEnd= */ false,
+                  heldBytes -> reservation.tryResize(parsedBytes + heldBytes));
       ByteBuf event = encoder.finishArray();
       if (recordCount > 0) {
         event.writeByte('\n');
@@ -111,8 +124,9 @@ final class EventStream implements Response.ChunkSource {
       }
       return event;
     } finally {
+      reservation.tryResize(parsedBytes);
       // The consumer is idle while the socket takes the event.
-      consumers.releaseLease(lease, this);
+      consumers.releaseLease(lease, this, cursor);
     }
   }
 

@@ -2,8 +2,10 @@ package io.rangelog.gateway.api;
 
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.api.StateBudget.Reservation;
 import io.rangelog.gateway.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +28,24 @@ import org.jspecify.annotations.Nullable;
 final class HttpConsumerPool {
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A consumer in use. It must be passed to {@link #releaseLease} or {@link #closeLease}. */
-  record Lease(Session session, Consumer consumer, long generation) {}
+  /**
+   * A consumer in use. It must be passed to {@link #releaseLease} or {@link #closeLease}.
+   *
+   * @param optionBytes the part of {@code reservation} that does not depend on the cursor
+   */
+  record Lease(
+      Session session,
+      Consumer consumer,
+      long generation,
+      Reservation reservation,
+      long optionBytes) {}
 
   private record IdleLease(Object key, Lease lease, long releaseNanos) {}
 
   private final int maxConsumerCount;
   private final long maxPrefetchedBytes;
   private final LongSupplier clock;
+  private final StateBudget stateBudget;
 
   /** Oldest first. Callers at the same cursor have equal keys. */
   private final List<IdleLease> idleLeases = new ArrayList<>();
@@ -53,17 +66,42 @@ final class HttpConsumerPool {
     this.maxConsumerCount = limits.maxConsumerCount();
     this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
     this.clock = clock;
+    this.stateBudget =
+        new StateBudget(maxPrefetchedBytes / 2, limits.sharedHeap(), this::closeChargedIdleLease);
+  }
+
+  /** Returns the budget for which idle consumers are closed. */
+  StateBudget getStateBudget() {
+    return stateBudget;
   }
 
   Lease openLease(Session session, String topic, StartPosition start, ConsumerOptions options) {
+    long optionBytes = StateSizes.estimateOptionBytes(options);
+    Cursor cursor = start instanceof StartPosition.AfterCursor after ? after.cursor() : null;
+    Reservation reservation =
+        stateBudget.reserveBytes(session, optionBytes + StateSizes.estimateCursorBytes(cursor));
+    try {
+      return createLease(
+          session,
+          () -> session.getClient().createConsumer(topic, start, limitPrefetch(options)),
+          reservation,
+          optionBytes);
+    } catch (RuntimeException e) {
+      reservation.close();
+      throw e;
+    }
+  }
+
+  private Lease createLease(
+      Session session,
+      Supplier<Consumer> consumerFactory,
+      Reservation reservation,
+      long optionBytes) {
     reserveConsumer(session);
     long openGeneration = generation;
     try {
       return addActiveLease(
-          new Lease(
-              session,
-              session.getClient().createConsumer(topic, start, limitPrefetch(options)),
-              openGeneration));
+          new Lease(session, consumerFactory.get(), openGeneration, reservation, optionBytes));
     } catch (RuntimeException e) {
       releaseConsumer(session);
       throw e;
@@ -79,6 +117,19 @@ final class HttpConsumerPool {
       }
     }
     return null;
+  }
+
+  /**
+   * Keeps the consumer for its caller only if its state fits at {@code cursor}, its present one.
+   */
+  void releaseLease(Lease lease, Object key, Cursor cursor) {
+    if (lease
+        .reservation()
+        .tryResize(lease.optionBytes() + StateSizes.estimateCursorBytes(cursor))) {
+      releaseLease(lease, key);
+    } else {
+      closeLease(lease);
+    }
   }
 
   synchronized void releaseLease(Lease lease, Object key) {
@@ -103,6 +154,7 @@ final class HttpConsumerPool {
       evictedLeases.remove(lease);
     }
     lease.consumer().close();
+    lease.reservation().close();
     releaseConsumer(lease.session());
   }
 
@@ -171,13 +223,24 @@ final class HttpConsumerPool {
   }
 
   private void closeOldestIdleLease(Predicate<Session> filter, String limitDescription) {
+    if (!tryCloseOldestIdleLease(lease -> filter.test(lease.session()))) {
+      throw HttpException.createOverloaded(
+          "the limit of " + limitDescription + " on this broker is reached");
+    }
+  }
+
+  private synchronized boolean closeChargedIdleLease(Predicate<Session> filter) {
+    return tryCloseOldestIdleLease(
+        lease -> lease.reservation().isCharged() && filter.test(lease.session()));
+  }
+
+  private boolean tryCloseOldestIdleLease(Predicate<Lease> filter) {
     for (int i = 0; i < idleLeases.size(); i++) {
-      if (filter.test(idleLeases.get(i).lease().session())) {
+      if (filter.test(idleLeases.get(i).lease())) {
         closeLease(idleLeases.remove(i).lease());
-        return;
+        return true;
       }
     }
-    throw HttpException.createOverloaded(
-        "the limit of " + limitDescription + " on this broker is reached");
+    return false;
   }
 }

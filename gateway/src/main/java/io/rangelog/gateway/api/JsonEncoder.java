@@ -41,6 +41,11 @@ final class JsonEncoder implements RecordEncoder {
     return output.readableBytes() + generator.streamWriteOutputBuffered();
   }
 
+  @Override
+  public int getCapacityBytes() {
+    return output.capacity();
+  }
+
   /** An escaped byte takes six, and a growing buffer exists twice. */
   @Override
   public int getExpansionFactor() {

@@ -64,6 +64,11 @@ final class MessagePackEncoder implements RecordEncoder {
     return output.readableBytes();
   }
 
+  @Override
+  public int getCapacityBytes() {
+    return output.capacity();
+  }
+
   /** Short records take twice their size, and a growing buffer exists twice. */
   @Override
   public int getExpansionFactor() {

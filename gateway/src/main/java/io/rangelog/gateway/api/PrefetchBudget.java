@@ -25,9 +25,13 @@ final class PrefetchBudget {
     this.account = heapBudget.createAccount(1);
   }
 
-  /** Discards the records above the limit: first of the longest idle, then of the last listed. */
-  synchronized void enforceLimit(List<Holder> holders) {
-    long limitBytes = account.computeLimitBytes(capacityBytes);
+  /**
+   * Discards the records above the limit: first of the longest idle, then of the last listed.
+   *
+   * @param stateBytes of the {@link StateBudget}, which is a part of this one's capacity
+   */
+  synchronized void enforceLimit(List<Holder> holders, long stateBytes) {
+    long limitBytes = account.computeLimitBytes(capacityBytes - stateBytes);
     long keptBytes = 0;
     for (Holder holder :
         holders.stream()

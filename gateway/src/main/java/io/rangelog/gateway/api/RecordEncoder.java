@@ -32,6 +32,9 @@ sealed interface RecordEncoder permits JsonEncoder, MessagePackEncoder {
 
   int getSizeBytes();
 
+  /** Returns the heap of the encoder's buffer. */
+  int getCapacityBytes();
+
   /** Returns the heap that a byte of records can take while it is encoded. */
   int getExpansionFactor();
 

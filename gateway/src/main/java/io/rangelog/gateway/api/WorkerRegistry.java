@@ -7,6 +7,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.group.GroupMembership;
 import io.rangelog.client.group.JoinedWorker;
 import io.rangelog.gateway.api.ClientPool.Session;
+import io.rangelog.gateway.api.StateBudget.Reservation;
 import io.rangelog.gateway.http.HttpException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** The group workers that this gateway runs for its callers. Thread-safe. */
@@ -35,6 +37,9 @@ final class WorkerRegistry {
   private static final class Entry {
     final GroupConsumer consumer;
     final HttpWorker worker;
+    final IntSupplier stepCount;
+    final Reservation reservation;
+    final long optionBytes;
     final long processingTimeoutNanos;
     final long sessionTimeoutNanos;
     final Semaphore lock = new Semaphore(1);
@@ -47,13 +52,27 @@ final class WorkerRegistry {
      */
     volatile long lastRequestNanos;
 
-    Entry(GroupConsumer consumer, GroupOptions options, boolean sendsHeartbeats, long nowNanos) {
-      this.consumer = consumer;
+    Entry(
+        JoinedWorker joined,
+        GroupOptions options,
+        Reservation reservation,
+        boolean sendsHeartbeats,
+        long nowNanos) {
+      this.consumer = joined.consumer();
+      this.stepCount = joined.stepCount();
+      this.reservation = reservation;
+      this.optionBytes = StateSizes.estimateOptionBytes(options.consumerOptions());
       this.worker = new HttpWorker(consumer, (RemoteCheckpointStore) options.checkpointStore());
       this.processingTimeoutNanos = options.processingTimeout().toNanos();
       this.sessionTimeoutNanos =
           sendsHeartbeats ? options.sessionTimeout().toNanos() : Long.MAX_VALUE;
       this.lastUseNanos = nowNanos;
+    }
+
+    /** The cursor arrives with each assignment, so it cannot be reserved at the join. */
+    boolean tryReserveState() {
+      return reservation.tryResize(
+          optionBytes + StateSizes.estimateWorkerCursorBytes(stepCount.getAsInt()));
     }
 
     long computeIdleNanos(long nowNanos) {
@@ -88,17 +107,25 @@ final class WorkerRegistry {
       throw HttpException.createStopping();
     }
     consumers.reserveConsumer(session);
+    Reservation reservation = null;
     JoinedWorker joined;
     try {
+      reservation =
+          consumers
+              .getStateBudget()
+              .reserveBytes(session, StateSizes.estimateOptionBytes(options.consumerOptions()));
       GroupOptions limitedOptions =
           options.withConsumerOptions(consumers.limitPrefetch(options.consumerOptions()));
       joined = join.apply(limitedOptions);
     } catch (RuntimeException e) {
+      if (reservation != null) {
+        reservation.close();
+      }
       consumers.releaseConsumer(session);
       throw e;
     }
     session.retain();
-    Entry entry = new Entry(joined.consumer(), options, sendsHeartbeats, clock.getAsLong());
+    Entry entry = new Entry(joined, options, reservation, sendsHeartbeats, clock.getAsLong());
     entry.lastRequestNanos = sessionClockNanos;
     entries.put(key, entry);
     return joined.membership();
@@ -131,6 +158,11 @@ final class WorkerRegistry {
 
   /** Like {@link #useWorker}. A draining gateway returns no batch, since it may miss its commit. */
   <T> T pollWorker(Key key, Function<HttpWorker, T> poll) throws InterruptedException {
+    Entry entry = getEntry(key);
+    if (!entry.tryReserveState()) {
+      var _ = closeEntry(key, entry);
+      throw StateBudget.createOverloadError();
+    }
     T result = useWorker(key, poll);
     if (isDraining) {
       leaveGroup(key);
@@ -144,7 +176,10 @@ final class WorkerRegistry {
     closeEntry(key, getEntry(key)).join();
   }
 
-  /** Must run on the thread that reads the requests. */
+  /**
+   * Also closes the workers whose cursors do not fit. Must run on the thread that reads the
+   * requests.
+   */
   synchronized void closeExpiredWorkers() {
     long nowNanos = clock.getAsLong();
     sessionClockNanos += Math.min(nowNanos - lastCheckNanos, MAX_SESSION_CLOCK_STEP_NANOS);
@@ -152,7 +187,8 @@ final class WorkerRegistry {
     entries.forEach(
         (key, entry) -> {
           if (entry.computeIdleNanos(nowNanos) > entry.processingTimeoutNanos
-              || sessionClockNanos - entry.lastRequestNanos > entry.sessionTimeoutNanos) {
+              || sessionClockNanos - entry.lastRequestNanos > entry.sessionTimeoutNanos
+              || !entry.tryReserveState()) {
             var _ = closeEntry(key, entry);
           }
         });
@@ -196,6 +232,7 @@ final class WorkerRegistry {
     boolean isRemoved = entries.remove(key, entry);
     CompletableFuture<Void> closed = entry.consumer.closeAsync();
     if (isRemoved) {
+      entry.reservation.close();
       consumers.releaseConsumer(key.session());
       key.session().release();
     }
@@ -214,6 +251,6 @@ final class WorkerRegistry {
     return new HttpException(
         HttpResponseStatus.NOT_FOUND,
         "WORKER_NOT_FOUND",
-        "the worker has left, has timed out, or belongs to another broker process; join again");
+        "the worker has left, has timed out, exceeded a memory limit, or belongs to another broker process; join again");
   }
 }

@@ -49,7 +49,7 @@ class HttpConsumerPoolTest {
         List.of(addIdleConsumer("a"), addIdleConsumer("b"), addIdleConsumer("c"));
     idle.get(1).prefetchedBytes = 60;
     idle.get(2).prefetchedBytes = 60;
-    new PrefetchBudget(100, new SharedHeapBudget()).enforceLimit(pool.listHolders());
+    new PrefetchBudget(100, new SharedHeapBudget()).enforceLimit(pool.listHolders(), 0);
     assertThat(idle).map(consumer -> consumer.isClosed).containsExactly(false, true, false);
 
     nowNanos += HttpConsumerPool.IDLE_TIMEOUT.toNanos();
@@ -66,7 +66,7 @@ class HttpConsumerPoolTest {
         keys.stream().map(key -> pool.takeIdleLease(session, key)).toList();
     consumers.forEach(consumer -> consumer.prefetchedBytes = 40);
 
-    new PrefetchBudget(100, new SharedHeapBudget()).enforceLimit(pool.listHolders());
+    new PrefetchBudget(100, new SharedHeapBudget()).enforceLimit(pool.listHolders(), 0);
 
     assertThat(consumers).map(consumer -> consumer.isClosed).containsExactly(false, false, true);
     pool.releaseLease(leases.getLast(), "c");
@@ -117,7 +117,10 @@ class HttpConsumerPoolTest {
   private FakeConsumer addIdleConsumer(String key) {
     FakeConsumer consumer = new FakeConsumer();
     pool.reserveConsumer(session);
-    pool.releaseLease(new HttpConsumerPool.Lease(session, consumer, 0), key);
+    pool.releaseLease(
+        new HttpConsumerPool.Lease(
+            session, consumer, 0, pool.getStateBudget().reserveBytes(session, 0), 0),
+        key);
     return consumer;
   }
 

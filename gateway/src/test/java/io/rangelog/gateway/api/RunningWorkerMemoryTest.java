@@ -59,7 +59,7 @@ class RunningWorkerMemoryTest {
         key,
         GroupOptions.createDefault(),
         /* sendsHeartbeats= */ false,
-        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1)));
+        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1), () -> 1));
 
     for (int sizeBytes : new int[] {100, 101}) {
       assertThat(calledMethods).isEmpty();
@@ -69,7 +69,7 @@ class RunningWorkerMemoryTest {
           worker -> {
             List<PrefetchBudget.Holder> holders = new ArrayList<>(registry.listHolders());
             holders.addFirst(new PrefetchBudget.Holder(50, /* idleNanos= */ 0, () -> {}));
-            new PrefetchBudget(150, new SharedHeapBudget()).enforceLimit(holders);
+            new PrefetchBudget(150, new SharedHeapBudget()).enforceLimit(holders, 0);
             return worker;
           });
     }

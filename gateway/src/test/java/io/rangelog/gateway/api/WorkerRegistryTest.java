@@ -39,7 +39,7 @@ class WorkerRegistryTest {
             "worker"),
         GroupOptions.createDefault(),
         /* sendsHeartbeats= */ true,
-        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1)));
+        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1), () -> 1));
 
     runChecks(1, Duration.ofSeconds(10));
     runChecks(140, Duration.ofMillis(20));
