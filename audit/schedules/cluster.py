@@ -359,10 +359,21 @@ class Cluster:
     def run_command(self, *arguments, stdin=""):
         return run_command(*arguments, "--bootstrap", self.get_bootstrap(), stdin=stdin)
 
-    def declare_lost(self, broker, *options):
-        if "--accept-data-loss" in options:
+    def declare_lost(self, broker: Broker, *options: str) -> bool:
+        """Returns False if the command has accepted a loss, and names further awaited disks."""
+        accepts_loss = "--accept-data-loss" in options
+        if accepts_loss:
             self.loss_accepted_time = min(self.loss_accepted_time, time.monotonic())
-        assert self.run_command("broker", "declare-lost", broker.id, *options).returncode == 0
+        result = self.run_command("broker", "declare-lost", broker.id, *options)
+        awaits_disks = accepts_loss and "still waits for the disks" in result.stderr
+        expected_exit_code = 3 if awaits_disks else 0
+        assert result.returncode == expected_exit_code, f"declare-lost {broker.id}: {result}"
+        return not awaits_disks
+
+    def accept_losses(self, brokers: list[Broker]) -> None:
+        """Declares each broker lost. The last command must report that resending is safe."""
+        results = [self.declare_lost(broker, "--accept-data-loss") for broker in brokers]
+        assert results[-1], "the cluster awaits further disks after the last declare-lost"
 
     def declare_restore(self):
         self.loss_accepted_time = min(self.loss_accepted_time, time.monotonic())

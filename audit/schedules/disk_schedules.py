@@ -40,8 +40,7 @@ def continue_after_lost_majority(cluster: Cluster, awaited: list[Broker]) -> Non
         assert f"declare-lost {broker.id}" not in status, f"another disk is awaited: {status}"
     refusal = cluster.run_command("broker", "declare-lost", awaited[0].id).stderr
     assert "DATA_LOSS_NOT_ACCEPTED" in refusal, f"--accept-data-loss is not demanded: {refusal}"
-    for broker in awaited:
-        cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.accept_losses(awaited)
     cluster.wait_until_healthy()
     for topic in cluster.topics:
         # The load's thread polls one of the readers, which are not thread-safe.

@@ -32,8 +32,7 @@ def run_two_replaced_disks(cluster, broker_count="6", *options):
         cluster.run_command("broker", "declare-lost", broker.id)
     topic.probe_answers(10)
     assert not any(reader.loss_count for reader in topic.readers), "DATA_LOST before acceptance"
-    for broker in wiped:
-        cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.accept_losses(wiped)
     topic.produce_records()
     if "restarts" in options:
         for broker in cluster.brokers:
@@ -63,8 +62,7 @@ def run_stale_survivor(cluster, *options):
         broker.wipe_disk()
     start_brokers(survivor, *([] if "stay-down" in options else destroyed))
     topics[0].probe_answers(10)
-    for broker in destroyed:
-        cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.accept_losses(destroyed)
     if "stay-down" in options:
         topics[0].probe_answers(15)
         start_brokers(*destroyed)
@@ -88,8 +86,7 @@ def run_retries_after_losses(cluster, seed="1", loss_count="2"):
             broker.wipe_disk()
         start_brokers(*brokers)
         time.sleep(5)
-        for broker in destroyed:
-            cluster.declare_lost(broker, "--accept-data-loss")
+        cluster.accept_losses(destroyed)
         for _ in range(5):
             for batch in generator.sample(topic.batches, 10):
                 if not topic.send_batch(batch):
@@ -189,8 +186,7 @@ def run_expired_retries_after_loss(cluster):
         broker.wipe_disk()
     start_brokers(*cluster.brokers)
     time.sleep(5)
-    for broker in destroyed:
-        cluster.declare_lost(broker, "--accept-data-loss")
+    cluster.accept_losses(destroyed)
     cluster.wait_until_healthy()
     retained_batches = topic.batches[len(expired_batches) :]
     for batch in retained_batches:

@@ -108,8 +108,8 @@ public final class BrokerCommand {
   @Command(
       name = "declare-lost",
       description =
-          "Retires a disk that will not return, so that nothing waits for it. This cannot be undone. For a running broker, it retires the disks that it had before. Works without a metadata quorum.")
-  void declareBrokerLost(
+          "Retires a disk that will not return, so that nothing waits for it. This cannot be undone. For a running broker, it retires the disks that it had before. Works without a metadata quorum. With --accept-data-loss, it exits with 0 only once resending is safe, and with 3 while the cluster awaits further disks.")
+  int declareBrokerLost(
       @Parameters(paramLabel = "ID") int brokerId,
       @Option(
               names = "--accept-data-loss",
@@ -142,9 +142,11 @@ public final class BrokerCommand {
         streams
             .error()
             .printf(
-                "The cluster still waits for the disks of the brokers %s. Do not resend lost records while 'cluster status' reports unavailable data.%n",
+                "The cluster still waits for the disks of the brokers %s. Start them or declare them lost, and do not resend lost records while 'cluster status' reports unavailable data.%n",
                 result.getAwaitedBrokerIdsList());
+        return NOT_SAFE_EXIT_CODE;
       }
+      return ExitCode.OK;
     }
   }
 

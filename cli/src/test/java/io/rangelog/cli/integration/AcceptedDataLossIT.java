@@ -63,13 +63,14 @@ class AcceptedDataLossIT {
 
     replaceDisks(List.of(1, 2));
     for (int brokerId : List.of(1, 2)) {
+      int expectedExitCode = brokerId == 1 ? 3 : 0;
       waitUntil(
           "broker " + brokerId + " is declared lost",
           () ->
               cluster
                       .tryCommand("broker declare-lost " + brokerId + " --accept-data-loss", "")
                       .exitCode()
-                  == 0);
+                  == expectedExitCode);
     }
     produceRecords(200, 300);
 

@@ -53,7 +53,10 @@ class HttpDataLossIT {
     for (int brokerId : lostIds) {
       Files.move(
           directory.resolve("broker-" + brokerId + "/data"), directory.resolve("lost-" + brokerId));
-      CLUSTER.runCommand("broker declare-lost " + brokerId + " --accept-data-loss");
+      String command = "broker declare-lost " + brokerId + " --accept-data-loss";
+      // Resending is safe only after the last command.
+      assertThat(CLUSTER.tryCommand(command, "").exitCode())
+          .isEqualTo(brokerId == lostIds.getLast() ? 0 : 3);
     }
     CLUSTER.startMissingBrokers(3);
     CLUSTER.tryCommand("produce parcels", createInput(10, 20)).requireSuccess();

@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster.loss;
 
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.routing.Failures;
@@ -72,7 +74,9 @@ final class AcceptanceWait {
 
   private void onHealth(Health health) {
     List<Integer> pendingShards = listPendingShards(health);
-    boolean isWaitEnding = awaitsReturnedBroker(health) && local.getUptimeNanos() < deadlineNanos;
+    boolean isWaitEnding =
+        (awaitsReturnedBroker(health) || areWaitsOutdated(health))
+            && local.getUptimeNanos() < deadlineNanos;
     if (pendingShards.isEmpty() && !isWaitEnding) {
       responder.accept(
           ControlResponse.newBuilder()
@@ -113,6 +117,28 @@ final class AcceptanceWait {
       }
     }
     return hasReturned;
+  }
+
+  /** Returns whether the cluster awaits brokers, but only for losses that are accepted already. */
+  private boolean areWaitsOutdated(Health health) {
+    List<Integer> brokerIds = listAwaitedBrokerIds(health);
+    return !brokerIds.isEmpty()
+        && environment.directory().getBrokers().stream()
+            .filter(broker -> brokerIds.contains(broker.getBrokerId()))
+            .allMatch(AcceptanceWait::isLossAccepted)
+        && health.getFindingsList().stream()
+            .flatMap(finding -> finding.getWait().getDamageIdsList().stream())
+            .allMatch(local.getLosses()::isKnownDamage);
+  }
+
+  private static boolean isLossAccepted(BrokerInfo broker) {
+    DeclaredLosses losses = broker.losses();
+    boolean runsAfterLoss =
+        broker.alive()
+            && (!broker.retiredDiskIds().isEmpty()
+                || losses.isDamageAccepted(broker.incarnation()));
+    return broker.retiredDiskIds().stream().allMatch(losses::isLossAccepted)
+        && (runsAfterLoss || losses.isLossAccepted(broker.diskId()));
   }
 
   private static String describeAwaitedBrokers(Health health) {

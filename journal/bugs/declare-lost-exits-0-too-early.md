@@ -1,0 +1,20 @@
+# `declare-lost --accept-data-loss` exited with 0 while further disks were awaited
+
+An independent model tester found this (`upgrade/Q58`). A script ran the command once for each lost broker, and resent. One command had retired only an earlier disk, so the loss was not applied, and 100 resends got `DUPLICATE`.
+
+## Cause
+
+Only a line on stderr told that result from success.
+
+## Fix
+
+The command exits with 3 if it names awaited brokers. The list could also be outdated, and name a broker whose loss was accepted already, which would now fail the last command of a script. `AcceptanceWait` keeps polling while it has only such entries.
+
+## Test
+
+`AcceptedDataLossIT` and `HttpDataLossIT` now require 3 from the first of two commands, and 0 from the last. The audit's `accept_losses` requires 3 exactly when brokers are named, and 0 from the last command.
+`cases/known/data-lost-after-commit/verify` replaces `interfaces/13`, which required 0 from both. It has the same steps and the same verdict.
+
+## Cost
+
+A script that stops at the first non-zero exit code must accept 3 from all but its last command.
