@@ -32,4 +32,4 @@ The command answered once its own broker had stored the declaration. If that bro
 
 ## What remains
 
-The check cannot see the streams of a shard without a leader, or a shard of which no member runs. Their recoveries still demand the acceptance.
+The check could not see the streams of a shard without a leader. [A later fix](declare-lost-with-unknown-streams.md) closed that gap.

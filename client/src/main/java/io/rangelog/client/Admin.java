@@ -89,12 +89,13 @@ public interface Admin {
    * If the broker is running, its current disk stays in use.
    *
    * @param acceptDataLoss whether to continue from the surviving copies where acknowledged data may
-   *     exist only on lost or damaged disks. Otherwise such a call fails with {@link
-   *     ErrorCode#DATA_LOSS_NOT_ACCEPTED}, without effect. If true, the call returns once the
-   *     cluster has applied the loss, or awaits another disk that held the data. Resend lost
-   *     records only if {@link BrokerLost#getAwaitedBrokerIdsList} is empty. If the loss is not
-   *     applied in time, for example because a broker that may have another copy is down, the call
-   *     fails with {@link ErrorCode#TIMEOUT}, and the acceptance stays in force.
+   *     exist only on lost or damaged disks. Otherwise the call fails with {@link
+   *     ErrorCode#DATA_LOSS_NOT_ACCEPTED}, without effect, unless the cluster can rule that out. If
+   *     true, the call returns once the cluster has applied the loss, or awaits another disk that
+   *     held the data. Resend lost records only if {@link BrokerLost#getAwaitedBrokerIdsList} is
+   *     empty. If the loss is not applied in time, for example because a broker that may have
+   *     another copy is down, the call fails with {@link ErrorCode#TIMEOUT}, and the acceptance
+   *     stays in force.
    */
   default BrokerLost declareBrokerLost(int brokerId, boolean acceptDataLoss) {
     return awaitResult(declareBrokerLostAsync(brokerId, acceptDataLoss));

@@ -34,7 +34,12 @@ public final class Findings {
     if (allWaits.stream().anyMatch(DiskWait::hasMinority)) {
       return Optional.empty();
     }
-    boolean needsDataLoss = allWaits.stream().anyMatch(wait -> needsDataLoss(wait, brokerId));
+    boolean needsDataLoss =
+        allWaits.stream()
+            .anyMatch(
+                wait ->
+                    needsDataLoss(wait, brokerId)
+                        || wait.getUnprovenBrokerIdsList().contains(brokerId));
     String diskIds =
         allWaits.stream()
             .flatMap(wait -> listDiskIds(wait, brokerId).stream())

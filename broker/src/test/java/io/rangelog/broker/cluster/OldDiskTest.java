@@ -77,6 +77,7 @@ class OldDiskTest {
         .containsOnly(
             DiskWait.newBuilder()
                 .addAllBrokerIds(List.of(brokerIds))
+                .addAllUnprovenBrokerIds(needsDataLoss ? List.of(brokerIds) : List.of())
                 .setNeedsDataLoss(needsDataLoss)
                 .build());
   }

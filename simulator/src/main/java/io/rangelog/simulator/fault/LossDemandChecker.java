@@ -95,7 +95,20 @@ final class LossDemandChecker {
                         || model.getRaftLogs().listMemberships(shard).stream()
                             .anyMatch(this::hasFailedMajority))
             .mapToObj("shard %d,"::formatted);
-    return Stream.concat(topics, shards).toList();
+    Stream<String> unknownStreams =
+        Stream.of("unknown streams,").filter(_ -> mayOtherBrokerLackWrites(brokerId));
+    return Stream.of(topics, shards, unknownStreams).flatMap(subjects -> subjects).toList();
+  }
+
+  /** Without its shard, no broker can tell which streams such a second failure has affected. */
+  private boolean mayOtherBrokerLackWrites(int brokerId) {
+    return cluster.getBrokers().stream()
+        .filter(other -> other.getBrokerId() != brokerId)
+        .anyMatch(
+            other ->
+                other.getProcess() == null
+                    || budget.hasEverLostData(other)
+                    || mayBeSilent(other.getBrokerId()));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.rangelog.simulator.upgrade;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
@@ -28,7 +29,8 @@ final class FormatChecker implements FrameObserver {
    * The fields that the previous release may discard without an effect on any answer, in the form
    * {@code TYPE.NUMBER}. Each needs a comment with that argument.
    */
-  private static final Set<String> DISCARDABLE_FIELDS = Set.of();
+  private static final Set<String> DISCARDABLE_FIELDS =
+      Set.of("rangelog.cluster.Sender." + Sender.DISK_INTACT_FIELD_NUMBER);
 
   private static final Set<Integer> RELEASED_FRAME_CODES =
       Set.of(

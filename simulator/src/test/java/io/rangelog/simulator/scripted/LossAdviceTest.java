@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health.Finding;
@@ -90,6 +91,74 @@ class LossAdviceTest {
     assertThat(Objects.requireNonNull(run.getBroker(0).getMemberStatus()).waits())
         .isNotEmpty()
         .noneMatch(DiskWait::hasMinority);
+  }
+
+  @Test
+  void twoMissingBrokersNeedTheFlagWhileTheShardsWait() {
+    UncheckedCluster cluster = losePowerAfterCommitOnBrokers3And4();
+    cluster.getBrokers(List.of(0, 1, 2)).forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+
+    assertFlagIsDemanded(cluster, 3);
+    assertFlagIsDemanded(cluster, 4);
+
+    cluster.getBrokers(List.of(3, 4)).forEach(BrokerHost::start);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
+  }
+
+  @Test
+  void missingBrokerNeedsTheFlagBesideARolledBackOneWhileTheShardsWait() {
+    UncheckedCluster cluster = new UncheckedCluster(1, 5);
+    var backup = UncheckedCluster.takeSnapshots(cluster.getBrokers(List.of(4)));
+    losePowerAfterCommitOnBrokers3And4(cluster);
+    backup.forEach(BrokerHost::restoreDisk);
+    cluster.getBrokers(List.of(0, 1, 2, 4)).forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+
+    assertFlagIsDemanded(cluster, 3);
+  }
+
+  @Test
+  void onlyFailureNeedsNoFlagWhileTheShardsWait() {
+    UncheckedCluster cluster = losePowerAfterCommitOnBrokers3And4();
+    cluster.getBrokers(List.of(0, 1, 2, 4)).forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    assertThat(listCommands(cluster.getHealth().getFindingsList()))
+        .isNotEmpty()
+        .allMatch(command -> command.contains("declare-lost 3 --disk"));
+
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(3, /* acceptDataLoss= */ false));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
+  }
+
+  private static UncheckedCluster losePowerAfterCommitOnBrokers3And4() {
+    return losePowerAfterCommitOnBrokers3And4(new UncheckedCluster(1, 5));
+  }
+
+  private static UncheckedCluster losePowerAfterCommitOnBrokers3And4(UncheckedCluster cluster) {
+    cluster.runForSeconds(10);
+    assertThat(cluster.listShardMemberIds()).hasSize(5);
+    cluster.handOff(Keys.LOWER, List.of(3, 4, 2));
+    cluster.getBrokers().get(2).losePower();
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.getBrokers(List.of(0, 1, 3, 4)).forEach(BrokerHost::losePower);
+    return cluster;
+  }
+
+  private static void assertFlagIsDemanded(UncheckedCluster cluster, int brokerId) {
+    String command = "declare-lost " + brokerId;
+    List<DiskWait> loggedWaits =
+        Objects.requireNonNull(cluster.getBrokers().getFirst().getMemberStatus()).waits();
+    assertThat(Findings.findCommand(brokerId, loggedWaits).orElseThrow())
+        .contains("--accept-data-loss");
+    assertThat(listCommands(cluster.getHealth().getFindingsList()))
+        .filteredOn(proposal -> proposal.contains(command))
+        .isNotEmpty()
+        .allMatch(proposal -> proposal.contains("--accept-data-loss"));
+    assertThatThrownBy(
+            () -> cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, false)))
+        .hasMessageContaining("DATA_LOSS_NOT_ACCEPTED");
   }
 
   private static Admin connectToFirstBroker(ScriptedRun run) {

@@ -10,6 +10,7 @@ import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.Storage;
+import io.rangelog.storage.proto.WriteLoss;
 
 /** This process as its peers see it, and the resources that the control plane shares. */
 public final class LocalBroker {
@@ -54,6 +55,8 @@ public final class LocalBroker {
         Sender.newBuilder()
             .setAddress(config.advertisedAddress())
             .setHistoryUnconfirmed(true)
+            .setDiskIntact(
+                storage.getDiskGeneration().getLossSince(0).compareTo(WriteLoss.RESTORED) < 0)
             .setIdentity(
                 BrokerIdentity.newBuilder()
                     .setBrokerId(config.brokerId())

@@ -24,7 +24,7 @@ public final class ProcessProbe {
   private final ControlLinks links;
   private final int brokerId;
   private final Supplier<List<String>> addresses;
-  private final Map<String, BrokerIdentity> processesByAddress = new HashMap<>();
+  private final Map<String, Sender> processesByAddress = new HashMap<>();
   private long nextRequestNanos;
 
   /** If several of the {@code addresses} reply, the first in the list counts. */
@@ -51,8 +51,14 @@ public final class ProcessProbe {
 
   /** Returns a process that has run since this probe was created, on a disk that is not lost. */
   public @Nullable BrokerIdentity findProcess() {
+    Sender sender = findSender();
+    return sender == null ? null : sender.getIdentity();
+  }
+
+  /** Returns what the process of {@link #findProcess} has said about itself. */
+  public @Nullable Sender findSender() {
     return brokerId == local.getBrokerId()
-        ? local.getIdentity()
+        ? local.getSender()
         : addresses.get().stream()
             .map(processesByAddress::get)
             .filter(Objects::nonNull)
@@ -76,7 +82,7 @@ public final class ProcessProbe {
       if (!local.isForeign(sender)
           && sender.getIdentity().getBrokerId() == brokerId
           && !local.getLosses().isLost(sender.getIdentity().getDiskId())) {
-        processesByAddress.put(address, sender.getIdentity());
+        processesByAddress.put(address, sender);
       }
       channel.close();
     }

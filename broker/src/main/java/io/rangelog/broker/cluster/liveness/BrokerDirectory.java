@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster.liveness;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.LossProof;
 import io.rangelog.broker.cluster.WaitAdvice;
 import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
@@ -155,6 +156,22 @@ public final class BrokerDirectory {
     long sinceNanos = local.getUptimeNanos() - UNREGISTERED_SILENCE_NANOS;
     return new WaitAdvice(
         getBrokers(), broker -> findLikelyProcess(broker.getBrokerId(), sinceNanos) != null);
+  }
+
+  /** Predicts from the latest frames what the probes of {@code declare-lost} would prove. */
+  public LossProof createLossProof() {
+    return new LossProof(getBrokers(), this::findLikelySender);
+  }
+
+  private @Nullable Sender findLikelySender(int brokerId) {
+    Sender sender =
+        brokerId == local.getBrokerId()
+            ? local.getSender()
+            : Objects.requireNonNull(entries.get(brokerId)).lastSender;
+    long sinceNanos = local.getUptimeNanos() - UNREGISTERED_SILENCE_NANOS;
+    return Objects.equals(sender.getIdentity(), findLikelyProcess(brokerId, sinceNanos))
+        ? sender
+        : null;
   }
 
   public List<Integer> getAliveBrokerIds() {

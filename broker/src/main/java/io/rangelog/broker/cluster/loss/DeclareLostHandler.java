@@ -1,10 +1,13 @@
 package io.rangelog.broker.cluster.loss;
 
+import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.LossProof;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.link.ProcessProbe;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.Failures;
@@ -22,16 +25,19 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@code broker declare-lost} on the broker that receives it. The refusal of a data loss
- * only spares the operator an irreversible step: each recovery and election checks for itself that
- * a loss was accepted.
+ * Answers {@code broker declare-lost} on the broker that receives it. Retiring a disk cannot be
+ * undone, so a call that accepts no data loss is refused unless every shard, or else a {@link
+ * LossProof}, shows that it loses nothing. Each recovery and election also checks for itself that a
+ * loss was accepted.
  */
 public final class DeclareLostHandler {
   /** Outlasts a stale hint and a slow handshake, and leaves time for the {@link AcceptanceWait}. */
@@ -63,6 +69,7 @@ public final class DeclareLostHandler {
     private final DeclareBrokerLost request;
     private final Consumer<ControlResponse> responder;
     private final ProcessProbe probe;
+    private final Map<Integer, ProcessProbe> peerProbesByBrokerId = new TreeMap<>();
     private int roundCount;
 
     Call(DeclareBrokerLost request, Consumer<ControlResponse> responder) {
@@ -75,6 +82,7 @@ public final class DeclareLostHandler {
       long startNanos = local.getUptimeNanos();
       roundCount++;
       probe.sendRequests();
+      peerProbesByBrokerId.values().forEach(ProcessProbe::sendRequests);
       // An idle link to a failed broker goes down only once a frame is unacknowledged.
       environment.directory().send(request.getBrokerId(), PeerFrame.newBuilder());
       local
@@ -93,11 +101,24 @@ public final class DeclareLostHandler {
       int brokerId = request.getBrokerId();
       BrokerIdentity process = probe.findProcess();
       BrokerIdentity hint = environment.directory().findLikelyProcess(brokerId, startNanos);
-      if (hint == null
+      if (!request.getAcceptDataLoss()
+          && !LossProof.listUnknownShards(health).isEmpty()
+          && peerProbesByBrokerId.isEmpty()) {
+        // Gossip proves no process. A shard that only changes its leader answers the next round.
+        for (BrokerInfo peer : environment.directory().getBrokers()) {
+          peerProbesByBrokerId.put(
+              peer.getBrokerId(), environment.directory().createProbe(peer.getBrokerId()));
+        }
+        startProbeRound();
+      } else if (hint == null
           || Objects.equals(hint, process)
-          || (process != null && roundCount == MAX_PROBE_ROUNDS)) {
+          || (process != null && roundCount >= MAX_PROBE_ROUNDS)) {
         declareLost(
-            request, process, health, result -> sendResponse(request, health, result, responder));
+            request,
+            process,
+            health,
+            new LossProof(environment.directory().getBrokers(), this::findPeer),
+            result -> sendResponse(request, health, result, responder));
       } else if (roundCount < MAX_PROBE_ROUNDS) {
         startProbeRound();
       } else {
@@ -108,6 +129,11 @@ public final class DeclareLostHandler {
                         + " broker %d; stop it, or send the command to another broker")
                     .formatted(brokerId, local.getBrokerId())));
       }
+    }
+
+    private @Nullable Sender findPeer(int brokerId) {
+      ProcessProbe peerProbe = peerProbesByBrokerId.get(brokerId);
+      return peerProbe == null ? null : peerProbe.findSender();
     }
   }
 
@@ -135,6 +161,7 @@ public final class DeclareLostHandler {
       DeclareBrokerLost request,
       @Nullable BrokerIdentity process,
       Health health,
+      LossProof proof,
       Consumer<ControlResponse> responder) {
     int brokerId = request.getBrokerId();
     Registration registration = getView().findBroker(brokerId);
@@ -178,10 +205,23 @@ public final class DeclareLostHandler {
     // The disk on which the broker runs stays in use, whether or not it is the registered one.
     List<Long> diskIds =
         selectedDiskIds.filter(diskId -> process == null || diskId != process.getDiskId()).toList();
+    List<Integer> unknownShards = LossProof.listUnknownShards(health);
+    List<Integer> suspectIds = proof.listOtherSuspectIds(brokerId);
     if (dataLoss.isPresent() && !request.getAcceptDataLoss()) {
       responder.accept(
           Failures.createResponse(
               StatusCode.DATA_LOSS_NOT_ACCEPTED, describeLoss(dataLoss.get(), brokerId)));
+    } else if (!request.getAcceptDataLoss()
+        && !diskIds.stream().allMatch(environment.local().getLosses()::isLost)
+        && !unknownShards.isEmpty()
+        && !suspectIds.isEmpty()) {
+      responder.accept(
+          Failures.createResponse(
+              StatusCode.DATA_LOSS_NOT_ACCEPTED,
+              ("declaring broker %d lost may lose acknowledged records of unknown streams, since the shards %s"
+                      + " do not report theirs, and the brokers %s are down or may once have lost writes;"
+                      + " bring the missing brokers back, or repeat the command with --accept-data-loss")
+                  .formatted(brokerId, unknownShards, suspectIds)));
     } else if (diskIds.isEmpty() && dataLoss.isEmpty()) {
       responder.accept(createUnchangedResponse(request));
     } else {

@@ -29,6 +29,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -150,16 +152,25 @@ public final class RaftGroups {
   }
 
   public List<DiskWait> listWaits() {
-    return IntStream.range(ClusterView.ROOT_GROUP, environment.store().getView().getShardCount())
-        .mapToObj(
-            group -> {
-              RaftGroup<?> member = groups.get(group);
-              DiskWait wait = member == null ? null : member.findWait();
-              return wait != null ? wait : leaders.findMemberlessWait(group);
-            })
-        .filter(Objects::nonNull)
+    List<DiskWait> shardWaits =
+        IntStream.range(0, environment.store().getView().getShardCount())
+            .mapToObj(this::findWait)
+            .filter(Objects::nonNull)
+            .toList();
+    return Stream.concat(Stream.ofNullable(findWait(ClusterView.ROOT_GROUP)), shardWaits.stream())
         .map(wait -> environment.directory().createWaitAdvice().completeWait(wait))
+        .map(
+            wait ->
+                shardWaits.isEmpty()
+                    ? wait
+                    : environment.directory().createLossProof().addUnprovenBrokers(wait))
         .toList();
+  }
+
+  private @Nullable DiskWait findWait(int group) {
+    RaftGroup<?> member = groups.get(group);
+    DiskWait wait = member == null ? null : member.findWait();
+    return wait != null ? wait : leaders.findMemberlessWait(group);
   }
 
   /** Skips the first call of an outage, at which gossip may not show a partition's extent yet. */

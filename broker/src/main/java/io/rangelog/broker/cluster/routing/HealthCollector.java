@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster.routing;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.LossProof;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
 import io.rangelog.broker.cluster.liveness.ImpairmentDetector;
 import io.rangelog.broker.cluster.proto.BrokerChecks.Impairment;
@@ -66,6 +67,12 @@ public final class HealthCollector {
       return response.toBuilder().setHealth(health).build();
     }
     directory.createWaitAdvice().completeWaits(health);
+    if (!LossProof.listUnknownShards(response.getHealth()).isEmpty()) {
+      LossProof proof = directory.createLossProof();
+      health.getFindingsBuilderList().stream()
+          .filter(Finding.Builder::hasWait)
+          .forEach(finding -> finding.setWait(proof.addUnprovenBrokers(finding.getWait())));
+    }
     health.getFindingsBuilderList().forEach(HealthCollector::addMinorityToError);
     addFinding(
         health,
