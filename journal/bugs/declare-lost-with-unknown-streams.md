@@ -20,7 +20,8 @@ Refusing whenever a shard is unknown would have been simpler. But the commonest 
 ## Test
 
 `LossAdviceTest#twoMissingBrokersNeedTheFlagWhileTheShardsWait` and `#missingBrokerNeedsTheFlagBesideARolledBackOneWhileTheShardsWait` fail without the fix. `#onlyFailureNeedsNoFlagWhileTheShardsWait` guards the other side.
-`LossDemandChecker` accepts the new refusal only if another broker is down, may be silent, or has ever lost data.
+`LossDemandChecker` accepts the new refusal only if another broker is down, may be silent, or has ever lost data. For the same reason, the operator of the broker's `RandomFaultTest` now passes the flag
+if an earlier round has damaged another disk, and no group needs a loss. Every acknowledged write must still survive.
 
 ## Cost
 

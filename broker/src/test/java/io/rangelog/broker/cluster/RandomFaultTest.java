@@ -6,7 +6,9 @@ import io.rangelog.simulated.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,7 @@ class RandomFaultTest {
 
   private final Map<String, ControlClient> clientsByName = new LinkedHashMap<>();
   private final List<TestBroker> wipedBrokers = new ArrayList<>();
+  private final Set<Integer> diskVictimIds = new HashSet<>();
   private TestCluster cluster;
   private RandomGenerator random;
   private boolean roundHasReboot;
@@ -51,6 +54,7 @@ class RandomFaultTest {
   /** One disk per round is lost, since a Raft group cannot outlive a majority of its disks. */
   private void runRound() {
     TestBroker diskVictim = pickBroker();
+    diskVictimIds.add(diskVictim.getBrokerId());
     SimulatedDisk.Snapshot backup = diskVictim.disk.takeSnapshot();
     // Peers hear of a write after the backup, and persist that, before the faults begin.
     cluster.runFor(4_000);
@@ -113,7 +117,7 @@ class RandomFaultTest {
       }
     }
     // Without a reboot the other members are verified, so a wiped disk needs no declaration.
-    cluster.waitUntilHealthyWithOperator(roundHasReboot ? wipedBrokers : List.of(), 15_000);
+    cluster.waitUntilHealthyWithOperator(roundHasReboot ? wipedBrokers : List.of(), /* hadOtherDiskFault= */ diskVictimIds.size() > 1, 15_000);
     wipedBrokers.clear();
     roundHasReboot = false;
     cluster.runFor(5_000);

@@ -8,6 +8,7 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.CreateTopic;
 import io.rangelog.protocol.proto.DeclareBrokerLost;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.protocol.proto.RestoreCluster;
@@ -213,23 +214,39 @@ final class TestCluster {
    * broker lost as soon as any group waits for that broker. No data loss is accepted.
    */
   void waitUntilHealthyWithOperator(List<TestBroker> wipedBrokers, long timeoutMillis) {
+    waitUntilHealthyWithOperator(wipedBrokers, /* hadOtherDiskFault= */ false, timeoutMillis);
+  }
+
+  /**
+   * After another broker's disk fault, waiting shards cannot prove that the declaration is harmless.
+   * The operator then accepts a loss, unless a group says that it may really lose entries.
+   */
+  void waitUntilHealthyWithOperator(
+      List<TestBroker> wipedBrokers, boolean hadOtherDiskFault, long timeoutMillis) {
     long deadlineNanos = scheduler.getNowNanos() + toNanos(timeoutMillis);
     for (long delayMillis = 2_000; delayMillis < timeoutMillis; delayMillis += 1_000) {
       scheduler.schedule(
-          toNanos(delayMillis), () -> wipedBrokers.forEach(this::declareLostIfAwaited));
+          toNanos(delayMillis), () -> wipedBrokers.forEach(wiped -> declareLostIfAwaited(wiped, hadOtherDiskFault)));
     }
     waitUntilHealthy(timeoutMillis);
     scheduler.runFor(Math.max(0, deadlineNanos - scheduler.getNowNanos()));
   }
 
-  private void declareLostIfAwaited(TestBroker wiped) {
+  private void declareLostIfAwaited(TestBroker wiped, boolean hadOtherDiskFault) {
     int brokerId = wiped.getBrokerId();
-    if (brokers.stream()
-        .map(broker -> broker.node.getMemberStatus())
-        .filter(Objects::nonNull)
-        .flatMap(status -> status.waits().stream())
-        .anyMatch(wait -> wait.getBrokerIdsList().contains(brokerId))) {
-      connectClient(wiped).sendRequest(createDeclaration(brokerId, false));
+    List<DiskWait> waits =
+        brokers.stream()
+            .map(broker -> broker.node.getMemberStatus())
+            .filter(Objects::nonNull)
+            .flatMap(status -> status.waits().stream())
+            .filter(wait -> wait.getBrokerIdsList().contains(brokerId))
+            .toList();
+    if (!waits.isEmpty()) {
+      boolean acceptDataLoss =
+          hadOtherDiskFault
+              && waits.stream().noneMatch(DiskWait::getNeedsDataLoss)
+              && waits.stream().anyMatch(wait -> wait.getUnprovenBrokerIdsCount() > 0);
+      connectClient(wiped).sendRequest(createDeclaration(brokerId, acceptDataLoss));
     }
   }
 
