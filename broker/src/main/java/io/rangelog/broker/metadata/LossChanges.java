@@ -14,7 +14,8 @@ import java.util.List;
 /**
  * Applies the data losses that an operator has accepted. The positions whose records may be missing
  * become lost runs, which keep their part of the tiling (I1), so every cursor that passes them
- * notices.
+ * notices. A cursor may be above those runs already. The next recovery of their keys, which also
+ * changes the producer scope, therefore ends with a further lost run and starts a history.
  */
 final class LossChanges {
   /** Covers the drift of a lost leader's clock since its latest marker. */
@@ -44,6 +45,23 @@ final class LossChanges {
     }
     return Math.max(position, editor.getWallClockNanos() + stream.clockLeadNanos)
         + CLOCK_MARGIN_NANOS;
+  }
+
+  /** Returns the ranges of {@code stream} with a loss that no cursor above it would notice yet. */
+  IntervalSet findUnreportedRanges(OpenStream stream) {
+    Topic topic = stream.getTopic();
+    if (!metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
+      return IntervalSet.EMPTY;
+    }
+    return IntervalSet.copyOf(
+            topic.producerScopes.listPendingIntervals().stream()
+                .map(
+                    interval ->
+                        new HashInterval(
+                            topic.getRangeAt(interval.first()).interval().first(),
+                            topic.getRangeAt(interval.last()).interval().last()))
+                .toList())
+        .intersect(IntervalSet.copyOf(stream.getOwnedIntervals()));
   }
 
   /**

@@ -118,30 +118,39 @@ public final class ProducerIdRemapping {
     return changes.size() - listPendingIntervals().size() + omittedChangeCount;
   }
 
+  /** Drops the pending changes, and returns them. */
+  List<ScopeChange> removePendingChanges() {
+    List<ScopeChange> pending =
+        changes.stream().filter(change -> change.getState() == ScopeChange.State.PENDING).toList();
+    changes.removeIf(change -> change.getState() == ScopeChange.State.PENDING);
+    return pending;
+  }
+
   /**
-   * Takes the changes of {@code record} if they are later than this state, and drops the pending
-   * changes. {@link #startRebuildOfAllKeys} must follow.
+   * Takes the applied changes of {@code record} if they are later than this state. {@link
+   * #removePendingChanges} and {@link #startRebuildOfAllKeys} must follow.
    */
   void restoreChanges(TopicRecord record) {
     int recordedCount =
         record.getScopeChangesMerged()
             ? record.getAppliedScopeChangeCount()
             : record.getScopeChangesCount();
-    changes.removeIf(change -> change.getState() == ScopeChange.State.PENDING);
     if (recordedCount > countAppliedChanges()) {
-      changes.clear();
+      changes.removeIf(change -> change.getState() != ScopeChange.State.PENDING);
       changes.addAll(record.getScopeChangesList());
-      omittedChangeCount = recordedCount - changes.size();
+      omittedChangeCount = recordedCount - record.getScopeChangesCount();
     }
   }
 
-  /** All keys open at {@code startPosition}, in one scope whose loss starts with the earliest. */
-  void startRebuildOfAllKeys(Run earliestLoss, long lossEpoch, long startPosition) {
+  /**
+   * All keys open at {@code startPosition}, in one scope whose loss starts with {@code lostRun}.
+   */
+  void startRebuildOfAllKeys(Run lostRun, long lossEpoch, long startPosition) {
     addLostRun(
         new Run(
-            earliestLoss.streamId(),
+            lostRun.streamId(),
             HashInterval.ALL,
-            earliestLoss.startPosition(),
+            lostRun.startPosition(),
             startPosition,
             startPosition,
             /* lost= */ true),

@@ -54,6 +54,9 @@ final class RebuildChanges {
       topic.earlierExpiredPosition = record.getEarlierExpiredPosition();
     }
     topic.producerScopes.restoreChanges(record);
+    if (!reportsAllLosses()) {
+      topic.producerScopes.removePendingChanges();
+    }
     TopicHistory history = TopicHistory.fromBytes(record.getHistory());
     if (history.containsId(topic.history.id())) {
       topic.history = history;
@@ -82,6 +85,12 @@ final class RebuildChanges {
       return;
     }
     IntervalMap<Long> knownEnds = topic.getSealedHistoryEnds();
+    RebuildLosses losses =
+        new RebuildLosses(
+            metadata,
+            editor,
+            topic,
+            topic.getLostRuns().stream().filter(run -> !endsAbove(run, knownEnds)).toList());
     List<OpenStream> previousStreams = List.copyOf(topic.getOpenStreams());
     for (Change.AdoptStream adoption : change.getOpenStreamsList()) {
       OpenStream stream = Objects.requireNonNull(topic.openStreams.get(adoption.getStreamId()));
@@ -117,6 +126,9 @@ final class RebuildChanges {
           0L,
           previous -> Math.max(previous, position));
     }
+    if (reportsAllLosses()) {
+      losses.removeStreamsOfIdleEpochs(knownEnds);
+    }
     List<Run> gaps = listGaps(topic.getSealedRuns(), knownEnds, startPosition);
     groupRanges(topic, change.getSuccessorsList())
         .forEach(
@@ -125,13 +137,23 @@ final class RebuildChanges {
               openSuccessor(topic, successor, intervals, previousStreams, startPosition);
             });
     topic.addUnprovenTails(change.getUnprovenTailsList());
-    topic.producerScopes.startRebuildOfAllKeys(
-        topic.getLostRuns().getFirst(), topic.lossEpoch, startPosition);
+    // Without a tail per key, every span starts at the scope's loss: the topic's first lost run.
+    Run scopeLoss = topic.getLostRuns().getFirst();
+    if (reportsAllLosses()) {
+      losses.extendLastLostRuns(startPosition);
+      scopeLoss = new Run(scopeLoss.streamId(), HashInterval.ALL, startPosition, startPosition, 0);
+    }
+    topic.producerScopes.startRebuildOfAllKeys(scopeLoss, topic.lossEpoch, startPosition);
     HistoryChanges history = new HistoryChanges(metadata, editor, editor.getWallClockNanos());
     change.getExpiredStreamIdsList().stream()
         .map(topic.closedStreams::get)
         .filter(Objects::nonNull)
         .forEach(stream -> history.removeStream(topic, stream));
+  }
+
+  /** Release 0.3.0 must apply each command to the same state, and has no {@link RebuildLosses}. */
+  private boolean reportsAllLosses() {
+    return metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_4);
   }
 
   private static boolean endsAbove(Run run, IntervalMap<Long> positions) {

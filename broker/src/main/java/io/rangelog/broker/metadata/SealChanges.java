@@ -8,6 +8,7 @@ import io.rangelog.broker.metadata.proto.NewStream;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Interval;
 import io.rangelog.protocol.proto.IntervalPosition;
@@ -144,8 +145,16 @@ final class SealChanges {
       sealPosition = Math.max(sealPosition, metadata.restorePosition);
     }
     IntervalMap<Reopening> reopenings = computeReopenings(stream, change, sealPosition);
+    IntervalSet lostKeys =
+        change.getPossibleLoss()
+            ? reopenings.findIntervals(_ -> true)
+            : losses.findUnreportedRanges(stream);
     if (change.getPossibleLoss()) {
-      losses.startHistory(topic, reopenings.findIntervals(_ -> true), sealPosition);
+      losses.startHistory(topic, lostKeys, sealPosition);
+    } else if (!lostKeys.isEmpty()) {
+      long lossEnd = Math.max(losses.computeLossEnd(stream, change), sealPosition + 1);
+      delayReopenings(reopenings, lostKeys, lossEnd);
+      losses.startHistory(topic, lostKeys, lossEnd);
     }
     for (PendingOperation operation : List.copyOf(stream.getOperations())) {
       if (Operations.isSealedEnd(operation)) {
@@ -173,7 +182,7 @@ final class SealChanges {
       HashInterval interval = entry.interval();
       long position = entry.value().startPosition();
       long lastRecordPosition =
-          change.getPossibleLoss() ? position : change.getLastRecordPosition();
+          lostKeys.contains(interval.first()) ? position : change.getLastRecordPosition();
       editor.sealOwnership(stream, interval, position, _ -> lastRecordPosition);
       editor.openSegments(successor, interval, position, entry.value().sourceBrokerIds(), 0);
       int rangeCount = topic.getRanges(interval).size();
@@ -186,7 +195,7 @@ final class SealChanges {
             stream.getStreamId(),
             change.getEndPosition(),
             metadata.elapsedNanos);
-    if (change.getPossibleLoss()) {
+    if (change.getPossibleLoss() || !lostKeys.isEmpty()) {
       losses.markLostAbove(
           requireNonNull(metadata.findClosedStream(stream.getStreamId())), change.getEndPosition());
     }
@@ -357,6 +366,18 @@ final class SealChanges {
       assignUpperHalf(stream, change.getUpperSuccessor(), reopenings);
     }
     return reopenings;
+  }
+
+  private static void delayReopenings(
+      IntervalMap<Reopening> reopenings, IntervalSet keys, long startPosition) {
+    for (HashInterval interval : keys) {
+      for (IntervalMap.Entry<Reopening> entry : reopenings.getEntries(interval)) {
+        Reopening earlier = entry.value();
+        reopenings.put(
+            entry.interval(),
+            new Reopening(startPosition, earlier.sourceBrokerIds(), earlier.members()));
+      }
+    }
   }
 
   private static void assignUpperHalf(

@@ -22,7 +22,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -296,15 +295,20 @@ public final class Topic {
   }
 
   /**
-   * Returns the start of the unproven tail that {@code lostRun} follows, if any. A forgotten
-   * recovery may have discarded that tail, and its successor may have stored records at the same
-   * positions.
+   * Returns the lowest of {@code lossPosition} and the starts of the unproven tails that end
+   * between it and {@code lostRun}. A forgotten recovery may have discarded such a tail, and its
+   * successor may have stored records at the same positions. A tail can also span a rebuild's
+   * earlier gaps.
    */
-  public OptionalLong findUnprovenStart(Run lostRun) {
+  long getUnprovenStart(Run lostRun, long lossPosition) {
     return unprovenTails.stream()
-        .filter(tail -> precedesRun(tail, lostRun))
+        .filter(
+            tail ->
+                lossPosition <= tail.getEndPosition()
+                    && tail.getEndPosition() <= lostRun.startPosition()
+                    && HashInterval.fromProto(tail.getInterval()).overlaps(lostRun.interval()))
         .mapToLong(Snapshot.Run::getStartPosition)
-        .min();
+        .reduce(lossPosition, Math::min);
   }
 
   /** Adds the tails of a rebuild, and keeps only those that a retained lost run follows. */

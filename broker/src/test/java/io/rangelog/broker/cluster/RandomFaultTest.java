@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -117,7 +117,10 @@ class RandomFaultTest {
       }
     }
     // Without a reboot the other members are verified, so a wiped disk needs no declaration.
-    cluster.waitUntilHealthyWithOperator(roundHasReboot ? wipedBrokers : List.of(), /* hadOtherDiskFault= */ diskVictimIds.size() > 1, 15_000);
+    cluster.waitUntilHealthyWithOperator(
+        roundHasReboot ? wipedBrokers : List.of(),
+        /* hadOtherDiskFault= */ diskVictimIds.size() > 1,
+        15_000);
     wipedBrokers.clear();
     roundHasReboot = false;
     cluster.runFor(5_000);

@@ -218,15 +218,17 @@ final class TestCluster {
   }
 
   /**
-   * After another broker's disk fault, waiting shards cannot prove that the declaration is harmless.
-   * The operator then accepts a loss, unless a group says that it may really lose entries.
+   * After another broker's disk fault, waiting shards cannot prove that the declaration is
+   * harmless. The operator then accepts a loss, unless a group says that it may really lose
+   * entries.
    */
   void waitUntilHealthyWithOperator(
       List<TestBroker> wipedBrokers, boolean hadOtherDiskFault, long timeoutMillis) {
     long deadlineNanos = scheduler.getNowNanos() + toNanos(timeoutMillis);
     for (long delayMillis = 2_000; delayMillis < timeoutMillis; delayMillis += 1_000) {
       scheduler.schedule(
-          toNanos(delayMillis), () -> wipedBrokers.forEach(wiped -> declareLostIfAwaited(wiped, hadOtherDiskFault)));
+          toNanos(delayMillis),
+          () -> wipedBrokers.forEach(wiped -> declareLostIfAwaited(wiped, hadOtherDiskFault)));
     }
     waitUntilHealthy(timeoutMillis);
     scheduler.runFor(Math.max(0, deadlineNanos - scheduler.getNowNanos()));

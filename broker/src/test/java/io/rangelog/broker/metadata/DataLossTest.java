@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.TopicHistory.Cut;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -93,6 +95,59 @@ class DataLossTest {
 
     assertThat(fixture.locate(0, 39).expired()).isTrue();
     assertThat(fixture.locate(0, 40).expired()).isFalse();
+  }
+
+  @Test
+  void recoveryAfterATruncationEndsOnlyTheAffectedRangesWithALostRun() {
+    OpenStream owner = topic.getOwner(0);
+    truncateUpperHalfBetween50And80();
+
+    fixture.recover(owner, 100, 90, 0, 1, 2);
+
+    assertThat(fixture.locate(0, 100).lost()).isFalse();
+    assertThat(fixture.locate(UPPER.first(), 99).lost()).isFalse();
+    assertThat(fixture.locate(UPPER.first(), 100).lost()).isTrue();
+    Topic restored = restoreSnapshot();
+    assertThat(new LossSpans(restored).getStartPosition(restored.getLostRuns().getLast()))
+        .isEqualTo(50);
+    assertThat(restored.history.cuts()).singleElement().returns(IntervalSet.of(UPPER), Cut::keys);
+    assertThat(restored.getProducerScopes().listPendingIntervals()).isEmpty();
+    MetadataAssertions.assertConsistent(topic, List.of());
+  }
+
+  @Test
+  void spanIncludesThatOfTheAdjacentLostRunWhichTheSameErrorSkips() {
+    OpenStream stream = fixture.sealHandoff(HashInterval.ALL, 50, 40, 3, 4, 5);
+    long closedStreamId = topic.getClosedStreams().getFirst().streamId();
+    recoverWithLoss(stream, 80);
+    Run firstLoss = topic.getLostRuns().getFirst();
+    assertThat(new LossSpans(topic).getStartPosition(firstLoss)).isEqualTo(80);
+    truncateStream(closedStreamId);
+
+    fixture.recover(topic.getOwner(0), 0, 0, 0, 1, 2);
+
+    assertThat(new LossSpans(topic).getStartPosition(firstLoss)).isZero();
+  }
+
+  private void truncateUpperHalfBetween50And80() {
+    OpenStream owner = topic.getOwner(0);
+    OpenStream other = fixture.sealHandoff(UPPER, 50, 40, 3, 4, 5);
+    fixture.completeAll(other, 51, 0);
+    fixture.startHandoff(
+        UPPER, Change.StartHandoff.newBuilder().setTargetStreamId(owner.getStreamId()));
+    fixture.completeAll(owner, 0, 0);
+    fixture.completeAll(other, 80, 70);
+    fixture.completeAll(owner, 81, 0);
+    truncateStream(other.getStreamId());
+  }
+
+  private void truncateStream(long streamId) {
+    fixture.apply(
+        Change.newBuilder()
+            .setTruncateStream(
+                Change.TruncateStream.newBuilder()
+                    .setStreamId(streamId)
+                    .addAllReplicas(MetadataFixture.createMembers(0, 1, 2).getReplicasList())));
   }
 
   private void recoverWithLoss(OpenStream stream, long endPosition) {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * Judges one topic after its incidents. A record that was acknowledged or delivered may be missing
  * only if a restore dropped it, or if no disk held it after an accepted loss. In both cases, every
- * application that has not received it must have been told.
+ * application must have been told, also one that has received it.
  *
  * @param finalRead a read from earliest to the end, after the last incident
  * @param runningReads the consumers and groups that ran through the incidents
@@ -38,17 +38,21 @@ record LossChecker(
                             || ledger.getAppearances(stored.record()).getLast().equals(stored)))
             .allMatch(
                 stored ->
-                    (mayBeDropped(stored)
+                    (mayBeGivenUp(stored)
                             ? listReadsWithoutReport(stored)
                             : listUninformedReads(stored))
                         .isEmpty());
   }
 
-  private boolean mayBeDropped(StoredRecord stored) {
+  private boolean mayBeGivenUp(StoredRecord stored) {
     return incidents.stream()
         .anyMatch(
             incident ->
-                incident instanceof Incident.ClusterRestore restore && restore.mayDrop(stored));
+                switch (incident) {
+                  case Incident.ClusterRestore restore -> restore.mayDrop(stored);
+                  case Incident.DiskLoss loss ->
+                      loss.hasDestroyed(stored) && !loss.wasArchived(stored);
+                });
   }
 
   private boolean wasDelivered(StoredRecord stored) {
@@ -250,7 +254,8 @@ record LossChecker(
         if (incident instanceof Incident.DiskLoss loss
             && loss.hasDestroyed(stored)
             && !loss.wasArchived(stored)) {
-          List<ReadLog> uninformedReads = listUninformedReads(stored);
+          // An application that has received the record would get its resend without a warning.
+          List<ReadLog> uninformedReads = listReadsWithoutReport(stored);
           if (loss.isAccepted() && uninformedReads.isEmpty()) {
             return;
           }

@@ -66,6 +66,14 @@ class LossCheckerTest {
   }
 
   @Test
+  void detectsAReadThatHasReceivedTheDestroyedRecordAndWasNotTold() {
+    runningRead.addDelivery(new ReadLog.Delivery(record, 100));
+    addLoss(/* survivingPosition= */ 99).markAccepted();
+    reportLoss(99, 100, finalRead);
+    assertViolation("no DATA_LOST covered it for [running");
+  }
+
+  @Test
   void detectsAReportedLossOfARecordThatADiskHolds() {
     addLoss(/* survivingPosition= */ 100).markAccepted();
     reportLoss(99, 100, finalRead, runningRead);

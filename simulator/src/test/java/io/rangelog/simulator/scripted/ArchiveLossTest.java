@@ -80,7 +80,8 @@ class ArchiveLossTest {
 
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
     assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
-    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly(DATA_LOST, "1", "0");
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .containsExactly(DATA_LOST, "1", DATA_LOST, "0");
   }
 
   @SeededTest

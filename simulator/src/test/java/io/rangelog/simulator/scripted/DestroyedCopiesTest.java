@@ -97,7 +97,7 @@ class DestroyedCopiesTest {
 
     acceptLosses(List.of(holder.getBrokerId()));
 
-    assertLossOfOneRecord(stream, holder, List.of());
+    assertLossOfOneRecord(stream, holder, List.of(DATA_LOST));
   }
 
   @SeededTest
@@ -109,7 +109,7 @@ class DestroyedCopiesTest {
 
     acceptLosses(replicaIds.subList(0, 2));
 
-    assertLossOfOneRecord(stream, holder, List.of(DATA_LOST));
+    assertLossOfOneRecord(stream, holder, List.of(DATA_LOST, DATA_LOST));
   }
 
   @Test
@@ -188,7 +188,7 @@ class DestroyedCopiesTest {
     scheduler.runFor(Duration.ofSeconds(10).toNanos());
 
     assertThat(listAwaitedBrokerIds()).isEmpty();
-    assertThat(readSequences()).containsExactly(0, DATA_LOST);
+    assertThat(readSequences()).containsExactly(0, DATA_LOST, DATA_LOST);
   }
 
   /** Destroys two replicas, and restarts the third with a flipped bit in a middle block. */
@@ -241,14 +241,14 @@ class DestroyedCopiesTest {
     damageCopies(newer, replicaIds);
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
     replicaIds.forEach(this::acceptLossIfAwaited);
-    assertThat(readSequences()).containsExactly(0, DATA_LOST, 1);
+    assertThat(readSequences()).containsExactly(0, DATA_LOST, 1, DATA_LOST);
 
     damageCopies(older, replicaIds);
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
     damageCopies(older, replicaIds.subList(0, 1));
     scheduler.runFor(DiskFiles.CHECKPOINT_DELAY.toNanos());
 
-    assertThat(readSequences()).containsExactly(0, DATA_LOST, 1);
+    assertThat(readSequences()).containsExactly(0, DATA_LOST, 1, DATA_LOST);
   }
 
   @SeededTest
@@ -297,7 +297,7 @@ class DestroyedCopiesTest {
 
     assertThat(sendRecord(1)).isEqualTo(SendResult.DUPLICATE);
     assertThat(sendRecord(3)).isEqualTo(SendResult.APPENDED);
-    assertThat(readSequences()).containsExactly(DATA_LOST, 1, 3);
+    assertThat(readSequences()).containsExactly(DATA_LOST, 1, DATA_LOST, 3);
   }
 
   @SeededTest
@@ -314,7 +314,7 @@ class DestroyedCopiesTest {
     acceptLosses(replicaIds);
 
     assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
-    assertThat(readSequences()).containsExactly(DATA_LOST, 0);
+    assertThat(readSequences()).containsExactly(DATA_LOST, DATA_LOST, 0);
   }
 
   @SeededTest
@@ -324,7 +324,7 @@ class DestroyedCopiesTest {
     declareLosses(replicaIds);
 
     assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
-    assertThat(readSequences()).containsExactly(DATA_LOST, 1, 0);
+    assertThat(readSequences()).containsExactly(DATA_LOST, 1, DATA_LOST, 0);
   }
 
   @SeededTest
@@ -356,7 +356,7 @@ class DestroyedCopiesTest {
     assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
     assertThat(fences.hasMatched()).as("the leader has missed its fence").isTrue();
     assertThat(retries.hasMatched()).as("the retry has reached that leader").isTrue();
-    assertThat(readSequences()).containsExactly(DATA_LOST, 1, 0);
+    assertThat(readSequences()).containsExactly(DATA_LOST, 1, DATA_LOST, 0);
   }
 
   @ParameterizedTest
@@ -364,7 +364,7 @@ class DestroyedCopiesTest {
   void intactRecordsAfterMebibytesOfDamageSurviveTheAcceptance(int damagedMebibytes) {
     int lastSequence = acceptLossOfDamagedBytes(damagedMebibytes << 20);
 
-    assertThat(readSequences()).startsWith(0, DATA_LOST).endsWith(lastSequence);
+    assertThat(readSequences()).startsWith(0, DATA_LOST).endsWith(lastSequence, DATA_LOST);
   }
 
   /**
@@ -418,7 +418,7 @@ class DestroyedCopiesTest {
     scheduler.runFor(Duration.ofSeconds(5).toNanos());
     assertThat(runAcceptance(replicaIds.getLast()).join().getAwaitedBrokerIdsList()).isEmpty();
     assertThat(sendRecord(0)).isEqualTo(SendResult.APPENDED);
-    assertThat(readSequences()).containsExactly(DATA_LOST, 1, 0);
+    assertThat(readSequences()).containsExactly(DATA_LOST, 1, DATA_LOST, 0);
   }
 
   @Test

@@ -48,7 +48,8 @@ class ExpiredLossTest {
   @Test
   void lostRecordIsNoDuplicateAfterItsLossHasExpired() {
     cluster.destroyAndAccept(replicaIds);
-    assertThat(cluster.readToEnd(start)).containsExactly(ResumingConsumer.DATA_LOST);
+    assertThat(cluster.readToEnd(start))
+        .containsExactly(ResumingConsumer.DATA_LOST, ResumingConsumer.DATA_LOST);
     cluster.runForSeconds(RETENTION_SECONDS + 20);
 
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);

@@ -676,12 +676,13 @@ class MetadataRebuildTest {
     firstIds.forEach(id -> awaitResult(admin.declareBrokerLostAsync(id, true)));
     runForSeconds(20);
     List<Integer> expected = readSequences(Keys.UPPER);
-    assertThat(expected).startsWith(0).containsOnlyOnce(DATA_LOST).endsWith(19);
+    assertThat(expected).startsWith(0).endsWith(19, DATA_LOST);
+    assertThat(expected).filteredOn(sequence -> sequence == DATA_LOST).hasSize(2);
 
     member.restoreDisk(backup);
     destroyBrokers(memberIds.subList(0, 4), List.of());
 
-    expected.add(DATA_LOST);
+    // The rebuild's lost run takes the place of the last one.
     assertThat(readSequences(Keys.UPPER)).isEqualTo(expected);
   }
 

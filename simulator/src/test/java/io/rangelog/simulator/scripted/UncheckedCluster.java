@@ -16,11 +16,13 @@ import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.cluster.ReleasePolicy;
 import io.rangelog.simulator.cluster.SimulatedArchive;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
@@ -48,6 +50,11 @@ final class UncheckedCluster {
   private int clientCount;
 
   UncheckedCluster(RunBuilder builder, TopicSettings settings) {
+    this(builder, settings, FeatureVersion.NEWEST);
+  }
+
+  /** The brokers support no later feature version than {@code version}. */
+  UncheckedCluster(RunBuilder builder, TopicSettings settings, FeatureVersion version) {
     scenario = builder.createScenario();
     scheduler = new Scheduler(scenario.seed());
     network = new SimulatedNetwork(scheduler, scenario.network());
@@ -55,6 +62,13 @@ final class UncheckedCluster {
         new SimulatedCluster(
             scheduler, network, new ClusterModel(new History(), scheduler::getNowNanos), scenario);
     cluster.disableObservation();
+    cluster.setReleasePolicy(
+        new ReleasePolicy() {
+          @Override
+          public int selectWireVersion(int brokerId) {
+            return version.getWireVersion();
+          }
+        });
     IntStream.range(0, scenario.brokerCount()).forEach(_ -> cluster.addBroker());
     runForSeconds(2);
     await(getAdmin().createTopicAsync(TOPIC, 2, settings.toBuilder().setAutoscale(false).build()));

@@ -7,6 +7,7 @@ import io.rangelog.broker.coordinator.Responses;
 import io.rangelog.broker.coordinator.archive.ArchiveRoutes;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Location;
+import io.rangelog.broker.metadata.LossSpans;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
@@ -228,9 +229,10 @@ public final class RouteRequests {
           StatusCode.UNAVAILABLE, "the addresses of a stream's replicas are not known yet");
     }
     if (response.getLocationsList().stream().anyMatch(Locations.Location::getLost)) {
+      LossSpans spans = new LossSpans(topic);
       topic
           .getLostRuns()
-          .forEach(run -> response.addLostRuns(TopicDescriber.describeLostRun(topic, run)));
+          .forEach(run -> response.addLostRuns(TopicDescriber.describeLostRun(spans, run)));
     }
     return ControlResponse.newBuilder().setLocations(response).build();
   }

@@ -6,6 +6,7 @@ import io.rangelog.broker.coordinator.history.ClosureDriver;
 import io.rangelog.broker.coordinator.history.RetentionDriver;
 import io.rangelog.broker.coordinator.placement.Planner;
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.LossSpans;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -46,9 +47,11 @@ public final class TopicDescriber {
     this.closures = closures;
   }
 
-  static TopicState.Run describeLostRun(Topic topic, Run run) {
+  static TopicState.Run describeLostRun(LossSpans spans, Run run) {
     TopicState.Run.Builder description = describeRun(run).toBuilder();
-    topic.findUnprovenStart(run).ifPresent(description::setLossStartPosition);
+    if (spans.getStartPosition(run) < run.startPosition()) {
+      description.setLossStartPosition(spans.getStartPosition(run));
+    }
     return description.build();
   }
 
@@ -86,11 +89,12 @@ public final class TopicDescriber {
             .setReleasedSizeBytes(topic.getReleasedSizeBytes())
             .setSizeBytes(getSizeBytes(topic));
     List<Run> lostRuns = topic.getLostRuns();
+    LossSpans spans = new LossSpans(topic);
     lostRuns.stream()
         .skip(Math.max(0, lostRuns.size() - MAX_CLOSED_STREAM_COUNT))
         .filter(
             run -> !topic.getProducerScopes().isLossPending(run.interval(), run.startPosition()))
-        .forEach(run -> state.addLostRuns(describeLostRun(topic, run)));
+        .forEach(run -> state.addLostRuns(describeLostRun(spans, run)));
     if (includeRanges) {
       long sizeBytes = 0;
       for (Range range : topic.getRanges()) {

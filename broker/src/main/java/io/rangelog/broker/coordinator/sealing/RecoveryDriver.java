@@ -20,6 +20,7 @@ import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.Backoff;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -318,12 +319,22 @@ public final class RecoveryDriver {
                           .setEndPosition(Math.max(endPosition, suffixEnd))
                           .setLastRecordPosition(
                               Math.max(longest.getLastRecordPosition(), suffixEnd))
-                          .setPossibleLoss(possibleLoss)));
+                          .setPossibleLoss(possibleLoss || needsLossReport(recovery.stream))));
     } else if (recovery.copyPosition != endPosition
         && holderCount < recovery.repliesByBrokerId.size()) {
       recovery.copyPosition = endPosition;
       sendCommands(recovery);
     }
+  }
+
+  /**
+   * Returns whether keys of the stream have lost earlier records. Feature version 0.3 can tell the
+   * cursors above those only by a possible loss of all the stream's keys.
+   */
+  private boolean needsLossReport(OpenStream stream) {
+    return services.metadata().getFeatureVersion() == FeatureVersion.V0_3
+        && stream.getTopic().getProducerScopes().listPendingIntervals().stream()
+            .anyMatch(interval -> stream.getOwnedIntervals().stream().anyMatch(interval::overlaps));
   }
 
   /** Returns false if a majority shows no loss of writes, so what it lacks is unacknowledged. */

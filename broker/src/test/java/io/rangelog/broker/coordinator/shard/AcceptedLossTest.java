@@ -3,9 +3,9 @@ package io.rangelog.broker.coordinator.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.LossSpans;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
-import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -45,8 +45,8 @@ class AcceptedLossTest {
     cluster.runForSeconds(5);
 
     assertThat(cluster.getTopic().getLostRuns())
-        .extracting(Run::startPosition)
-        .containsExactly(survivingPosition);
+        .map(new LossSpans(cluster.getTopic())::getStartPosition)
+        .containsExactly(survivingPosition, survivingPosition);
     assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).completeReplicas())
         .hasSize(3);
   }
