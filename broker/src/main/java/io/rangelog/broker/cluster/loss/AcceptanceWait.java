@@ -119,16 +119,16 @@ final class AcceptanceWait {
     return hasReturned;
   }
 
-  /** Returns whether the cluster awaits brokers, but only for losses that are accepted already. */
+  /**
+   * Returns whether the cluster awaits only brokers that have had their acceptance. Such a wait is
+   * mostly an old report, or names a copy that has yet to apply its truncation.
+   */
   private boolean areWaitsOutdated(Health health) {
     List<Integer> brokerIds = listAwaitedBrokerIds(health);
     return !brokerIds.isEmpty()
         && environment.directory().getBrokers().stream()
             .filter(broker -> brokerIds.contains(broker.getBrokerId()))
-            .allMatch(AcceptanceWait::isLossAccepted)
-        && health.getFindingsList().stream()
-            .flatMap(finding -> finding.getWait().getDamageIdsList().stream())
-            .allMatch(local.getLosses()::isKnownDamage);
+            .allMatch(AcceptanceWait::isLossAccepted);
   }
 
   private static boolean isLossAccepted(BrokerInfo broker) {
@@ -178,7 +178,18 @@ final class AcceptanceWait {
         outages.stream().anyMatch(this::needsFurtherDeclaration)
             ? Stream.empty()
             : outages.stream().map(Finding::getShard).filter(shard -> shard >= 0);
-    return Stream.concat(applyingShards, recoveringShards).distinct().sorted().toList();
+    // History that is unreadable for an unknown reason may yet turn out to be lost.
+    Stream<Integer> undecidedShards =
+        listAwaitedBrokerIds(health).isEmpty()
+            ? health.getFindingsList().stream()
+                .filter(finding -> finding.getKind() == Finding.Kind.HISTORY_UNAVAILABLE)
+                .map(Finding::getShard)
+            : Stream.empty();
+    return Stream.of(applyingShards, recoveringShards, undecidedShards)
+        .flatMap(shards -> shards)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** A wait that names a broker without an undeclared disk predates the declaration. */
