@@ -9,11 +9,13 @@ Only a line on stderr told that result from success.
 ## Fix
 
 The command exits with 3 if it names awaited brokers. The list could also be outdated, and name a broker whose loss was accepted already, which would now fail the last command of a script. `AcceptanceWait` keeps polling while it has only such entries.
+It also does not succeed while history is unavailable without an awaited disk, because that may yet turn out to be a loss. Neither rule has a test of its own; `operator/07` showed the first in one of two runs.
 
 ## Test
 
 `AcceptedDataLossIT` and `HttpDataLossIT` now require 3 from the first of two commands, and 0 from the last. The audit's `accept_losses` requires 3 exactly when brokers are named, and 0 from the last command.
-`cases/known/data-lost-after-commit/verify` replaces `interfaces/13`, which required 0 from both. It has the same steps and the same verdict.
+Three cases required 0 from both commands. Their replacements have the same steps and verdicts: `known/data-lost-after-commit` for `interfaces/13`,
+`restores/generation-after-accepted-loss` for `groups/13`, and `restores/billing-passes-accepted-loss` for `groups/14`.
 
 ## Cost
 

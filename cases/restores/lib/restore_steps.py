@@ -32,6 +32,17 @@ def restore_cluster(cluster, keeps_disks=False):
     cluster.wait_until_healthy()
 
 
+def restart_after_disk_loss(cluster: Cluster, lost_brokers: list[Broker]) -> None:
+    """Starts all brokers, which must be down, and accepts the loss of the disks of lost_brokers."""
+    for broker in lost_brokers:
+        broker.wipe_disk()
+    cluster.start_brokers(*cluster.brokers)
+    time.sleep(10)
+    if lost_brokers:
+        cluster.accept_losses(lost_brokers)
+    cluster.wait_until_healthy()
+
+
 def create_java_command(cluster, program, class_path=None):
     """Uses the JVM of a running broker, and by default its class path."""
     return [*cluster.get_broker().get_jvm_command("400m", class_path), program]
