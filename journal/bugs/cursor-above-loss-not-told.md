@@ -18,10 +18,11 @@ Release 0.3.0 must apply each command identically, so this needs feature version
 
 `LossReportTest#cursorAboveALostClosedStreamIsToldBeforeTheResend` at both feature versions, `#cursorOfKeysThatALostOpenStreamHadHandedOffIsTold`, and `DataLossTest#recoveryAfterATruncationEndsOnlyTheAffectedRangesWithALostRun`.
 `LossChecker` now requires a report for every reader of a destroyed record. The tests that compare a whole read after a truncation now expect the second error at its exact place.
+`AcceptedDataLossIT` loses a closed and an open stream, and accepts one error or two, because either can be given up first.
 
 ## Cost
 
-A read across the whole history gets two errors for one loss. Keys that share a range with lost ones get the error too, and their producer state is replayed.
+A read across the whole history gets two errors for one loss. So can every cursor if one incident takes both an open and a closed stream, as a restore of snapshots from different times may. Keys that share a range with lost ones get the error too, and their producer state is replayed.
 
 ## What remains
 

@@ -33,7 +33,7 @@ class AcceptedDataLossIT {
   /** With three brokers, the registry and every shard lose their majority too. */
   @ParameterizedTest
   @ValueSource(ints = {3, 6})
-  void topicServesAgainAndEachCursorIsToldOnce(int brokerCount) throws Exception {
+  void topicServesAgainAndEachCursorIsTold(int brokerCount) throws Exception {
     // The stream must keep its stopped follower.
     cluster.startCluster(
         directory, brokerCount, "--set=coordinator.maintenance.replacementDelayNanos=1h");
@@ -99,11 +99,16 @@ class AcceptedDataLossIT {
     }
   }
 
-  /** Asserts one report of the loss, and that a second run has nothing left to read or report. */
+  /**
+   * Asserts a report of the loss, and that a second run has nothing left to read or report. The
+   * closed stream gets a report of its own if it is truncated after the open one's recovery.
+   */
   private String consumeAcrossLoss(String option) throws IOException {
     CommandResult result = consumeRecords(option);
     result.requireFailure("DATA_LOST", "parcels");
-    assertThat(result.error()).containsOnlyOnce("DATA_LOST");
+    assertThat(result.error().lines())
+        .filteredOn(line -> line.contains("DATA_LOST"))
+        .hasSizeBetween(1, 2);
     assertThat(consumeRecords(option).requireSuccess().output()).isEmpty();
     return result.output();
   }
