@@ -16,10 +16,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The commands that brokers propose can harm no healthy disk. */
 class LossAdviceTest {
@@ -130,6 +132,27 @@ class LossAdviceTest {
     cluster.await(cluster.getAdmin().declareBrokerLostAsync(3, /* acceptDataLoss= */ false));
 
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void lastAcceptanceNamesNoBrokerThatRunsOnItsNewDisk(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 3);
+    cluster.sendRecord(0, Keys.LOWER);
+    List<BrokerHost> wiped = cluster.getBrokers(List.of(0, 1));
+    wiped.forEach(BrokerHost::wipeDisk);
+    wiped.forEach(BrokerHost::start);
+    cluster.runForSeconds(5);
+    Admin admin = cluster.getAdmin();
+
+    assertThat(cluster.await(admin.declareBrokerLostAsync(0, true)).getAwaitedBrokerIdsList())
+        .contains(1);
+    assertThat(cluster.await(admin.declareBrokerLostAsync(1, true)).getAwaitedBrokerIdsList())
+        .isEmpty();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 30);
   }
 
   private static UncheckedCluster losePowerAfterCommitOnBrokers3And4() {

@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.broker.cluster.routing.RequestRouter;
+import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -40,6 +41,10 @@ final class AcceptanceWait {
   private final boolean declaresNonReplica;
   private final BrokerLost result;
   private final Consumer<ControlResponse> responder;
+
+  /** A broker that has sent a frame since then probably runs. */
+  private final long sinceNanos;
+
   private final long deadlineNanos;
 
   /** The awaited brokers that were down at any poll. */
@@ -63,6 +68,7 @@ final class AcceptanceWait {
             && !isAwaitedAsReplica(earlierHealth, declaredBrokerId);
     this.result = result;
     this.responder = responder;
+    this.sinceNanos = local.getUptimeNanos() - local.getTimeouts().peerTimeoutNanos();
     this.deadlineNanos = local.getUptimeNanos() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
   }
 
@@ -128,15 +134,18 @@ final class AcceptanceWait {
     return !brokerIds.isEmpty()
         && environment.directory().getBrokers().stream()
             .filter(broker -> brokerIds.contains(broker.getBrokerId()))
-            .allMatch(AcceptanceWait::isLossAccepted);
+            .allMatch(this::isLossAccepted);
   }
 
-  private static boolean isLossAccepted(BrokerInfo broker) {
+  /** A broker that has just registered a new disk sends frames before it counts as alive. */
+  private boolean isLossAccepted(BrokerInfo broker) {
     DeclaredLosses losses = broker.losses();
+    BrokerIdentity process =
+        environment.directory().findLikelyProcess(broker.getBrokerId(), sinceNanos);
     boolean runsAfterLoss =
-        broker.alive()
+        process != null
             && (!broker.retiredDiskIds().isEmpty()
-                || losses.isDamageAccepted(broker.incarnation()));
+                || losses.isDamageAccepted(process.getIncarnation()));
     return broker.retiredDiskIds().stream().allMatch(losses::isLossAccepted)
         && (runsAfterLoss || losses.isLossAccepted(broker.diskId()));
   }
