@@ -42,6 +42,7 @@ KafkaJS 2.2.4 (`sendMessages.js`) takes back the sequences of all partitions aft
 ## Tests
 
 `IdempotenceTest`, `SequenceLookupTest`, `KafkaUpgradeIT`, and `KafkaReconnectIT`, which runs the Java client, librdkafka and KafkaJS through lost responses. The patches `mutations/kafka-*.patch` remove four of the rules.
+`RenumberedBatchTest` has expected failures for the first two remaining issues. Two runs of `run_kafka_faults`, with 42 faults and 420,000 records, were exact, also for concurrent KafkaJS and for kafka-python 2.3.0.
 
 ## Cost
 
