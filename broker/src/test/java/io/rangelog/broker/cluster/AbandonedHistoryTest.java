@@ -74,7 +74,7 @@ class AbandonedHistoryTest {
     founders.forEach(founder -> founder.disk.restoreSnapshot(backups.get(founder.getBrokerId())));
     founders.forEach(TestBroker::startProcess);
     cluster.runFor(5_000);
-    founders.forEach(founder -> cluster.declareLost(founder, founder.getBrokerId(), true));
+    cluster.declareRestore();
     cluster.waitUntilHealthy(5_000);
     cluster.writeName(founders.getFirst(), "present");
 

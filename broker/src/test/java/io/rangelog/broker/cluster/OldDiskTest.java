@@ -60,6 +60,11 @@ class OldDiskTest {
 
   private void assertAllGroupsWait(
       TestBroker observer, boolean needsDataLoss, Integer... brokerIds) {
+    assertAllGroupsWait(observer, needsDataLoss, /* needsRestore= */ false, brokerIds);
+  }
+
+  private void assertAllGroupsWait(
+      TestBroker observer, boolean needsDataLoss, boolean needsRestore, Integer[] brokerIds) {
     Health health =
         cluster
             .callBroker(
@@ -79,6 +84,7 @@ class OldDiskTest {
                 .addAllBrokerIds(List.of(brokerIds))
                 .addAllUnprovenBrokerIds(needsDataLoss ? List.of(brokerIds) : List.of())
                 .setNeedsDataLoss(needsDataLoss)
+                .setNeedsRestore(needsRestore)
                 .build());
   }
 
@@ -248,11 +254,12 @@ class OldDiskTest {
     cluster.writeName(subject, "saved");
     List<TestBroker> founders = restoreFoundersAfterGrowth(true);
     assertNoCoordinatorStarts();
-    assertAllGroupsWait(subject, true, 0, 1, 2);
+    assertAllGroupsWait(
+        subject, /* needsDataLoss= */ true, /* needsRestore= */ true, new Integer[] {0, 1, 2});
     IntStream.range(0, cluster.shardCount)
         .forEach(shard -> cluster.getHistory(shard).remove("acknowledged"));
 
-    founders.forEach(broker -> cluster.declareLost(subject, broker.getBrokerId(), true));
+    cluster.declareRestore();
     cluster.runFor(3_000);
     assertThat(cluster.readNames(subject)).containsExactly("saved");
 

@@ -3,7 +3,9 @@ package io.rangelog.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GetHealth;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.storage.engine.LogStorage;
 import java.util.List;
@@ -110,7 +112,7 @@ class RandomRestoreTest {
     for (int attempt = 0; attempt <= cluster.shardCount; attempt++) {
       cluster.runFor(5_000);
       TestBroker recipient = cluster.getBroker(0);
-      List<Integer> awaitedIds =
+      List<DiskWait> waits =
           cluster
               .callBroker(
                   recipient,
@@ -118,12 +120,16 @@ class RandomRestoreTest {
               .getHealth()
               .getFindingsList()
               .stream()
-              .flatMap(finding -> finding.getWait().getBrokerIdsList().stream())
+              .map(Health.Finding::getWait)
+              .filter(wait -> wait.getBrokerIdsCount() > 0)
               .toList();
-      if (!awaitedIds.isEmpty()) {
-        cluster.declareLost(recipient, awaitedIds.getFirst(), true);
-        isAccepted = true;
+      if (waits.stream().anyMatch(DiskWait::getNeedsRestore)) {
+        // The disks that were not restored have moved to new machines.
+        cluster.declareRestore();
+      } else if (!waits.isEmpty()) {
+        cluster.declareLost(recipient, waits.getFirst().getBrokerIds(0), true);
       }
+      isAccepted |= !waits.isEmpty();
     }
     return isAccepted;
   }

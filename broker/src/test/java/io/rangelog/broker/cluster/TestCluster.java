@@ -85,12 +85,16 @@ final class TestCluster {
         status -> status.getShardsList().stream().allMatch(ClusterStatus.Shard::getNeedsRestore),
         10_000);
     assertThat(findCoordinator(0)).isNull();
+    declareRestore();
+    return startAll();
+  }
+
+  void declareRestore() {
     ControlResponse response =
         callBroker(
             brokers.getFirst(),
             ControlRequest.newBuilder().setRestoreCluster(RestoreCluster.getDefaultInstance()));
     assertThat(response.getRestoreApplied()).as("%s", response).isTrue();
-    return startAll();
   }
 
   /** Does what {@code cluster init} does, on every running broker. */

@@ -142,7 +142,7 @@ public final class BrokerCommand {
         streams
             .error()
             .printf(
-                "The cluster still waits for the disks of the brokers %s. Start them or declare them lost, and do not resend lost records while 'cluster status' reports unavailable data.%n",
+                "The cluster still waits for the disks of the brokers %s. Start them, or run the commands that 'cluster status' names, and do not resend lost records while it reports unavailable data.%n",
                 result.getAwaitedBrokerIdsList());
         return NOT_SAFE_EXIT_CODE;
       }

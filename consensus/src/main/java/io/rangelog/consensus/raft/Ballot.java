@@ -178,11 +178,20 @@ final class Ballot {
                 ? mayLackEntries(isMissing)
                 : !listFailedQuorums(isMissing).isEmpty())
             || absent.stream().anyMatch(disk -> disk.diskId() == DiskRegistry.UNKNOWN_DISK_ID);
-    return awaited.isEmpty() ? null : new ElectionWait(awaited, needsDataLoss, needsRestore());
+    boolean needsRestore =
+        evidence.areAllRespondersRestored()
+            && (!listFailedQuorums(_ -> false).isEmpty() || (silent.isEmpty() && awaitsRestore()));
+    return awaited.isEmpty() ? null : new ElectionWait(awaited, needsDataLoss, needsRestore);
   }
 
-  private boolean needsRestore() {
-    return evidence.areAllRespondersRestored() && !listFailedQuorums(_ -> false).isEmpty();
+  /**
+   * The first entry would return the group to the time of its backups, which gives up more than an
+   * accepted loss does.
+   */
+  private boolean awaitsRestore() {
+    return evidence.isClusterRolledBack()
+        && mayLackEntries(disks::isDeclaredLost)
+        && evidence.getResponders().stream().noneMatch(disks::isRestoreDeclared);
   }
 
   /** Repeats the request, with backoff, to the members that have not granted it. */
@@ -235,11 +244,15 @@ final class Ballot {
 
   /**
    * Each lost disk needs an acceptance, which also covers the rolled-back ones. Without a lost
-   * disk, the acceptance for any one of the listed running brokers suffices.
+   * disk, the acceptance for any one of the listed running brokers suffices. If all remaining disks
+   * are rolled back, only the declaration of a restore does.
    */
   private List<MemberId> listUnacceptedLosses() {
     if (!mayLackEntries(disks::isDeclaredLost)) {
       return List.of();
+    }
+    if (awaitsRestore()) {
+      return List.copyOf(evidence.getResponders());
     }
     List<Membership> failedQuorums = listFailedQuorums(disks::isDeclaredLost);
     List<MemberId> voters =

@@ -25,7 +25,7 @@ public interface DiskRegistry {
 
   /**
    * Returns whether the local broker has known a leader of the group, and its disk has since been
-   * neither restored from a backup nor moved to another machine.
+   * neither returned to a backup or snapshot, nor moved to another machine.
    */
   boolean isExcludedFromRestore();
 
@@ -43,6 +43,9 @@ public interface DiskRegistry {
 
   /** Returns whether an operator has accepted what the member's running broker has lost. */
   boolean isDamageAccepted(MemberId member);
+
+  /** Returns whether an operator has declared a restore of the cluster to the member's disk. */
+  boolean isRestoreDeclared(MemberId member);
 
   /** Returns the disks that may have become members without this member's log showing it. */
   List<MemberId> listWitnesses();

@@ -66,6 +66,12 @@ final class LossEvidence {
     return responsesByMember.values().stream().noneMatch(VoteResponse::getExcludedFromRestore);
   }
 
+  /** Returns whether the responders are restored, and not merely new disks. */
+  boolean isClusterRolledBack() {
+    return areAllRespondersRestored()
+        && responsesByMember.values().stream().anyMatch(VoteResponse::getPossiblyRestored);
+  }
+
   /** Returns the highest values that any responder's machine remembers. */
   Watermarks computeWatermarks() {
     Watermarks.Builder highest = Watermarks.newBuilder();

@@ -148,6 +148,11 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public boolean isRestoreDeclared(MemberId member) {
+    return false;
+  }
+
+  @Override
   public boolean isRolledBackSince(long diskGenerationId) {
     return false;
   }

@@ -81,7 +81,7 @@ class AbandonedDiskTest {
     founders.forEach(broker -> broker.restoreDisk(backups.get(broker.getBrokerId())));
     founders.forEach(BrokerHost::start);
     runForSeconds(5);
-    founders.forEach(broker -> await(admin.declareBrokerLostAsync(broker.getBrokerId(), true)));
+    await(admin.restoreClusterAsync());
     await(admin.describeTopicAsync(TOPIC, false));
 
     network.heal();

@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.broker.cluster.routing.RequestRouter;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.ControlRequest;
@@ -151,6 +152,10 @@ final class AcceptanceWait {
   }
 
   private static String describeAwaitedBrokers(Health health) {
+    if (health.getFindingsList().stream().anyMatch(each -> each.getWait().getNeedsRestore())) {
+      return " all remaining disks are rolled back, so run '%s';"
+          .formatted(Findings.RESTORE_COMMAND);
+    }
     List<Integer> brokerIds = listAwaitedBrokerIds(health);
     return brokerIds.isEmpty()
         ? ""

@@ -232,12 +232,16 @@ final class RaftGroup<R> implements RaftHost {
 
   @Override
   public boolean isDamageAccepted(MemberId member) {
-    DeclaredLosses losses = environment.local().getLosses();
-    return losses.isRestoreDeclared(member.diskGenerationId())
-        || losses.declarations().getAcceptedIncarnationsList().stream()
+    return isRestoreDeclared(member)
+        || environment.local().getLosses().declarations().getAcceptedIncarnationsList().stream()
             .anyMatch(
                 incarnation ->
                     DiskGeneration.isSameDiskGeneration(incarnation, member.diskGenerationId()));
+  }
+
+  @Override
+  public boolean isRestoreDeclared(MemberId member) {
+    return environment.local().getLosses().isRestoreDeclared(member.diskGenerationId());
   }
 
   @Override
@@ -250,8 +254,11 @@ final class RaftGroup<R> implements RaftHost {
     long diskGenerationId = announcedTerms.getDiskGenerationId(group);
     return diskGenerationId != 0
         && switch (getLossSince(diskGenerationId)) {
-          case UNDETECTABLE, RESTORED, POSSIBLY_TRUNCATED -> false;
-          case NO_KNOWN_LOSS, FORGOTTEN, TRUNCATED, DAMAGED, UNRECOGNIZED -> true;
+          // A snapshot of a process that went on writing is a truncation.
+          case UNDETECTABLE, RESTORED, POSSIBLY_TRUNCATED, TRUNCATED -> false;
+          // A backup may be damaged too.
+          case FORGOTTEN, DAMAGED -> !isRestoreDeclared(environment.local().getMemberId());
+          case NO_KNOWN_LOSS, UNRECOGNIZED -> true;
         };
   }
 

@@ -1,0 +1,139 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
+import static io.rangelog.simulator.scripted.BackupSteps.describeTopic;
+import static io.rangelog.simulator.scripted.BackupSteps.releaseStreams;
+import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulator.cluster.BrokerHost;
+import java.util.List;
+import java.util.Map;
+
+/** A restore of data directories returns to the time of its backup, whatever the archive has. */
+class DirectoryRestoreTest {
+  @SeededTest
+  void snapshotsOfRunningBrokersWaitForTheRestoreCommand(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots = replaceTopicAfterSnapshots(cluster);
+    snapshots.forEach(BrokerHost::restoreDisk);
+    snapshots.keySet().forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    requireWaitForRestore(cluster);
+
+    acceptLoss(cluster, 0);
+
+    requireWaitForRestore(cluster);
+    cluster.declareRestore();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void brokerWithoutASnapshotIsOnlyRetired(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots = replaceTopicAfterSnapshots(cluster);
+    snapshots.forEach(BrokerHost::restoreDisk);
+    cluster.getBrokers(List.of(0, 1)).forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+
+    acceptLoss(cluster, 2);
+
+    requireWaitForRestore(cluster);
+    cluster.declareRestore();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void restoreTakesNoLaterSettingOrRecordFromTheArchive(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    TopicSettings settings = describeTopic(cluster).getSettings();
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    cluster.await(
+        cluster
+            .getAdmin()
+            .alterTopicAsync(
+                TOPIC, TopicSettings.newBuilder().setRetentionMillis(600_000).build()));
+    backUpRecord(cluster, 1);
+    releaseStreams(cluster);
+    // A start tells each machine its disk's highest position.
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    cluster.getBrokers().forEach(BrokerHost::start);
+    cluster.runForSeconds(5);
+
+    snapshots.forEach(BrokerHost::restoreDisk);
+    snapshots.keySet().forEach(BrokerHost::start);
+    cluster.declareRestore();
+
+    assertThat(describeTopic(cluster).getSettings()).isEqualTo(settings);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void streamsThatLaterSnapshotsHaveReleasedComeFromTheArchive(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    List<Integer> otherIds = cluster.selectNonMemberIds();
+    List<Integer> memberIds = cluster.listShardMemberIds();
+    cluster.handOff(Keys.LOWER, otherIds);
+    cluster.sendRecord(0, Keys.LOWER);
+    Map<BrokerHost, SimulatedDisk.Snapshot> metadataSnapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers(memberIds));
+    cluster.handOff(Keys.LOWER, otherIds.reversed());
+    cluster.runForSeconds(20);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    snapshots.putAll(metadataSnapshots);
+
+    UncheckedCluster.startOnNewMachines(snapshots);
+    cluster.declareRestore();
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).startsWith("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void restoreKeepsTheSizesOfReleasedStreams(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    long sizeBytes = describeTopic(cluster).getReleasedSizeBytes();
+
+    UncheckedCluster.startOnNewMachines(UncheckedCluster.takeSnapshots(cluster.getBrokers()));
+    cluster.declareRestore();
+
+    assertThat(describeTopic(cluster).getReleasedSizeBytes()).isEqualTo(sizeBytes).isPositive();
+  }
+
+  /** Returns snapshots that have record 0, of a topic whose name an archived topic has taken. */
+  private static Map<BrokerHost, SimulatedDisk.Snapshot> replaceTopicAfterSnapshots(
+      UncheckedCluster cluster) {
+    backUpRecord(cluster, 0);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.await(
+        cluster.getAdmin().createTopicAsync(TOPIC, 2, TopicSettings.getDefaultInstance()));
+    backUpRecord(cluster, 1);
+    releaseStreams(cluster);
+    return snapshots;
+  }
+
+  /** The command cannot end the wait, so it may fail. */
+  private static void acceptLoss(UncheckedCluster cluster, int brokerId) {
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true).handle((_, _) -> true));
+    cluster.runForSeconds(10);
+  }
+
+  private static void requireWaitForRestore(UncheckedCluster cluster) {
+    assertThat(cluster.getHealth().getFindingsList())
+        .filteredOn(finding -> finding.getKind() == Health.Finding.Kind.METADATA_UNAVAILABLE)
+        .isNotEmpty()
+        .allMatch(finding -> finding.getWait().getNeedsRestore());
+  }
+}
