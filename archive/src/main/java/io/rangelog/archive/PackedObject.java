@@ -15,6 +15,12 @@ public final class PackedObject {
 
   /** Compresses and appends the first {@code sizeBytes} of {@code array}. */
   public Extent addExtent(byte[] array, int sizeBytes) {
+    // A reader would take a larger extent for damage.
+    if (sizeBytes > FormatChecks.MAX_DECODED_BYTES) {
+      throw new IllegalArgumentException(
+          "an extent of %d bytes exceeds the limit of %d"
+              .formatted(sizeBytes, FormatChecks.MAX_DECODED_BYTES));
+    }
     try (ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(1)) {
       return new ParquetBuilder.CompressedPage(compressor, array, sizeBytes).appendTo(output);
     }

@@ -4,7 +4,9 @@ import io.rangelog.cli.common.ClientOptions;
 import io.rangelog.cli.common.CommandException;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.gateway.json.Reports;
 import io.rangelog.localcluster.LocalBrokerProcess;
@@ -113,6 +115,12 @@ public final class ClusterCommand {
         client.getAdmin().restoreCluster();
       } else {
         RestoreProgress result = client.getAdmin().restoreFromArchive(source.createRequest());
+        if (result.getHasDamagedRecords()) {
+          throw new RangelogException(
+              ErrorCode.ARCHIVE_DAMAGED,
+              "the cluster is restored to %s, but every restore point has a damaged object, so some earlier records are unreadable. Before producers resend, read every topic to its end, and accept the losses that 'rangelog cluster status' then names"
+                  .formatted(Instant.EPOCH.plusNanos(result.getPointTimeNanos())));
+        }
         streams
             .error()
             .printf(

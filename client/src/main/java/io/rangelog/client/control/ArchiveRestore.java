@@ -53,6 +53,7 @@ record ArchiveRestore(
             .orElseThrow();
     future.complete(
         oldest.toBuilder()
+            .setHasDamagedRecords(results.stream().anyMatch(RestoreProgress::getHasDamagedRecords))
             .setTopicCount(results.stream().mapToInt(RestoreProgress::getTopicCount).sum())
             .build());
   }

@@ -15,6 +15,7 @@ import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedObjectStore;
@@ -309,6 +310,22 @@ class BackupTest {
   }
 
   @SeededTest
+  void lostBlocksInTheMiddleOfAStreamSelectThePointBeforeThem(long seed) {
+    UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
+    backUpRecord(cluster, 0);
+    List<String> middleKeys = backUpRecord(cluster, 1);
+    backUpRecord(cluster, 2);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    middleKeys.forEach(cluster.getArchive().getStore()::deleteObject);
+
+    assertThat(cluster.await(cluster.getAdmin().restoreFromArchiveAsync(request.build())))
+        .returns(false, RestoreProgress::getHasDamagedRecords);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @SeededTest
   void lostOlderBlocksGiveAnErrorUntilTheirLossIsAccepted(long seed) {
     UncheckedCluster cluster = startCluster(seed, TopicSettings.newBuilder());
     List<String> olderKeys = backUpRecord(cluster, 0);
@@ -317,7 +334,8 @@ class BackupTest {
     RestoreFromArchive.Builder request = cluster.replaceCluster(3);
     olderKeys.forEach(cluster.getArchive().getStore()::deleteObject);
 
-    restoreCluster(cluster, request);
+    assertThat(cluster.await(cluster.getAdmin().restoreFromArchiveAsync(request.build())))
+        .matches(RestoreProgress::getHasDamagedRecords);
     cluster.runForSeconds(5);
 
     assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))

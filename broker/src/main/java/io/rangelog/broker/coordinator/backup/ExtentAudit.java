@@ -61,12 +61,7 @@ final class ExtentAudit {
   CompletableFuture<Set<ObjectId>> findLostObjects(
       BackupStore store, RestorePoint point, List<BackupTail> tails) {
     List<BackupExtent> extents =
-        Stream.concat(
-                listMetadataExtents(point),
-                tails.stream()
-                    .flatMap(tail -> tail.getPartsList().stream())
-                    .map(BackupTail.Part::getExtent))
-            .toList();
+        Stream.concat(listMetadataExtents(point), PointLoader.listTailExtents(tails)).toList();
     Map<ObjectId, BackupExtent> extentsByObjectId = new LinkedHashMap<>();
     extents.forEach(extent -> extentsByObjectId.put(ObjectId.fromExtent(extent), extent));
     if (storeChangeCount != store.archive().getStoreChangeCount()) {

@@ -39,12 +39,18 @@ record PointLoader(BackupStore store) {
    *
    * @param latestTimeNanos of the latest point of any cluster with the source's ID
    */
-  record Selection(LoadedPoint loaded, long latestTimeNanos) {}
+  record Selection(LoadedPoint loaded, long latestTimeNanos, boolean hasDamagedRecords) {}
 
   static Stream<BackupExtent> listSnapshotExtents(RestorePoint point) {
     return point.getTopicsList().stream()
         .flatMap(topic -> topic.getProducerSnapshotsList().stream())
         .flatMap(snapshot -> snapshot.getExtentsList().stream());
+  }
+
+  static Stream<BackupExtent> listTailExtents(List<BackupTail> tails) {
+    return tails.stream()
+        .flatMap(tail -> tail.getPartsList().stream())
+        .map(BackupTail.Part::getExtent);
   }
 
   /**
@@ -60,21 +66,39 @@ record PointLoader(BackupStore store) {
         .thenApply(found -> found.map(LoadedPoint::tails).orElseGet(TailIndex::new));
   }
 
-  /** Returns the latest intact point up to {@code maxTimeNanos} whose objects are still pinned. */
-  CompletableFuture<Selection> loadLatestPoint(RestoreFromArchive request, long maxTimeNanos) {
+  /**
+   * Returns the latest intact point up to {@code maxTimeNanos} whose objects are still pinned. If
+   * all share a damaged block, it returns the latest usable one, which saves the other streams.
+   */
+  CompletableFuture<Selection> loadLatestPoint(
+      RestoreFromArchive request, long maxTimeNanos, ExtentChecks checks) {
     return SeriesGraph.loadGraph(store)
         .thenCompose(
             graph -> {
               List<Chain> chains =
                   graph.listChains(/* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE);
+              long latestTimeNanos = graph.getLatestTimeNanos(_ -> true);
+              Optional<Chain> chain = ChainSelection.selectChain(chains, request);
               return findFirst(
-                      ChainSelection.selectChain(chains, request).stream().iterator(),
-                      chain -> loadPinnedPoint(chain, maxTimeNanos))
+                      List.of(false, true).iterator(),
+                      allowsDamage ->
+                          loadPinnedPoint(
+                                  chain.orElseThrow(
+                                      () -> createMissingPointError(graph, maxTimeNanos)),
+                                  maxTimeNanos,
+                                  key ->
+                                      allowsDamage
+                                          ? loadUsablePoint(key, checks)
+                                          : loadIntactPoint(key, checks))
+                              .thenApply(
+                                  found ->
+                                      found.map(
+                                          loaded ->
+                                              new Selection(
+                                                  loaded, latestTimeNanos, allowsDamage))))
                   .thenApply(
                       found ->
-                          new Selection(
-                              found.orElseThrow(() -> createMissingPointError(graph, maxTimeNanos)),
-                              graph.getLatestTimeNanos(_ -> true)));
+                          found.orElseThrow(() -> createMissingPointError(graph, maxTimeNanos)));
             });
   }
 
@@ -85,21 +109,33 @@ record PointLoader(BackupStore store) {
   /**
    * Also checks the producer snapshots and the newest blocks, without which no key accepts records.
    */
-  CompletableFuture<LoadedPoint> loadPoint(String key) {
+  CompletableFuture<LoadedPoint> loadUsablePoint(String key, ExtentChecks checks) {
     return loadStreams(key)
         .thenCompose(
-            loaded -> {
-              List<BackupExtent> checkedExtents =
-                  Stream.concat(
-                          listSnapshotExtents(loaded.point()),
-                          loaded.tails().listTails().stream()
-                              .flatMap(tail -> tail.getPartsList().reversed().stream().limit(1))
-                              .map(BackupTail.Part::getExtent))
-                      .toList();
-              return AsyncSteps.runForEach(
-                      checkedExtents, MAX_CONCURRENT_READ_COUNT, store::readExtent)
-                  .thenApply(_ -> loaded);
-            });
+            loaded ->
+                checkExtents(
+                    loaded,
+                    Stream.concat(
+                        listSnapshotExtents(loaded.point()),
+                        loaded.tails().listTails().stream()
+                            .flatMap(tail -> tail.getPartsList().reversed().stream().limit(1))
+                            .map(BackupTail.Part::getExtent)),
+                    checks));
+  }
+
+  private CompletableFuture<LoadedPoint> loadIntactPoint(String key, ExtentChecks checks) {
+    return loadUsablePoint(key, checks)
+        .thenCompose(
+            loaded -> checkExtents(loaded, listTailExtents(loaded.tails().listTails()), checks));
+  }
+
+  private CompletableFuture<LoadedPoint> checkExtents(
+      LoadedPoint loaded, Stream<BackupExtent> extents, ExtentChecks checks) {
+    return AsyncSteps.runForEach(
+            extents.toList(),
+            MAX_CONCURRENT_READ_COUNT,
+            extent -> checks.checkExtent(store, extent))
+        .thenApply(_ -> loaded);
   }
 
   /** Returns the first of {@code keys} whose list of streams is intact. It reads no record. */
@@ -123,9 +159,9 @@ record PointLoader(BackupStore store) {
                     .thenApply(_ -> loaded));
   }
 
-  private CompletableFuture<Optional<LoadedPoint>> loadPinnedPoint(Chain chain, long maxTimeNanos) {
-    return findIntact(
-            chain.listPoints().filter(key -> key.timeNanos() <= maxTimeNanos), this::loadPoint)
+  private CompletableFuture<Optional<LoadedPoint>> loadPinnedPoint(
+      Chain chain, long maxTimeNanos, Function<String, CompletableFuture<LoadedPoint>> loader) {
+    return findIntact(chain.listPoints().filter(key -> key.timeNanos() <= maxTimeNanos), loader)
         .thenApply(
             found ->
                 found.filter(

@@ -23,8 +23,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the steps of {@code cluster restore --from} on one shard. Each may be repeated. */
@@ -38,6 +38,7 @@ public final class RestoreSteps {
   // The point that was last requested.
   private RestoreFromArchive loadedRequest = RestoreFromArchive.getDefaultInstance();
   private @Nullable CompletableFuture<PointLoader.Selection> load;
+  private ExtentChecks extentChecks = new ExtentChecks();
   private long lastUseNanos;
 
   private @Nullable CompletableFuture<?> topicImport;
@@ -108,15 +109,18 @@ public final class RestoreSteps {
       responder.accept(
           createResponse(createProgress(source).setTopicCount(metadata.getTopics().size())));
     } else {
-      awaitResult(
+      awaitLoad(
           loadPoint(
               request,
-              loader ->
+              (loader, checks) ->
                   loader
-                      .loadPoint(source.getPointKey())
+                      .loadUsablePoint(source.getPointKey(), checks)
                       .thenApply(
                           loaded ->
-                              new PointLoader.Selection(loaded, source.getLatestPointTimeNanos()))),
+                              new PointLoader.Selection(
+                                  loaded,
+                                  source.getLatestPointTimeNanos(),
+                                  source.getHasDamagedRecords()))),
           responder,
           selection -> continueRestore(source, selection.loaded(), step, responder));
     }
@@ -142,10 +146,11 @@ public final class RestoreSteps {
           && services.getElapsedNanos() - lastUseNanos
               > services.config().seal().prepareTimeoutNanos()) {
         // An earlier command has left it, and a running source has later points.
-        load = null;
+        discardLoad();
       }
-      awaitResult(
-          loadPoint(request, loader -> loader.loadLatestPoint(request, maxTimeNanos)),
+      awaitLoad(
+          loadPoint(
+              request, (loader, checks) -> loader.loadLatestPoint(request, maxTimeNanos, checks)),
           responder,
           selection -> {
             LoadedPoint loaded = selection.loaded();
@@ -153,6 +158,7 @@ public final class RestoreSteps {
                 RestoreSource.newBuilder()
                     .setRequest(request)
                     .setPointKey(loaded.key())
+                    .setHasDamagedRecords(selection.hasDamagedRecords())
                     .setPointTimeNanos(loaded.point().getTimeNanos())
                     .setLatestPointTimeNanos(
                         context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
@@ -162,6 +168,11 @@ public final class RestoreSteps {
             Optional<String> mismatch = findMismatch(request, loaded.point());
             if (mismatch.isPresent()) {
               refuseRequest(mismatch.get(), responder);
+            } else if (selection.hasDamagedRecords()
+                && !context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
+              refuseRequest(
+                  "every restore point is damaged; finalize this cluster's upgrade to restore the intact streams",
+                  responder);
             } else if (step == RestoreFromArchive.Step.CHECK) {
               responder.accept(createResponse(createProgress(source)));
             } else {
@@ -300,16 +311,40 @@ public final class RestoreSteps {
   /** Repeated requests share one load, which may take longer than each of them. */
   private CompletableFuture<PointLoader.Selection> loadPoint(
       RestoreFromArchive request,
-      Function<PointLoader, CompletableFuture<PointLoader.Selection>> task) {
-    if (load == null || load.isCompletedExceptionally() || !request.equals(loadedRequest)) {
+      BiFunction<PointLoader, ExtentChecks, CompletableFuture<PointLoader.Selection>> task) {
+    if (!request.equals(loadedRequest)) {
+      discardLoad();
       loadedRequest = request;
+    }
+    if (load == null) {
+      ExtentChecks checks = extentChecks;
       load =
           backups.runTask(
               metadata.getShard(),
-              store -> task.apply(new PointLoader(store.selectSource(request))));
+              store -> task.apply(new PointLoader(store.selectSource(request)), checks));
     }
     lastUseNanos = services.getElapsedNanos();
     return load;
+  }
+
+  private void discardLoad() {
+    load = null;
+    extentChecks = new ExtentChecks();
+  }
+
+  /** Reading every tail can outlast the client's timeout, so the client polls meanwhile. */
+  private void awaitLoad(
+      CompletableFuture<PointLoader.Selection> future,
+      Consumer<ControlResponse> responder,
+      Consumer<PointLoader.Selection> onLoaded) {
+    if (!future.isDone()) {
+      responder.accept(createResponse(RestoreProgress.newBuilder().setPending(true)));
+      return;
+    }
+    if (future.isCompletedExceptionally()) {
+      load = null;
+    }
+    awaitResult(future, responder, onLoaded);
   }
 
   private <T> void awaitResult(
@@ -338,7 +373,8 @@ public final class RestoreSteps {
   private static RestoreProgress.Builder createProgress(RestoreSource source) {
     return RestoreProgress.newBuilder()
         .setSourceClusterId(source.getRequest().getSourceClusterId())
-        .setPointTimeNanos(source.getPointTimeNanos());
+        .setPointTimeNanos(source.getPointTimeNanos())
+        .setHasDamagedRecords(source.getHasDamagedRecords());
   }
 
   private static ControlResponse createResponse(RestoreProgress.Builder progress) {

@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator.backup;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.MessageLite;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.archive.AsyncSteps;
 import io.rangelog.broker.archive.Backups;
@@ -33,12 +34,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Proposes the topics of one restore point. It copies no record. */
 final class ShardImporter {
   private static final int MAX_CONCURRENT_WRITE_COUNT = 16;
+
+  /** Far below the limit of a Raft command. */
+  private static final int MAX_PART_BYTES = 1 << 20;
 
   /** Exceeds the stream IDs that the source can have used after its restore point. */
   private static final long SKIPPED_STREAM_COUNT = 1L << 40;
@@ -164,7 +169,12 @@ final class ShardImporter {
                         Objects.requireNonNullElse(
                             changesById.remove(stream.getStreamId()), stream))
                 .toList();
-    return proposeChange(BackupChange.newBuilder().setImportTopic(topic.getHeader()))
+    return proposeChange(
+            BackupChange.newBuilder().setImportTopic(topic.getHeader().toBuilder().clearRanges()))
+        .thenCompose(
+            _ ->
+                importParts(
+                    topic, topic.getHeader().getRangesList(), Snapshot.Topic.Builder::addAllRanges))
         .thenCompose(
             _ ->
                 AsyncSteps.runForEach(
@@ -184,10 +194,41 @@ final class ShardImporter {
   private CompletableFuture<?> importStreams(
       RestorePoint.Topic topic, List<Snapshot.ClosedStream> streams) {
     IntervalMap<Long> cut = PositionMaps.decodePositions(topic.getCutList());
-    Snapshot.Topic.Builder part =
-        Snapshot.Topic.newBuilder().setTopicId(topic.getHeader().getTopicId());
-    streams.forEach(stream -> part.addClosedStreams(convertStream(point, stream, cut, generation)));
-    return proposeChange(BackupChange.newBuilder().setImportTopic(part));
+    return importParts(
+        topic,
+        streams.stream().map(stream -> convertStream(point, stream, cut, generation)).toList(),
+        Snapshot.Topic.Builder::addAllClosedStreams);
+  }
+
+  /** Adds {@code items} to the topic, in as many changes as their size needs. */
+  private <T extends MessageLite> CompletableFuture<?> importParts(
+      RestorePoint.Topic topic,
+      List<T> items,
+      BiFunction<Snapshot.Topic.Builder, List<T>, Snapshot.Topic.Builder> addItems) {
+    return AsyncSteps.runForEach(
+        divideBySize(items),
+        1,
+        part ->
+            proposeChange(
+                BackupChange.newBuilder()
+                    .setImportTopic(
+                        addItems.apply(
+                            Snapshot.Topic.newBuilder().setTopicId(topic.getHeader().getTopicId()),
+                            part))));
+  }
+
+  private static <T extends MessageLite> List<List<T>> divideBySize(List<T> items) {
+    List<List<T>> parts = new ArrayList<>();
+    long partBytes = 0;
+    for (T item : items) {
+      if (parts.isEmpty() || partBytes + item.getSerializedSize() > MAX_PART_BYTES) {
+        parts.add(new ArrayList<>());
+        partBytes = 0;
+      }
+      parts.getLast().add(item);
+      partBytes += item.getSerializedSize();
+    }
+    return parts;
   }
 
   /** Returns a stream of {@code point} as the restore that starts {@code generation} imports it. */
