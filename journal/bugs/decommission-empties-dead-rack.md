@@ -8,6 +8,6 @@ An independent model tester found this (`upgrade/05`).
 
 **Fix.** The rule applies to every broker.
 
-**Test.** `MaintenanceTest#lastBrokerOfARackIsKeptAlsoWhileItIsDown`.
+**Test.** `MaintenanceTest#lastBrokerOfARackIsKeptAlsoWhileItIsDown`. A test of `RackHealthTest` had required the wrong behavior, and now requires the refusal.
 
 **Cost.** After the loss of one of three racks, its brokers can be decommissioned only once a third rack has a live broker, as the runbook already said.

@@ -1,6 +1,7 @@
 package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.Health;
@@ -37,15 +38,18 @@ class RackHealthTest {
   }
 
   @Test
-  void decommissionedRackDoesNotDegradeTheHealth() {
+  void missingRackIsReportedUntilItReturnsAndNoDecommissionHidesIt() {
     ScriptedRun run = repairStoppedRack(1);
     assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getAdvisoriesList())
         .singleElement()
         .returns(Finding.Kind.RACK_DOWN, Finding::getKind)
         .returns(List.of(2), Finding::getMissingBrokerIdsList);
 
-    run.await(run.getAdmin().decommissionBrokerAsync(2, _ -> {}));
+    assertThatThrownBy(() -> run.await(run.getAdmin().decommissionBrokerAsync(2, _ -> {})))
+        .hasMessageContaining("INSUFFICIENT_REDUNDANCY");
+    assertThat(isHealthOk(run)).isFalse();
 
+    run.getBroker(2).start();
     run.pollUntil("the health ok", () -> isHealthOk(run));
   }
 
