@@ -17,3 +17,10 @@ The verifier commits `ArchiveChange.SetDamage` before it reports damage, and aga
 ## Cost
 
 One Raft entry per damaged archive, and a new change and snapshot field at feature version 0.4.
+
+## What remains
+
+Before feature version 0.4, a new coordinator still forgets the damage, unless the stream's manifest is missing too.
+
+A read stops at the first damaged stream. If a later stream has lost Parquet objects but not its manifest, an acceptance of the first exits with 0, and the resends of the later one get `DUPLICATE`.
+A run of `records/02` showed such a second stream. Closing that gap needs a check of all released streams before the command succeeds, or a cheap check that their objects exist.
