@@ -88,7 +88,10 @@ class ArchiveLossTest {
   void acceptanceCoversDamageThatAnEarlierCoordinatorFound(long seed) {
     UncheckedCluster cluster = startCluster(seed, 3);
     releaseRecord(cluster, 0);
-    cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
+    // A new coordinator would notice a missing manifest by itself.
+    cluster.getArchive().listStreamKeys().stream()
+        .filter(key -> key.endsWith(".parquet"))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
     assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
         .hasMessageContaining("ARCHIVE_DAMAGED");
     cluster.getBrokers().forEach(BrokerHost::crash);
