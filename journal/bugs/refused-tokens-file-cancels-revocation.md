@@ -8,10 +8,14 @@ Independent model testers found this (`rights/06`, `upgrade/07`).
 
 **Fix.**
 
-- A refused file still deletes and edits the tokens in use (`TokenLoader`, `TokenTable.applyEdits`). It adds none, and a text without any hash changes nothing, so an invalid file otherwise keeps the old contents.
+- A refused file still revokes tokens and rights (`TokenLoader`, `TokenTable.applyRevocations`), and otherwise keeps the old contents.
 - The health has the advisory `files` while a broker refuses its tokens file or a TLS file.
 - A starting broker leaves out a token whose namespace has changed. It still refuses a file that `token list` refuses, and one that leaves no producing token.
 - `token create` and `token upgrade` record each unusual namespace in a comment, and `token create` refuses to give that name another. A comment keeps the file valid for 0.3.0.
+
+The first version applied every parsable line of a token in use, and revoked each token whose hash was absent. A second independent model tester broke that in three ways.
+A truncated file, or another cluster's, revoked tokens that nobody had deleted. A line that was wrapped before `groups=` gave its token all groups. A comment in Windows-1252 still cancelled the revocation.
+A refused file now only narrows grants, and only if it has the same header and no cut last line. An invalid line protects the tokens that it names, and the line before it.
 
 Serving the new token with the remembered namespace was rejected, because a broker with a new disk remembers none, and would map the same ID differently.
 

@@ -11,4 +11,4 @@ Replacing a file can drop a concurrent command's line, so the `token` commands n
 
 **Tests.** `TokenCommandTest#creationNeverWritesToTheFileThatBrokersRead` and `#tokenThatCannotBePrintedLeavesNoLine`.
 
-**Cost.** The commands need the right to write the file's directory, and leave an empty lock file there.
+**Cost.** The commands need the right to write the file's directory, and leave an empty lock file there. A container that mounts the single file keeps the old one, as a second tester showed. That is kept, because an append cannot be made atomic, and the manual now says to mount the directory.

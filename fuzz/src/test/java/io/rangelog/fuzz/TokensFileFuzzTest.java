@@ -42,12 +42,13 @@ class TokensFileFuzzTest {
 
   @MethodSource("createSeeds")
   @FuzzTest
-  void applyEdits(byte[] input) {
+  void applyRevocations(byte[] input) {
     TokenTable table = TokenTable.parse(new String(createSeeds().toList().getLast(), UTF_8));
     Grant original = table.listGrants().getFirst();
 
-    assertThat(table.applyEdits(new String(input, UTF_8)).listGrants())
+    assertThat(table.applyRevocations(new String(input, UTF_8)).listGrants())
         .hasSizeLessThan(2)
+        .allMatch(grant -> grant.quotas().equals(original.quotas()))
         .allMatch(grant -> grant.name().equals(original.name()))
         .allMatch(grant -> grant.formatNamespace().equals(original.formatNamespace()));
   }

@@ -2,14 +2,16 @@ package io.rangelog.server;
 
 import io.rangelog.broker.security.TokenTable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reloads a running broker's tokens file. A refused file adds no token, but its edits and deletions
- * of the tokens in use take effect, so that no mistake in one line cancels a revocation in another.
+ * Reloads a running broker's tokens file. A refused file adds no right, but its revocations take
+ * effect, so that no mistake in one line cancels a revocation in another.
  */
 final class TokenLoader implements FileWatcher.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(TokenLoader.class);
@@ -30,16 +32,17 @@ final class TokenLoader implements FileWatcher.Loader {
 
   @Override
   public void loadFiles() throws IOException {
-    String text = TokensFile.readText(file);
     try {
-      TokenTable newTokens = TokensFile.parseText(file, text);
+      TokenTable newTokens = TokensFile.readTokens(file);
       namespaces.requireSameNamespaces(newTokens);
       installTokens(newTokens);
     } catch (IOException | IllegalArgumentException e) {
-      TokenTable editedTokens = tokens.applyEdits(text);
+      // Unlike readText, this decodes a file whose comments have another encoding.
+      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+      TokenTable editedTokens = tokens.applyRevocations(text.replaceFirst("^\ufeff", ""));
       if (editedTokens.getHash() != tokens.getHash()) {
         installTokens(editedTokens);
-        LOG.warn("Applied only the edits and deletions of earlier tokens from {}", file);
+        LOG.warn("Applied only the revocations of {}", file);
       }
       throw e;
     }

@@ -44,13 +44,16 @@ public final class TokensFile {
   /** Excludes other commands that change the file, until the result is closed. */
   public static FileChannel lockFile(Path file) throws IOException {
     Path target = Files.exists(file) ? file.toRealPath() : file;
+    Path lockFile = target.resolveSibling("." + target.getFileName() + ".lock");
+    boolean isNew = !Files.exists(lockFile);
     FileChannel channel =
-        FileChannel.open(
-            target.resolveSibling("." + target.getFileName() + ".lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       channel.lock();
+      // A command of root must not lock the file's owner out.
+      if (isNew && Files.exists(target) && Files.getOwner(lockFile).getName().equals("root")) {
+        Files.setOwner(lockFile, Files.getOwner(target));
+      }
       return channel;
     } catch (IOException e) {
       channel.close();

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.protocol.Tokens;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,7 +52,7 @@ class TokenLoaderTest {
             formatLine("ops", "consume=a"),
             "# " + LEAKED_LINE,
             formatLine("new", "consume=*"),
-            "invalid line");
+            "invalid line\n");
 
     assertThat(loadRefusedText(text)).containsExactly("ops consume=a");
   }
@@ -72,8 +73,44 @@ class TokenLoaderTest {
     }
   }
 
+  @Test
+  void truncatedOrForeignOrWrappedFileRevokesNothing() throws IOException {
+    List<String> expected = listGrants(tokens);
+
+    for (String text :
+        List.of(
+            formatFile(OPS_LINE.substring(0, 30)),
+            formatFile(formatIsolatedLine("other", "produce=*") + "\n").replace("=aaaa", "=bbbb"),
+            formatFile(OPS_LINE.replace(" cluster-admin", "\ncluster-admin"), LEAKED_LINE),
+            formatFile(OPS_LINE.replace("sha256:", "sha256:x"), LEAKED_LINE))) {
+      assertThat(loadRefusedText(text)).as(text).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void refusedFileWidensNoGrant() {
+    TokenTable table =
+        parseLines(formatLine("alerts", "consume=a groups=alerts consume-rate=100000"));
+
+    for (String fields :
+        List.of(
+            "consume=a consume-rate=100000",
+            "consume=a groups=alerts",
+            "consume=a,b groups=alerts consume-rate=100000",
+            "consume=a cluster-admin groups=alerts consume-rate=100000")) {
+      String text = formatFile(formatLine("alerts", fields), OPS_LINE, "invalid line\n");
+      assertThat(listGrants(table.applyRevocations(text))).as(fields).isEqualTo(listGrants(table));
+    }
+  }
+
+  @Test
+  void commentInAnotherEncodingCancelsNoRevocation() throws IOException {
+    assertThat(loadRefusedText(formatFile(OPS_LINE, "# gel\u00f6scht\n")))
+        .containsExactly("ops consume=* cluster-admin");
+  }
+
   private List<String> loadRefusedText(String text) throws IOException {
-    Files.writeString(directory.resolve("tokens"), text);
+    Files.writeString(directory.resolve("tokens"), text, StandardCharsets.ISO_8859_1);
     assertThatIllegalArgumentException().isThrownBy(loader::loadFiles);
     return listGrants(tokens);
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The name and rights of a token.
@@ -66,6 +67,21 @@ public record Grant(
   /** Returns the namespace as a tokens file has it, or {@link #NO_NAMESPACE}. */
   public String formatNamespace() {
     return Objects.toString(isolation.namespace(), NO_NAMESPACE);
+  }
+
+  /** Returns whether this grant is {@code other} without some of its rights or patterns. */
+  boolean isSubsetOf(Grant other) {
+    List<String> otherGroups = other.isolation.groupPatterns();
+    return name.equals(other.name)
+        && formatNamespace().equals(other.formatNamespace())
+        && quotas.equals(other.quotas)
+        && (other.clusterAdmin || !clusterAdmin)
+        && (otherGroups.contains("*") || otherGroups.containsAll(isolation.groupPatterns()))
+        && Stream.of(Right.values())
+            .allMatch(
+                right ->
+                    other.allowsAllTopics(right)
+                        || other.getPatterns(right).containsAll(getPatterns(right)));
   }
 
   boolean allowsAllTopics(Right right) {

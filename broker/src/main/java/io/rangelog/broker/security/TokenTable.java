@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.Tokens;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -83,25 +86,40 @@ public final class TokenTable {
   }
 
   /**
-   * Returns this table's tokens with the rights that they have in {@code text}, which may be
-   * invalid. A token without a line is revoked. One keeps its grant if its line is invalid, changes
-   * its name or namespace, or lets it begin to produce. A text without any token's hash changes
-   * nothing.
+   * Returns this table without the tokens and rights that {@code text}, which may be invalid, has
+   * clearly revoked. It never adds a right. A text that has another header, or that ends inside a
+   * line, revokes nothing, and neither does an invalid line or the line before one.
    */
-  public TokenTable applyEdits(String text) {
-    Map<String, String> linesByHash = new HashMap<>();
-    for (String line : stripComments(text)) {
-      HASH.matcher(line).results().forEach(match -> linesByHash.put(match.group(), line));
-    }
-    if (linesByHash.isEmpty()) {
+  public TokenTable applyRevocations(String text) {
+    List<String> lines = stripComments(text).stream().filter(line -> !line.isEmpty()).toList();
+    List<Optional<Map.Entry<String, Grant>>> entries =
+        lines.stream().map(this::tryParseLine).toList();
+    if (lines.size() < 2
+        || !lines.getFirst().equals(header)
+        || (!text.endsWith("\n") && entries.getLast().isEmpty())) {
       return this;
+    }
+    Map<String, Grant> editedByHash = new HashMap<>();
+    Set<String> uncertainWords = new HashSet<>();
+    for (int index = 1; index < lines.size(); index++) {
+      Map.Entry<String, Grant> entry = entries.get(index).orElse(null);
+      if (entry == null) {
+        uncertainWords.addAll(List.of(lines.get(index).split("\\s+", -1)));
+      } else if (index + 1 < lines.size() && entries.get(index + 1).isEmpty()) {
+        // The invalid line may be the rest of this one.
+        uncertainWords.add(entry.getKey());
+      } else {
+        editedByHash.put(entry.getKey(), entry.getValue());
+      }
     }
     TokenTable table = new TokenTable(header);
     grantsByHash.forEach(
         (tokenHash, grant) -> {
-          String line = linesByHash.get(tokenHash);
-          if (line != null) {
-            table.addGrant(tokenHash, selectEditedGrant(grant, line));
+          Grant edited = editedByHash.get(tokenHash);
+          if (edited != null) {
+            table.addGrant(tokenHash, edited.isSubsetOf(grant) ? edited : grant);
+          } else if (uncertainWords.contains(tokenHash) || uncertainWords.contains(grant.name())) {
+            table.addGrant(tokenHash, grant);
           }
         });
     return table.computeHash();
@@ -171,15 +189,11 @@ public final class TokenTable {
     }
   }
 
-  private Grant selectEditedGrant(Grant grant, String line) {
+  private Optional<Map.Entry<String, Grant>> tryParseLine(String line) {
     try {
-      Grant edited = parseLine(line).getValue();
-      requireSameNamespace(grant, edited);
-      // Nothing has checked the namespace of a token that could not produce.
-      boolean gainsProduce = edited.canProduce() && !grant.canProduce();
-      return edited.name().equals(grant.name()) && !gainsProduce ? edited : grant;
+      return Optional.of(parseLine(line));
     } catch (IllegalArgumentException _) {
-      return grant;
+      return Optional.empty();
     }
   }
 
