@@ -1,11 +1,13 @@
 """Both clients against proxies and servers that answer wrongly, or that they must not trust."""
 
 import json
+import socket
 import ssl
 import subprocess
 import threading
 import unittest
 from collections.abc import Callable
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -26,19 +28,22 @@ class Reply(NamedTuple):
     status: int
     body: Any
     content_type: str = "application/json"
+    cluster_id: str | None = None
 
 
 STORED = Reply(200, {"topicId": "1", "duplicateLines": [], "failures": []})
 UNAUTHENTICATED = Reply(401, {"code": "UNAUTHENTICATED", "message": "unknown token"})
 
 
-def call_python(call: str, urls: str, ca_file: str) -> str:
+def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str:
     """Returns the outcome of a send, the records of a poll, or the error's code and outcome."""
-    client = rangelog.Client(urls, ca_file=ca_file or None)
+    client = rangelog.Client(urls, ca_file=ca_file or None, retry_timeout=retry_timeout)
     try:
         with client:
             if call == "send":
                 return client.create_producer("parcels").send("k", "v").wait_for_result()
+            if call == "rejoin":
+                return f"generation {client.join_group('parcels', 'billing').poll().generation}"
             records = client.create_consumer("parcels", cursor="c").poll().records
             return ",".join(
                 f"{key.decode()} {headers and headers[0][0]}" for key, _, headers, _ in records
@@ -49,11 +54,10 @@ def call_python(call: str, urls: str, ca_file: str) -> str:
         return error.code
 
 
-def call_typescript(call: str, urls: str, ca_file: str) -> str:
+def call_typescript(call: str, urls: str, ca_file: str, retry_timeout: float) -> str:
     script = CLIENTS_DIRECTORY / "typescript/dist/tests/run-call.js"
-    return str(
-        json.loads(subprocess.check_output(["node", str(script), call, urls, ca_file], timeout=120))
-    )
+    command = ["node", str(script), call, urls, ca_file, str(retry_timeout)]
+    return str(json.loads(subprocess.check_output(command, timeout=120)))
 
 
 class FaultTestCase(unittest.TestCase):
@@ -61,20 +65,29 @@ class FaultTestCase(unittest.TestCase):
         self, select_reply: Callable[[bytes], Reply], key_path: Path | None = None
     ) -> str:
         """Returns the URL. `select_reply` takes a request's body."""
+        return self.start_routing_server(lambda _, body: select_reply(body), key_path)
+
+    def start_routing_server(
+        self, select_reply: Callable[[str, bytes], Reply], key_path: Path | None = None
+    ) -> str:
+        """Returns the URL. `select_reply` takes a request's target and body."""
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                reply = select_reply(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+                content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                reply = select_reply(self.path, content)
                 body = (
                     reply.body if isinstance(reply.body, bytes) else json.dumps(reply.body).encode()
                 )
                 self.send_response_only(reply.status)
                 self.send_header("Content-Type", reply.content_type)
                 self.send_header("Content-Length", str(len(body)))
+                if reply.cluster_id:
+                    self.send_header("Rangelog-Cluster-Id", reply.cluster_id)
                 self.end_headers()
                 self.wfile.write(body)
 
-            do_GET = do_POST
+            do_GET = do_DELETE = do_POST
 
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
         if key_path:
@@ -86,11 +99,16 @@ class FaultTestCase(unittest.TestCase):
         return f"{'https' if key_path else 'http'}://127.0.0.1:{server.server_port}"
 
     def assert_result(
-        self, call: str, create_urls: Callable[[], str], expected: str, ca_file: str = ""
+        self,
+        call: str,
+        create_urls: Callable[[], str],
+        expected: str,
+        ca_file: str = "",
+        retry_timeout: float = 60,
     ) -> None:
         for make_call in (call_python, call_typescript):
             with self.subTest(make_call.__name__):
-                self.assertEqual(make_call(call, create_urls(), ca_file), expected)
+                self.assertEqual(make_call(call, create_urls(), ca_file, retry_timeout), expected)
 
 
 class ResponseTest(FaultTestCase):
@@ -155,6 +173,78 @@ class ResponseTest(FaultTestCase):
 
         self.assert_result("send", lambda: start_brokers(2), "APPENDED")
         self.assert_result("send", lambda: start_brokers(3), "UNAUTHENTICATED NOT_STORED")
+
+    def reserve_closed_url(self) -> str:
+        reserved_socket = self.enterContext(socket.socket())
+        reserved_socket.bind(("127.0.0.1", 0))
+        return f"http://127.0.0.1:{reserved_socket.getsockname()[1]}"
+
+    def test_stopped_broker_does_not_hide_the_refusal_of_the_majority(self) -> None:
+        def start_brokers() -> str:
+            """Only a client that continues after its first round gets another code."""
+
+            def start_broker() -> str:
+                replies = iter([UNAUTHENTICATED, Reply(400, {"code": "REPEATED", "message": ""})])
+                return self.start_server(lambda _: next(replies))
+
+            return ",".join([start_broker(), start_broker(), self.reserve_closed_url()])
+
+        self.assert_result("poll", start_brokers, "UNAUTHENTICATED")
+
+    def test_refusal_of_the_only_responding_broker_counts_at_the_deadline(self) -> None:
+        urls = [self.start_server(lambda _: UNAUTHENTICATED)]
+        urls += [self.reserve_closed_url() for _ in range(2)]
+        self.assert_result("poll", lambda: ",".join(urls), "UNAUTHENTICATED", retry_timeout=3)
+        with rangelog.Client(urls, retry_timeout=3) as client:
+            self.assertRaises(rangelog.AccessError, client.join_group, "parcels", "billing")
+
+
+class RollbackTest(FaultTestCase):
+    """A broker answers one request as release 0.4, and all later ones as release 0.3."""
+
+    CLUSTER_ID = "1" * 16
+    NEW_PARAMETERS = ("clusterId", "topicId")
+    NEW_FIELDS = ("groupId", "generation")
+
+    def setUp(self) -> None:
+        self.stored_bodies: list[bytes] = []
+
+    def start_broker(self, first_cluster_id: str | None, later_cluster_id: str) -> str:
+        first_fields = {**STORED.body, "workerId": "first", "groupId": "1", "generation": "1"}
+        first_replies = [Reply(200, first_fields, cluster_id=first_cluster_id)]
+
+        def select_reply(target: str, body: bytes) -> Reply:
+            if first_replies:
+                return first_replies.pop()
+            messages = [
+                *(f"unknown parameter '{name}'" for name in self.NEW_PARAMETERS if name in target),
+                *(f'unknown field "{name}"' for name in self.NEW_FIELDS if name.encode() in body),
+            ]
+            if messages:
+                return Reply(400, {"code": "INVALID_ARGUMENT", "message": messages[0]})
+            if target.startswith("/v1/cluster"):
+                return Reply(200, {"clusterId": later_cluster_id})
+            if "/first/" in target:
+                return Reply(404, {"code": "WORKER_NOT_FOUND", "message": "unknown worker"})
+            if "/second/poll" in target:
+                batch = {"records": [], "generation": "2", "batchId": "1"}
+                return Reply(200, msgpack.packb(batch), "application/vnd.msgpack")
+            self.stored_bodies.append(body)
+            return Reply(200, {"workerId": "second", "duplicateLines": [], "failures": []})
+
+        return self.start_routing_server(select_reply)
+
+    def test_producer_and_worker_continue(self) -> None:
+        # None stands for a proxy that drops the header.
+        for cluster_id in (self.CLUSTER_ID, None):
+            start_broker = partial(self.start_broker, cluster_id, self.CLUSTER_ID)
+            self.assert_result("send", start_broker, "APPENDED")
+            self.assert_result("rejoin", start_broker, "generation 2")
+
+    def test_old_broker_of_another_cluster_stores_nothing(self) -> None:
+        start_broker = partial(self.start_broker, self.CLUSTER_ID, "2" * 16)
+        self.assert_result("send", start_broker, "WRONG_CLUSTER NOT_STORED")
+        self.assertEqual(self.stored_bodies, [])
 
 
 class RevocationTest(FaultTestCase):

@@ -21,7 +21,7 @@ A request named its cluster by an address, and its topic and group by their name
 
 Both clients send all three. A producer learns its topic's ID with an empty request, so that no request with records lacks it. Consumers needed nothing, because a cursor names its topic.
 
-These are parameters and not headers, because a broker of release 0.3.0 would ignore a header, and so would a drill of that release. It refuses the parameter, and the clients then try another broker.
+These are parameters and not headers, because a broker of release 0.3.0 would ignore a header, and so would a drill of that release. It refuses the parameter, and the clients then [check its cluster separately](http-clients-stop-after-rollback.md).
 
 Groups had no identity, so a replaced Java worker also joined a later group of the same name. From feature version 0.4, a group stores the random key of the change that created it, each assignment has that ID, and each rejoin names it.
 Older groups share one constant ID. Before the finalization, a rejoin creates no group, but it can reach a later one of the same name.
@@ -34,5 +34,5 @@ Kafka producers still have no check of the cluster.
 
 ## Cost
 
-A producer's first send takes one more round trip, and each response about 40 more bytes. The group format of 0.4 has one more field. A new client that has met a broker of 0.4.0 no longer uses brokers of 0.3.0, so upgrade these clients after the cluster.
+A producer's first send takes one more round trip, and each response about 40 more bytes. The group format of 0.4 has one more field.
 A producer no longer continues in a new topic of the same name.

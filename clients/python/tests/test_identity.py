@@ -26,6 +26,8 @@ class ClusterTest(TopicTestCase):
                 return send_request(http, method, url, **options)
             if "clusterId" in options["params"]:
                 return httpx.Response(status, json={"code": code, "message": message})
+            if url.endswith("/v1/cluster"):
+                return httpx.Response(200, json={"clusterId": OTHER_CLUSTER_ID})
             accepted_urls.append(url)
             return httpx.Response(200, json={"duplicateLines": [], "failures": []})
 
@@ -48,7 +50,7 @@ class ClusterTest(TopicTestCase):
     def test_producer_avoids_an_address_that_another_cluster_has_taken(self) -> None:
         self.assert_producer_avoids(421, "WRONG_CLUSTER", "another cluster")
 
-    def test_producer_avoids_a_broker_that_cannot_check_the_cluster(self) -> None:
+    def test_producer_avoids_an_old_broker_of_another_cluster(self) -> None:
         self.assert_producer_avoids(400, "INVALID_ARGUMENT", "unknown parameter 'clusterId'; ...")
 
     def test_client_of_another_cluster_stores_and_joins_nothing(self) -> None:

@@ -1,15 +1,7 @@
 import { decode } from "@msgpack/msgpack";
-import {
-  createError,
-  type ErrorResponse,
-  findErrorType,
-  RangelogError,
-  UnavailableError,
-} from "./errors.js";
+import { createError, type ErrorResponse, findErrorType, RangelogError } from "./errors.js";
 
 export const MESSAGE_PACK_TYPE = "application/vnd.msgpack";
-// How a broker of release 0.3 refuses the first parameter of a request that names its cluster.
-const OLD_BROKER_MESSAGE = "unknown parameter 'clusterId'";
 
 type Fields = Record<string, unknown>;
 
@@ -37,11 +29,7 @@ export function decodeResponse(
     throw new Error(`status ${statusCode}, not from a broker`);
   }
   if (statusCode >= 300) {
-    const error = fields as ErrorResponse;
-    const message = `${target}: the broker is older than release 0.4`;
-    throw error.message.startsWith(OLD_BROKER_MESSAGE)
-      ? new UnavailableError({ code: "UNSUPPORTED_VERSION", message })
-      : createError(error);
+    throw createError(fields as ErrorResponse);
   }
   if ("records" in fields) {
     throw createUnexpectedError(

@@ -9,7 +9,6 @@ import {
 /** After an error with one of these codes, the session's broker no longer serves the worker. */
 const SESSION_END_CODES = [
   "NO_RESPONSE",
-  "UNSUPPORTED_VERSION",
   "WORKER_BUSY",
   "WORKER_NOT_FOUND",
   ...BROKER_REFUSAL_CODES,

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { gunzip } from "node:zlib";
 import { Agent } from "undici";
-import { AccessError, RangelogError, UnavailableError } from "./errors.js";
+import { AccessError, hasCode, RangelogError, UnavailableError } from "./errors.js";
 import { decodeResponse, MESSAGE_PACK_TYPE, requireFields } from "./responses.js";
 import { createRevocationOptions } from "./revocation.js";
 
@@ -49,6 +49,8 @@ const CLUSTER_ID_HEADER = "rangelog-cluster-id";
 /** One broker's refusal with such a code is not the cluster's answer. */
 export const BROKER_REFUSAL_CODES = ["TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"];
 const CONCLUSIVE_ACCESS_REFUSAL_COUNT = 3;
+/** How a broker of release 0.3 refuses a request that names its cluster, topic or group by ID. */
+const UNKNOWN_ID_PATTERN = /^unknown (parameter|field) .(clusterId|topicId|groupId)\b/;
 
 /** The connections of one client, with failover between the brokers of one cluster. */
 export class Transport {
@@ -89,11 +91,30 @@ export class Transport {
     };
   }
 
+  /**
+   * A broker of release 0.3 refuses IDs. It gets the request again without them, once its status has
+   * shown that it belongs to the cluster.
+   */
   async sendRequest<T>(origin: string, request: Request, timeoutMillis: number): Promise<T> {
-    const path = formatPath({
-      ...request,
-      query: { clusterId: this.#clusterId, ...request.query },
-    });
+    try {
+      const query = { clusterId: this.#clusterId, ...request.query };
+      return await this.#sendOnce(origin, { ...request, query }, timeoutMillis);
+    } catch (error) {
+      if (!hasCode(error, "INVALID_ARGUMENT") || !UNKNOWN_ID_PATTERN.test(error.response.message)) {
+        throw error;
+      }
+    }
+    const status = await this.#sendOnce<{ clusterId: string }>(
+      origin,
+      { method: "GET", path: ["cluster"], requiredFields: ["clusterId"] },
+      timeoutMillis,
+    );
+    this.#bindCluster(origin, status.clusterId);
+    return this.#sendOnce(origin, omitIds(request), timeoutMillis);
+  }
+
+  async #sendOnce<T>(origin: string, request: Request, timeoutMillis: number): Promise<T> {
+    const path = formatPath(request);
     const target = `${request.method} ${origin}${path.split("?")[0]}`;
     const timeout = Math.ceil(timeoutMillis + (request.pollTimeoutMillis ?? 0));
     try {
@@ -128,13 +149,13 @@ export class Transport {
 
   /**
    * Calls `attempt` with each broker in turn while it is unavailable or refuses the client. Throws a
-   * refusal once all URLs have given one, or three have refused the client's access.
+   * refusal once it counts as the cluster's answer.
    */
   async runWithFailover<T>(
     attempt: (origin: string, timeoutMillis: number) => Promise<T>,
     deadlineMillis = performance.now() + this.retryTimeoutMillis,
   ): Promise<T> {
-    const refusalsByIndex = new Map<number, RangelogError>();
+    const errorsByIndex = new Map<number, RangelogError>();
     for (let attemptIndex = 0; ; attemptIndex++) {
       const originIndex = this.#originIndex;
       const backoffMillis = Math.min(20 * 2 ** attemptIndex, MAX_BACKOFF_MILLIS);
@@ -149,20 +170,20 @@ export class Transport {
         if (!(error instanceof RangelogError)) {
           throw error;
         }
-        if (BROKER_REFUSAL_CODES.includes(error.code)) {
-          refusalsByIndex.set(originIndex, error);
-        } else if (error instanceof UnavailableError) {
-          refusalsByIndex.delete(originIndex);
-        } else {
+        if (!(BROKER_REFUSAL_CODES.includes(error.code) || error instanceof UnavailableError)) {
           throw error;
         }
+        errorsByIndex.set(originIndex, error);
         this.#originIndex = (originIndex + 1) % this.#origins.length;
-        if (this.#isConclusive([...refusalsByIndex.values()])) {
-          throw error instanceof AccessError
-            ? error
-            : new RangelogError(error.response, { cause: error });
+        const isExpired = performance.now() + backoffMillis >= deadlineMillis;
+        const refusal = this.#findConclusiveRefusal([...errorsByIndex.values()], isExpired);
+        if (refusal) {
+          const { response } = refusal;
+          throw refusal instanceof AccessError
+            ? refusal
+            : new RangelogError(response, { cause: refusal });
         }
-        if (performance.now() + backoffMillis >= deadlineMillis) {
+        if (isExpired) {
           throw error instanceof UnavailableError
             ? error
             : new UnavailableError(error.response, { cause: error });
@@ -182,11 +203,23 @@ export class Transport {
     return this.#agent.destroy();
   }
 
-  #isConclusive(refusals: readonly RangelogError[]): boolean {
-    const accessCount = refusals.filter((refusal) => refusal instanceof AccessError).length;
-    return (
-      refusals.length === this.#origins.length || accessCount >= CONCLUSIVE_ACCESS_REFUSAL_COUNT
-    );
+  /**
+   * `errors` has the latest error of each URL that was tried. All URLs or three access refusals are
+   * conclusive. If no other URL responds, so are the access refusals of a majority, and a single one
+   * once the deadline `isExpired`.
+   */
+  #findConclusiveRefusal(errors: RangelogError[], isExpired: boolean): RangelogError | undefined {
+    const urlCount = this.#origins.length;
+    const refusals = errors.filter((error) => BROKER_REFUSAL_CODES.includes(error.code));
+    const accessRefusals = refusals.filter((error) => error instanceof AccessError);
+    const silentCount = errors.filter((error) => error.code === "NO_RESPONSE").length;
+    let requiredCount = CONCLUSIVE_ACCESS_REFUSAL_COUNT;
+    if (refusals.length + silentCount === urlCount) {
+      requiredCount = isExpired ? 1 : Math.min(requiredCount, Math.floor(urlCount / 2) + 1);
+    }
+    return refusals.length === urlCount || accessRefusals.length >= requiredCount
+      ? (accessRefusals.at(-1) ?? refusals.at(-1))
+      : undefined;
   }
 
   /** Only a request that began before the first response can reach another cluster. */
@@ -197,6 +230,18 @@ export class Transport {
       throw new UnavailableError({ code: "WRONG_CLUSTER", message });
     }
   }
+}
+
+function omitIds({ query, body, ...fields }: Request): Request {
+  const request = { ...fields, query: { ...query, topicId: undefined } };
+  if (body === undefined) {
+    return request;
+  }
+  const isJson = !Buffer.isBuffer(body);
+  return {
+    ...request,
+    body: isJson ? { ...body, groupId: undefined, generation: undefined } : body,
+  };
 }
 
 function formatPath({ path, query = {} }: Request): string {

@@ -181,7 +181,7 @@ abstract class BaseWorker {
         { method: "POST", path, body, requiredFields: ["workerId"] },
         timeoutMillis,
       );
-      this.#groupId = groupId;
+      this.#groupId = groupId ?? this.#groupId;
       this.#recordGeneration(BigInt(generation ?? 0));
       this.#session = new Session(
         this.transport,

@@ -3,12 +3,19 @@
 import { readFileSync } from "node:fs";
 import { Client, RangelogError, SendError } from "rangelog";
 
-const [call, urls = "", caFile] = process.argv.slice(2);
-const client = new Client(urls, { retryTimeoutMillis: 60_000, ca: caFile && readFileSync(caFile) });
+const [call, urls = "", caFile, retryTimeoutSeconds] = process.argv.slice(2);
+const client = new Client(urls, {
+  retryTimeoutMillis: 1000 * Number(retryTimeoutSeconds),
+  ca: caFile && readFileSync(caFile),
+});
 
 async function makeCall(): Promise<string> {
   if (call === "send") {
     return await client.createProducer("parcels").send("k", "v");
+  }
+  if (call === "rejoin") {
+    const { generation } = await (await client.joinGroup("parcels", "billing")).poll();
+    return `generation ${generation}`;
   }
   const { records } = await (await client.createConsumer("parcels", { cursor: "c" })).poll();
   return records.map(({ key, headers }) => `${key} ${headers?.[0]?.[0]}`).join();

@@ -10,8 +10,6 @@ from rangelog.errors import RangelogError, UnavailableError, create_error, has_e
 
 MESSAGE_PACK_TYPE = "application/vnd.msgpack"
 CLUSTER_ID_HEADER = "Rangelog-Cluster-Id"
-# How a broker of release 0.3 refuses the first parameter of a request that names its cluster.
-_OLD_BROKER_MESSAGE = "unknown parameter 'clusterId'"
 
 
 class _Fields(dict[str, Any]):
@@ -33,10 +31,6 @@ def decode_response(response: httpx.Response, target: str) -> dict[str, Any]:
     if fields is None or not _is_broker_error(response, fields):
         raise UnavailableError(
             "NO_RESPONSE", f"{target}: status {response.status_code}, not from a broker"
-        )
-    if fields["message"].startswith(_OLD_BROKER_MESSAGE):
-        raise UnavailableError(
-            "UNSUPPORTED_VERSION", f"{target}: the broker is older than release 0.4"
         )
     raise create_error(fields)
 

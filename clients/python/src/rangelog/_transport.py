@@ -16,7 +16,7 @@ import httpx
 
 from rangelog._process import ProcessLocal
 from rangelog._responses import CLUSTER_ID_HEADER, MESSAGE_PACK_TYPE, decode_response
-from rangelog.errors import AccessError, RangelogError, UnavailableError
+from rangelog.errors import AccessError, InvalidArgumentError, RangelogError, UnavailableError
 
 T = TypeVar("T")
 
@@ -30,6 +30,8 @@ _MAX_BACKOFF = 1.0
 # One broker's refusal with such a code is not the cluster's answer.
 BROKER_REFUSAL_CODES = {"TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"}
 _CONCLUSIVE_ACCESS_REFUSAL_COUNT = 3
+# How a broker of release 0.3 refuses a request that names its cluster, topic or group by ID.
+_UNKNOWN_ID_PATTERN = re.compile(r"unknown (parameter|field) .(clusterId|topicId|groupId)\b")
 
 
 def format_duration(seconds: float) -> str:
@@ -111,48 +113,49 @@ class Transport:
         query: Mapping[str, Any] | None = None,
         body: Mapping[str, Any] | bytes | None = None,
     ) -> Any:
-        """Returns the decoded response. Omits the entries of `query` and `body` that are None."""
+        """Returns the decoded response. Omits the entries of `query` and `body` that are None.
+
+        A broker of release 0.3 refuses IDs. It gets the request again without them, once its
+        status has shown that it belongs to the cluster.
+        """
+        query = {"clusterId": self._cluster_id, **(query or {})}
         try:
-            response = self._http.get_value().request(
-                method,
-                url,
-                params=_omit_none({"clusterId": self._cluster_id, **(query or {})}),
-                content=body if isinstance(body, bytes) else None,
-                json=_omit_none(body) if isinstance(body, Mapping) else None,
-                timeout=timeout,
-            )
-        except httpx.RequestError as error:
-            if _is_untrusted_certificate(error):
-                raise AccessError("TLS_FAILED", f"{method} {url}: {error}") from error
-            raise UnavailableError("NO_RESPONSE", f"{method} {url}: {error!r}") from error
-        self._bind_cluster(url, response.headers.get(CLUSTER_ID_HEADER))
-        return decode_response(response, f"{method} {url}")
+            return self._send_once(method, url, timeout, query, body)
+        except InvalidArgumentError as error:
+            if not _UNKNOWN_ID_PATTERN.match(error.message):
+                raise
+        base_url = next(base for base in self._urls if url.startswith(f"{base}/v1/"))
+        status = self._send_once("GET", f"{base_url}/v1/cluster", timeout, {}, None)
+        self._bind_cluster(url, status["clusterId"])
+        query = {**query, "clusterId": None, "topicId": None}
+        if isinstance(body, Mapping):
+            body = {**body, "groupId": None, "generation": None}
+        return self._send_once(method, url, timeout, query, body)
 
     def run_with_failover(
         self, attempt: Callable[[str, float], T], deadline: float | None = None
     ) -> T:
         """Calls `attempt(api_url, timeout)` with each broker in turn while it is unavailable or
-        refuses the client, until the monotonic time `deadline`. Raises a refusal once all URLs have
-        given one, or three have refused the client's access."""
+        refuses the client, until the monotonic time `deadline`. Raises a refusal once it counts
+        as the cluster's answer."""
         deadline = deadline or time.monotonic() + self.retry_timeout
         timeout, backoff = FIRST_RESPONSE_TIMEOUT, 0.02
-        refusals_by_index: dict[int, RangelogError] = {}
+        errors_by_index: dict[int, RangelogError] = {}
         while True:
             url_index = self._url_index
             try:
                 return attempt(self._urls[url_index] + "/v1", timeout)
             except RangelogError as error:
-                if error.code in BROKER_REFUSAL_CODES:
-                    refusals_by_index[url_index] = error
-                elif isinstance(error, UnavailableError):
-                    refusals_by_index.pop(url_index, None)
-                else:
+                if not (error.code in BROKER_REFUSAL_CODES or isinstance(error, UnavailableError)):
                     raise
+                errors_by_index[url_index] = error
                 self._url_index = (url_index + 1) % len(self._urls)
-                if self._is_conclusive(list(refusals_by_index.values())):
-                    error_type = AccessError if isinstance(error, AccessError) else RangelogError
-                    raise error_type(error.code, error.message, error.fields) from error
-                if time.monotonic() + backoff >= deadline:
+                is_expired = time.monotonic() + backoff >= deadline
+                refusal = self._find_conclusive_refusal(list(errors_by_index.values()), is_expired)
+                if refusal is not None:
+                    error_type = AccessError if isinstance(refusal, AccessError) else RangelogError
+                    raise error_type(refusal.code, refusal.message, refusal.fields) from refusal
+                if is_expired:
                     raise UnavailableError(error.code, error.message, error.fields) from error
                 LOGGER.info("Retrying after %s", error)
             time.sleep(random.uniform(backoff / 2, backoff))
@@ -180,9 +183,47 @@ class Transport:
     def close(self) -> None:
         self._http.get_value().close()
 
-    def _is_conclusive(self, refusals: list[RangelogError]) -> bool:
-        access_count = sum(isinstance(refusal, AccessError) for refusal in refusals)
-        return len(refusals) == len(self._urls) or access_count >= _CONCLUSIVE_ACCESS_REFUSAL_COUNT
+    def _send_once(
+        self,
+        method: str,
+        url: str,
+        timeout: float,
+        query: Mapping[str, Any],
+        body: Mapping[str, Any] | bytes | None,
+    ) -> Any:
+        try:
+            response = self._http.get_value().request(
+                method,
+                url,
+                params=_omit_none(query),
+                content=body if isinstance(body, bytes) else None,
+                json=_omit_none(body) if isinstance(body, Mapping) else None,
+                timeout=timeout,
+            )
+        except httpx.RequestError as error:
+            if _is_untrusted_certificate(error):
+                raise AccessError("TLS_FAILED", f"{method} {url}: {error}") from error
+            raise UnavailableError("NO_RESPONSE", f"{method} {url}: {error!r}") from error
+        self._bind_cluster(url, response.headers.get(CLUSTER_ID_HEADER))
+        return decode_response(response, f"{method} {url}")
+
+    def _find_conclusive_refusal(
+        self, errors: list[RangelogError], is_expired: bool
+    ) -> RangelogError | None:
+        """`errors` has the latest error of each URL that was tried.
+
+        All URLs or three access refusals are conclusive. If no other URL responds, so are the
+        access refusals of a majority, and a single one once the deadline `is_expired`.
+        """
+        refusals = [error for error in errors if error.code in BROKER_REFUSAL_CODES]
+        access_refusals = [error for error in refusals if isinstance(error, AccessError)]
+        silent_count = sum(error.code == "NO_RESPONSE" for error in errors)
+        required_count = _CONCLUSIVE_ACCESS_REFUSAL_COUNT
+        if len(refusals) + silent_count == len(self._urls):
+            required_count = 1 if is_expired else min(required_count, len(self._urls) // 2 + 1)
+        if len(refusals) == len(self._urls) or len(access_refusals) >= required_count:
+            return (access_refusals or refusals)[-1]
+        return None
 
     def _bind_cluster(self, url: str, cluster_id: str | None) -> None:
         """Only a request that began before the first response can reach another cluster."""

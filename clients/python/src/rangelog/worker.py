@@ -25,7 +25,6 @@ DataLostHandler = Callable[[DataLostError], object]
 # After an error with one of these codes, the session's broker no longer serves the worker.
 _SESSION_END_CODES = {
     "NO_RESPONSE",
-    "UNSUPPORTED_VERSION",
     "WORKER_BUSY",
     "WORKER_NOT_FOUND",
     *BROKER_REFUSAL_CODES,
@@ -190,7 +189,7 @@ class _BaseWorker:
         if self._group_id is not None:
             body.update(groupId=self._group_id, generation=str(self._max_generation))
         response = self._transport.send_request("POST", url, timeout, body=body)
-        self._group_id = response.get("groupId")
+        self._group_id = response.get("groupId", self._group_id)
         self._max_generation = max(self._max_generation, int(response.get("generation", 0)))
         return _Session(self._transport, f"{url}/{response['workerId']}", self._session_timeout)
 
