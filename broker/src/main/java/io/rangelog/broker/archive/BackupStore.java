@@ -87,9 +87,19 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
     return writeObject(getIndexKey(series), PackedObject.encodeSingleFrame(header.toByteArray()));
   }
 
-  /** Returns no header if it is damaged, or if release 0.3.0 has written the series. */
+  /** Returns no header if it is damaged or unreadable, or if release 0.3.0 wrote the series. */
   public CompletableFuture<Optional<SeriesHeader>> readHeader(Series series) {
-    return readIfIntact(getIndexKey(series), SeriesHeader.parser());
+    return ignoreIfUnreadable(readIfIntact(getIndexKey(series), SeriesHeader.parser()));
+  }
+
+  /** Returns an empty result if {@code read} fails because of an unreadable object. */
+  public static <T> CompletableFuture<Optional<T>> ignoreIfUnreadable(
+      CompletableFuture<Optional<T>> read) {
+    return read.exceptionallyCompose(
+        failure ->
+            ArchiveStore.isUnreadable(failure)
+                ? completedFuture(Optional.empty())
+                : failedFuture(failure));
   }
 
   public CompletableFuture<?> writeImportRecord(ImportRecord record) {

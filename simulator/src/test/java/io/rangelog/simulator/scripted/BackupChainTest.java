@@ -1,7 +1,9 @@
 package io.rangelog.simulator.scripted;
 
 import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
+import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
 import static io.rangelog.simulator.scripted.BackupSteps.listOfferedBranches;
+import static io.rangelog.simulator.scripted.BackupSteps.loseDisks;
 import static io.rangelog.simulator.scripted.BackupSteps.loseShardMembers;
 import static io.rangelog.simulator.scripted.BackupSteps.restoreCluster;
 import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
@@ -121,5 +123,60 @@ class BackupChainTest {
 
     restoreCluster(cluster, first);
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void unreadableObjectsOfEarlierSeriesStopNeitherTheBackupNorARestore(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.getBrokers().forEach(BrokerHost::losePower);
+    for (String part : List.of("/series/", "/points/")) {
+      listKeys(cluster, part)
+          .forEach(key -> cluster.getArchive().getStore().setUnreadable(key, true));
+    }
+    cluster.getBrokers().forEach(BrokerHost::start);
+    backUpRecord(cluster, 1);
+    cluster.runForSeconds(8);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void seriesWithoutAHeaderDoesNotSplitTheChain(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.runForSeconds(8);
+    List<String> retiredKeys = listKeys(cluster, "/series/");
+    cluster.getBrokers().forEach(StoreSteps::restartBroker);
+    cluster.runForSeconds(12);
+    cluster.getBrokers().forEach(BrokerHost::losePower);
+    // Release 0.3.0 writes these objects after a rollback.
+    listKeys(cluster, "/series/").stream()
+        .filter(key -> !retiredKeys.contains(key))
+        .forEach(key -> cluster.getArchive().getStore().putObject(key, new byte[1]));
+    cluster.getBrokers().forEach(BrokerHost::start);
+    backUpRecord(cluster, 0);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void acceptedLossWithAnOutdatedLogLeavesOneChain(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.runForSeconds(8);
+    BrokerHost survivor = cluster.getBrokers().getLast();
+    survivor.losePower();
+    cluster.runForSeconds(45);
+    cluster.getBrokers(List.of(0, 1)).forEach(BrokerHost::losePower);
+    survivor.start();
+    loseDisks(cluster, List.of(0, 1));
+    backUpRecord(cluster, 0);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsOnlyOnce("0");
   }
 }

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -181,8 +182,16 @@ public final class BackupDriver {
 
   /** Nothing may keep an old series from its retirement, so all that lasts is written again. */
   private void startSeries() {
+    BackupStore.Series history =
+        new BackupStore.Series(
+            /* number= */ 0,
+            context.getRestoreId(),
+            ledger.getGenerations().getDirectoryRestoreId());
+    Set<Long> liveNumbers = Set.copyOf(ledger.getLiveSeries().keySet());
     awaitResult(
-        backups.runTask(services.metadata().getShard(), SeriesGraph::loadHeaders),
+        backups.runTask(
+            services.metadata().getShard(),
+            store -> SeriesHeaders.loadHeaders(store, history, liveNumbers)),
         published ->
             proposeChange(
                 BackupChange.newBuilder()
@@ -190,12 +199,10 @@ public final class BackupDriver {
                 () -> onSeriesStarted(published)));
   }
 
-  private void onSeriesStarted(List<SeriesNode> published) {
+  private void onSeriesStarted(SeriesHeaders published) {
     series = ledger.getLiveSeries().lastKey();
     branch = context.getRestoreId();
-    header =
-        SeriesHeaders.createHeader(
-            describeSeries(), ledger.getLiveSeries(), published, context.getBrokers());
+    header = published.createHeader(describeSeries(), ledger.getLiveSeries(), context.getBrokers());
     // Only a stream without records stays open for good.
     tails.removeTails(tail -> tail.getLastRecordPosition() == 0);
     snapshotsByTopic.values().forEach(SnapshotIndex::markOutdated);

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,15 +55,17 @@ record PointLoader(BackupStore store) {
   }
 
   /**
-   * Returns the tails of the latest intact point of {@code series}, which has the highest first.
+   * Returns the tails of the latest intact point of {@code series}, which has the highest first. An
+   * unreadable point gives no tails, so they are uploaded again.
    */
   CompletableFuture<TailIndex> loadLatestTails(List<Long> series) {
-    return findFirst(
-            series.iterator(),
-            number ->
-                store
-                    .listPoints(number)
-                    .thenCompose(keys -> findIntact(keys.stream(), this::loadIndexes)))
+    return BackupStore.ignoreIfUnreadable(
+            findFirst(
+                series.iterator(),
+                number ->
+                    store
+                        .listPoints(number)
+                        .thenCompose(keys -> findIntact(keys.stream(), this::loadIndexes))))
         .thenApply(found -> found.map(LoadedPoint::tails).orElseGet(TailIndex::new));
   }
 
@@ -102,8 +105,24 @@ record PointLoader(BackupStore store) {
             });
   }
 
-  CompletableFuture<Optional<RestorePoint>> readLastPoint(SeriesNode node) {
-    return findIntact(node.points().stream(), store::readPoint);
+  /**
+   * Returns {@code committed_elapsed_nanos} of the last intact point of each of {@code nodes}, by
+   * series. It omits a series whose point is unreadable.
+   */
+  CompletableFuture<Map<Long, Long>> readLastElapsedNanos(List<SeriesNode> nodes) {
+    Map<Long, Long> nanosBySeries = new HashMap<>();
+    return AsyncSteps.runForEach(
+            nodes,
+            MAX_CONCURRENT_READ_COUNT,
+            node ->
+                BackupStore.ignoreIfUnreadable(findIntact(node.points().stream(), store::readPoint))
+                    .thenAccept(
+                        found ->
+                            found.ifPresent(
+                                point ->
+                                    nanosBySeries.put(
+                                        node.getNumber(), point.getCommittedElapsedNanos()))))
+        .thenApply(_ -> nanosBySeries);
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.rangelog.broker.coordinator.backup;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.rangelog.broker.archive.AsyncSteps;
 import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.proto.ImportRecord;
@@ -130,8 +128,7 @@ final class SeriesGraph {
     return chains;
   }
 
-  private static CompletableFuture<List<SeriesNode>> addPoints(
-      BackupStore store, List<SeriesNode> nodes) {
+  static CompletableFuture<List<SeriesNode>> addPoints(BackupStore store, List<SeriesNode> nodes) {
     return AsyncSteps.mapEach(
         nodes,
         MAX_CONCURRENT_READ_COUNT,
@@ -143,20 +140,12 @@ final class SeriesGraph {
 
   /** A series that shares a disk generation with its descendant needs no comparison. */
   private CompletableFuture<SeriesGraph> readLastPoints(PointLoader loader) {
-    return AsyncSteps.runForEach(
-            nodes,
-            1,
-            node ->
-                listDescendants(node, nodes).allMatch(node::sharesDiskGeneration)
-                    ? completedFuture(true)
-                    : loader
-                        .readLastPoint(node)
-                        .thenAccept(
-                            found ->
-                                found.ifPresent(
-                                    point ->
-                                        lastElapsedNanosBySeries.put(
-                                            node.getNumber(), point.getCommittedElapsedNanos()))))
+    return loader
+        .readLastElapsedNanos(
+            nodes.stream()
+                .filter(node -> !listDescendants(node, nodes).allMatch(node::sharesDiskGeneration))
+                .toList())
+        .thenAccept(lastElapsedNanosBySeries::putAll)
         .thenApply(_ -> this);
   }
 
