@@ -9,7 +9,7 @@ Independent model testers found this (`rights/06`, `upgrade/07`).
 **Fix.**
 
 - A refused file still revokes tokens and rights (`TokenLoader`, `TokenTable.applyRevocations`), and otherwise keeps the old contents.
-- The health has the advisory `files` while a broker refuses its tokens file or a TLS file.
+- The health has the advisory `files` while a broker refuses its tokens file or a TLS file. The metric `degraded` has it too, which the first version had omitted.
 - A starting broker leaves out a token whose namespace has changed. It still refuses a file that `token list` refuses, and one that leaves no producing token.
 - `token create` and `token upgrade` record each unusual namespace in a comment, and `token create` refuses to give that name another. A comment keeps the file valid for 0.3.0.
 

@@ -12,6 +12,7 @@ import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.UnreadableRangeResolver;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.UnreadableFileException;
 import io.rangelog.runtime.file.FileDisk;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,7 +120,8 @@ public final class BrokerServer {
     HeapHeadroom.applySoftLimit(memory);
     HeapMonitor.startMonitoring(memory.sharedHeap());
     ThreadPriorities.startUpdating();
-    startWatchingFiles(broker, namespaces, tokens);
+    BooleanSupplier hasRefusedFile = startWatchingFiles(broker, namespaces, tokens);
+    broker.setRefusedFileCheck(hasRefusedFile);
     LoggerFactory.getLogger(BrokerServer.class)
         .info(
             "Broker {} in rack {} listens on {}, with PID {} and data directory {}",
@@ -128,18 +131,21 @@ public final class BrokerServer {
             ProcessHandle.current().pid(),
             config.dataDirectory());
     clients.setBroker(broker);
-    startListeners(broker);
+    startListeners(broker, hasRefusedFile);
     try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime, storage))) {
       new CountDownLatch(1).await();
     }
   }
 
-  private void startListeners(Broker broker) {
+  private void startListeners(Broker broker, BooleanSupplier hasRefusedFile) {
     DelayMonitor delayMonitor =
         DelayMonitor.startMonitoring(broker, config.broker().cluster().brokerId());
     if (!listeners.isEmpty()) {
       List<MetricSource> metricSources = new ArrayList<>(listeners);
       metricSources.add(delayMonitor);
+      metricSources.add(
+          metrics ->
+              metrics.addDegradation(Finding.Kind.FILE_REFUSED, hasRefusedFile.getAsBoolean()));
       List<Route> routes =
           new MonitoringRoutes(broker.createProbe(), config.dataDirectory(), metricSources)
               .createRoutes();
@@ -147,7 +153,8 @@ public final class BrokerServer {
     }
   }
 
-  private void startWatchingFiles(
+  /** Returns the check of whether a file is refused. */
+  private BooleanSupplier startWatchingFiles(
       Broker broker, NamespaceFile namespaces, @Nullable TokenTable tokens) {
     List<FileWatcher> watchers = new ArrayList<>();
     Optional.ofNullable(config.security().tlsWatcher()).ifPresent(watchers::add);
@@ -165,7 +172,7 @@ public final class BrokerServer {
               });
       watchers.add(FileWatcher.startWatching(List.of(file), loader));
     }
-    broker.setRefusedFileCheck(() -> watchers.stream().anyMatch(FileWatcher::hasRefusedFiles));
+    return () -> watchers.stream().anyMatch(FileWatcher::hasRefusedFiles);
   }
 
   /** A replay takes at most half of the cores, which leaves the others to live records. */

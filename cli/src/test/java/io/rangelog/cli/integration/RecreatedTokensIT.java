@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.rangelog.cli.CommandResult;
 import io.rangelog.localcluster.LocalCredentials;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -57,6 +58,7 @@ class RecreatedTokensIT {
 
     waitUntil("the token is revoked", () -> !isAccepted(leakedOption));
     waitUntil("the health reports the file", this::isFileReported);
+    assertThat(readMetrics()).contains("rangelog_degraded{subject=\"files\"} 1");
     cluster.killBrokers();
     cluster.startMissingBrokers(1);
     waitUntil("the restarted broker reports the file", this::isFileReported);
@@ -74,6 +76,14 @@ class RecreatedTokensIT {
             .requireSuccess()
             .output();
     return "--token-file=" + Files.writeString(directory.resolve(fileName), token);
+  }
+
+  private String readMetrics() throws Exception {
+    String url = Files.readString(directory.resolve("http-urls")).strip() + "/metrics";
+    String caFile = new LocalCredentials(directory).getCertificateFile().toString();
+    Process curl =
+        new ProcessBuilder("curl", "-sS", "--noproxy", "*", "--cacert", caFile, url).start();
+    return new String(curl.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }
 
   private boolean isAccepted(String tokenOption) {

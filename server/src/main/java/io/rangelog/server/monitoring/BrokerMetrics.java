@@ -282,13 +282,18 @@ public final class BrokerMetrics {
             Finding.Kind.COMMITS_SLOW,
             Finding.Kind.LINK_SATURATED,
             Finding.Kind.ARCHIVE_FAILING)) {
-      addGauge(
-          "degraded",
-          "1 while a shard that this broker coordinates reports the subject as degraded.",
-          health.getAdvisoriesList().stream().anyMatch(each -> each.getKind() == kind) ? 1 : 0,
-          "subject",
-          HealthReports.getSubject(kind));
+      addDegradation(
+          kind, health.getAdvisoriesList().stream().anyMatch(each -> each.getKind() == kind));
     }
+  }
+
+  public void addDegradation(Finding.Kind kind, boolean isDegraded) {
+    addGauge(
+        "degraded",
+        "1 while this broker, or a shard that it coordinates, reports the subject as degraded.",
+        isDegraded ? 1 : 0,
+        "subject",
+        HealthReports.getSubject(kind));
   }
 
   void addDiskWaits(List<DiskWait> groupWaits, Health health) {
