@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A copy of the store has those markers too. A broker therefore starts a <i>round</i> at its own
  * start and periodically: it writes a {@link RoundMarker} above all that it knows, and asks for the
- * same in its gossip. The store is proven once it has such a marker of a majority.
+ * same in its gossip. The store is proven once it has such a marker of a majority. Half of the
+ * brokers suffice to keep that proof while the others are down, since those are no majority either.
  */
 public final class ArchiveProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveProbe.class);
@@ -54,6 +55,12 @@ public final class ArchiveProbe {
   private long requiredRound;
   private long requestedRound;
   private boolean confirmed;
+
+  /**
+   * Whether a majority has confirmed this store, which has had each marker of this process since.
+   */
+  private boolean hadMajority;
+
   private long waitStartNanos;
   private long nextRoundNanos;
   private long nextProbeNanos;
@@ -214,11 +221,22 @@ public final class ArchiveProbe {
     if (hasLastMarker) {
       addConfirmations(result.listRoundMarkers(), hasPermanentMarker);
     }
-    confirmed = hasLastMarker && isMajority(broker -> confirmingIds.contains(broker.getBrokerId()));
+    boolean hasMajority = hasLastMarker && isMajority(this::hasConfirmed);
+    hadMajority = hasMajority || (hadMajority && hasLastMarker && result.hadLastMarker());
+    confirmed = hasMajority || (hadMajority && isConfirmedByRunningHalf());
     if (!confirmed && nowNanos - waitStartNanos >= REPEAT_REQUEST_NANOS) {
       requestedRound = Math.max(requestedRound, requiredRound);
     }
     return !confirmed && nowNanos - waitStartNanos < ROUND_TIMEOUT_NANOS;
+  }
+
+  private boolean hasConfirmed(BrokerInfo broker) {
+    return confirmingIds.contains(broker.getBrokerId());
+  }
+
+  private boolean isConfirmedByRunningHalf() {
+    return 2 * members.stream().filter(this::hasConfirmed).count() == members.size()
+        && members.stream().filter(BrokerInfo::alive).allMatch(this::hasConfirmed);
   }
 
   /** A broker of release 0.3.0 works without having asked for a round, and answers none. */
@@ -263,7 +281,7 @@ public final class ArchiveProbe {
   private String describeMinority(ArchiveCheck.Builder failure) {
     return "only %d of %d brokers write to this archive%s; all need the same --archive, on shared storage"
         .formatted(
-            members.stream().filter(peer -> confirmingIds.contains(peer.getBrokerId())).count(),
+            members.stream().filter(this::hasConfirmed).count(),
             members.size(),
             failure.getUnconfirmed() ? ", which may be a copy" : "");
   }

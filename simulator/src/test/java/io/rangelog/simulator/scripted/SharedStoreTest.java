@@ -236,6 +236,42 @@ class SharedStoreTest {
     cluster.await(cluster.getAdmin().drainBrokerAsync(2, _ -> {}));
   }
 
+  @SeededTest
+  void backupContinuesWhileTheRackWithHalfOfTheBrokersIsDown(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 4);
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(5);
+    listBrokersOfFirstRack(cluster).forEach(BrokerHost::crash);
+    cluster.runForSeconds(30);
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.runForSeconds(10);
+
+    assertThat(getPointAgeMillis(cluster)).isLessThan(5_000);
+    assertThat(restoreAndRead(cluster)).containsExactly("0", "1");
+  }
+
+  @SeededTest
+  void halfOfTheBrokersDoNotProveAnOlderCopy(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 4);
+    cluster.runForSeconds(5);
+    SimulatedObjectStore copy = cluster.getArchive().getStore().createCopy();
+    List<String> copiedKeys = copy.listKeys("");
+    cluster.runForSeconds(15);
+    listBrokersOfFirstRack(cluster).forEach(BrokerHost::crash);
+    List.of(0, 1, 2, 3).forEach(id -> cluster.getArchive().setView(id, copy));
+    cluster.runForSeconds(30);
+
+    assertThat(copy.listKeys("")).allMatch(key -> copiedKeys.contains(key) || isMarker(key));
+  }
+
+  private static List<BrokerHost> listBrokersOfFirstRack(UncheckedCluster cluster) {
+    String rack = cluster.getBrokers().getFirst().getRack();
+    List<BrokerHost> brokers =
+        cluster.getBrokers().stream().filter(broker -> broker.getRack().equals(rack)).toList();
+    assertThat(brokers).hasSize(2);
+    return brokers;
+  }
+
   private static List<Health.Finding.Kind> listStopFindingKinds(
       UncheckedCluster cluster, int brokerId) {
     return cluster
