@@ -5,6 +5,7 @@ import io.rangelog.archive.proto.Extent;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** An object of a backup, which consists of independent zstd frames. */
@@ -37,6 +38,28 @@ public final class PackedObject {
   public static CompletableFuture<byte[]> readExtent(
       StoreClient client, String key, Extent extent) {
     return ObjectReader.openStored(client, key).readExtent(extent);
+  }
+
+  /** Fails unless all {@code extents} are intact. Adjacent ones share a request. */
+  public static CompletableFuture<?> checkExtents(
+      StoreClient client, String key, List<Extent> extents) {
+    boolean mayExceedOneRange =
+        extents.stream()
+            .anyMatch(
+                extent ->
+                    (long) extent.getOffsetBytes() + extent.getSizeBytes()
+                        > FormatChecks.MAX_DECODED_BYTES);
+    if (mayExceedOneRange) {
+      CompletableFuture<?> result = CompletableFuture.completedFuture(true);
+      for (Extent extent : extents) {
+        result = result.thenCompose(_ -> readExtent(client, key, extent));
+      }
+      return result;
+    }
+    return ObjectReader.openStored(client, key)
+        .fetchExtents(extents)
+        .thenAccept(
+            fetched -> extents.forEach(extent -> fetched.decompressExtent(extent, new byte[0])));
   }
 
   public static CompletableFuture<byte[]> readLastByte(

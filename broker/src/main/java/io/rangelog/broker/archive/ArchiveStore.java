@@ -1,5 +1,6 @@
 package io.rangelog.broker.archive;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.rangelog.archive.ArchiveReader;
@@ -161,6 +162,19 @@ public final class ArchiveStore {
                               HexFormat.fromHexDigits(name.group(2))))
                   .toList();
             });
+  }
+
+  /** Returns false if the manifest of {@code archive} is missing or unreadable. */
+  public CompletableFuture<Boolean> hasManifest(EventLoop loop, ArchiveRef archive) {
+    String key = getManifestKey(archive);
+    return createClient(loop)
+        .submit(store -> store.getRange(key, 0, 1))
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                isDamage(failure) || isUnreadable(failure)
+                    ? completedFuture(false)
+                    : failedFuture(failure));
   }
 
   /** Deletes the manifest first, so that no manifest describes deleted objects. */

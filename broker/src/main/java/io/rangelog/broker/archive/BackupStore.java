@@ -149,6 +149,14 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
     return PackedObject.readExtent(createClient(), getObjectKey(extent), extent.getExtent());
   }
 
+  /** Fails unless all {@code extents} are intact. They must be one or more of the same object. */
+  public CompletableFuture<?> checkExtents(List<BackupExtent> extents) {
+    return PackedObject.checkExtents(
+        createClient(),
+        getObjectKey(extents.getFirst()),
+        extents.stream().map(BackupExtent::getExtent).toList());
+  }
+
   /** Fails unless the object of {@code extent} exists, and is long enough. */
   public CompletableFuture<byte[]> readLastByte(BackupExtent extent) {
     return PackedObject.readLastByte(createClient(), getObjectKey(extent), extent.getExtent());
@@ -233,6 +241,10 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
   /** Stores and verifies an object. */
   CompletableFuture<?> writeObject(String key, byte[] content) {
     return createClient().putAndReadBack(key, content);
+  }
+
+  public CompletableFuture<Boolean> hasAnyMarker() {
+    return createClient().submit(store -> !archive.listMarkerKeys(store).isEmpty());
   }
 
   /** Fails unless a broker of the cluster has used the store. */

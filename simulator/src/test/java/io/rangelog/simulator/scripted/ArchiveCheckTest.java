@@ -304,6 +304,29 @@ class ArchiveCheckTest {
     assertThat(listProblems(cluster)).anyMatch(row -> row.getError().contains("cannot be deleted"));
   }
 
+  @SeededTest
+  void uploadThatTheStoreLosesBetweenTwoRoundsIsRepeated(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    archiveRecord(cluster, 0);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    List<String> listedKeys = listKeys(cluster, "/manifests/");
+    cluster.getArchive().listStreamKeys().forEach(store::deleteObject);
+    // The periodic listing of the manifests stays outdated, so only a read can reveal the loss.
+    SimulatedObjectStore outdated = store.createEmptyStore();
+    listedKeys.forEach(key -> outdated.putObject(key, new byte[1]));
+    ObjectStore view =
+        new RoutedObjectStore(
+            (call, key) ->
+                call == RoutedObjectStore.Call.LIST && key.contains("/manifests/")
+                    ? outdated
+                    : store);
+    List.of(0, 1, 2).forEach(id -> cluster.getArchive().setView(id, view));
+    cluster.runForSeconds(60);
+    cluster.getArchive().endFaults();
+
+    assertThat(restoreAndRead(cluster)).containsExactly("0");
+  }
+
   private static void failCalls(
       UncheckedCluster cluster, RoutedObjectStore.Call failingCall, Predicate<String> keyFilter) {
     ObjectStore view =

@@ -151,10 +151,7 @@ class BackupChainTest {
     cluster.getBrokers().forEach(StoreSteps::restartBroker);
     cluster.runForSeconds(12);
     cluster.getBrokers().forEach(BrokerHost::losePower);
-    // Release 0.3.0 writes these objects after a rollback.
-    listKeys(cluster, "/series/").stream()
-        .filter(key -> !retiredKeys.contains(key))
-        .forEach(key -> cluster.getArchive().getStore().putObject(key, new byte[1]));
+    removeHeadersExcept(cluster, retiredKeys);
     cluster.getBrokers().forEach(BrokerHost::start);
     backUpRecord(cluster, 0);
 
@@ -178,5 +175,46 @@ class BackupChainTest {
     restoreCluster(cluster, cluster.replaceCluster(3));
 
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsOnlyOnce("0");
+  }
+
+  @SeededTest
+  void timeSelectsAPointOfASeriesWithoutAHeaderBetweenTwoOthers(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.runForSeconds(8);
+    List<String> earlierKeys = listKeys(cluster, "/series/");
+    cluster.getBrokers().forEach(StoreSteps::restartBroker);
+    backUpRecord(cluster, 0);
+    long maxTimeNanos = cluster.getWallClockNanos();
+    removeHeadersExcept(cluster, earlierKeys);
+    cluster.getBrokers().forEach(StoreSteps::restartBroker);
+    backUpRecord(cluster, 1);
+
+    restoreCluster(cluster, cluster.replaceCluster(3).setMaxTimeNanos(maxTimeNanos));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void timeSkipsThePointsOfALaterBackwardClockStep(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    long maxTimeNanos = cluster.getWallClockNanos();
+    cluster.runForSeconds(8);
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    for (long stepNanos : List.of(-3_600_000_000_000L, 3_600_000_000_000L)) {
+      cluster.getBrokers().forEach(broker -> broker.stepClock(stepNanos));
+      cluster.runForSeconds(8);
+    }
+
+    restoreCluster(cluster, cluster.replaceCluster(3).setMaxTimeNanos(maxTimeNanos));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  /** Writes what release 0.3.0 writes in place of a header. */
+  private static void removeHeadersExcept(UncheckedCluster cluster, List<String> retainedKeys) {
+    listKeys(cluster, "/series/").stream()
+        .filter(key -> !retainedKeys.contains(key))
+        .forEach(key -> cluster.getArchive().getStore().putObject(key, new byte[1]));
   }
 }

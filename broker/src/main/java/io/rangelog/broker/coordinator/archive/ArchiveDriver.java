@@ -44,6 +44,7 @@ public final class ArchiveDriver {
   private final BackupAge backupAge;
   private final Optional<SourceProbe> sourceProbe;
   private final Optional<ManifestAudit> audit;
+  private final Optional<RecentUploadAudit> uploadAudit;
   private boolean enabled;
 
   /** {@code backups} is null if the coordinator's own broker has no archive. */
@@ -59,7 +60,15 @@ public final class ArchiveDriver {
     checks = new CheckJobs(services);
     releases = new ReleaseDriver(services, checks, this::onDamageFound);
     verifier = releases.getVerifier();
-    uploads = new UploadDriver(services, checks, verifier::isDamaged);
+    uploadAudit =
+        Optional.ofNullable(backups)
+            .map(present -> new RecentUploadAudit(services, present, verifier::suspectStream));
+    uploads =
+        new UploadDriver(
+            services,
+            checks,
+            verifier::isDamaged,
+            archive -> uploadAudit.ifPresent(present -> present.scheduleCheck(archive)));
     replays = new ReplayDriver(services, assignments);
     deleter =
         Optional.ofNullable(backups)
@@ -112,6 +121,7 @@ public final class ArchiveDriver {
     releases.onInterval();
     verifier.onInterval();
     audit.ifPresent(ManifestAudit::onInterval);
+    uploadAudit.ifPresent(RecentUploadAudit::onInterval);
     replays.onInterval();
     producerImports.onInterval();
     sourceProbe.ifPresent(SourceProbe::onInterval);

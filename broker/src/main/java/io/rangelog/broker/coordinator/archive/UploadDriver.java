@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ final class UploadDriver {
   private final CheckJobs checks;
   private final ArchiveLedger ledger;
   private final Predicate<ClosedStream> isDamaged;
+  private final Consumer<ArchiveRef> onUploaded;
   private final SequencedSet<Long> candidateIds = new LinkedHashSet<>();
   private final Map<Long, Long> replyNanosByStreamId = new HashMap<>();
 
@@ -57,12 +59,17 @@ final class UploadDriver {
 
   private int proposalCount;
 
-  UploadDriver(CoordinatorContext services, CheckJobs checks, Predicate<ClosedStream> isDamaged) {
+  UploadDriver(
+      CoordinatorContext services,
+      CheckJobs checks,
+      Predicate<ClosedStream> isDamaged,
+      Consumer<ArchiveRef> onUploaded) {
     this.checks = checks;
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.ledger = services.metadata().getArchiveLedger();
     this.isDamaged = isDamaged;
+    this.onUploaded = onUploaded;
   }
 
   void addIfUnarchived(ClosedStream stream) {
@@ -261,6 +268,7 @@ final class UploadDriver {
               endingUploads.remove(archive);
               failedCheckCounts.remove(archive);
               if (isVerified) {
+                onUploaded.accept(archive);
                 startUploads();
               }
             });

@@ -9,6 +9,8 @@ import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.metadata.proto.BackupExtent;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.RestorePoint;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +33,8 @@ final class ExtentAudit {
   /** A listing finds more objects faster than reads do. */
   private static final int MAX_PROBED_OBJECT_COUNT = 256;
 
-  private static final int SAMPLED_EXTENTS_PER_POINT = 4;
+  private static final int MIN_SAMPLED_OBJECT_COUNT = 4;
+  private static final int MAX_SAMPLED_OBJECT_COUNT = 64;
   private static final long MIN_LISTING_INTERVAL_NANOS = 30_000_000_000L;
   private static final long LISTING_INTERVAL_NANOS_PER_OBJECT = 1_000_000;
 
@@ -43,9 +47,12 @@ final class ExtentAudit {
 
   private final Set<ObjectId> seenIds = new HashSet<>();
   private final Set<ObjectId> lostIds = new HashSet<>();
+
+  /** The rest of the present pass. Later objects wait for the next, so that each pass ends. */
+  private final ArrayDeque<ObjectId> unsampledIds = new ArrayDeque<>();
+
   private int storeChangeCount;
   private long nextListingNanos;
-  private int sampleIndex;
   private CompletableFuture<?> backgroundCheck = completedFuture(true);
 
   /** Returns the extents that {@code point} names besides those of tails. */
@@ -57,13 +64,17 @@ final class ExtentAudit {
         .flatMap(Function.identity());
   }
 
+  static Map<ObjectId, List<BackupExtent>> groupByObject(Stream<BackupExtent> extents) {
+    return extents.collect(
+        Collectors.groupingBy(ObjectId::fromExtent, LinkedHashMap::new, Collectors.toList()));
+  }
+
   /** Returns the objects of the point that are known to be missing, damaged or unreadable. */
   CompletableFuture<Set<ObjectId>> findLostObjects(
       BackupStore store, RestorePoint point, List<BackupTail> tails) {
-    List<BackupExtent> extents =
-        Stream.concat(listMetadataExtents(point), PointLoader.listTailExtents(tails)).toList();
-    Map<ObjectId, BackupExtent> extentsByObjectId = new LinkedHashMap<>();
-    extents.forEach(extent -> extentsByObjectId.put(ObjectId.fromExtent(extent), extent));
+    Map<ObjectId, List<BackupExtent>> extentsByObjectId =
+        groupByObject(
+            Stream.concat(listMetadataExtents(point), PointLoader.listTailExtents(tails)));
     if (storeChangeCount != store.archive().getStoreChangeCount()) {
       storeChangeCount = store.archive().getStoreChangeCount();
       seenIds.clear();
@@ -71,13 +82,14 @@ final class ExtentAudit {
     seenIds.retainAll(extentsByObjectId.keySet());
     lostIds.retainAll(extentsByObjectId.keySet());
     if (backgroundCheck.isDone() && !seenIds.isEmpty()) {
-      backgroundCheck = checkAgain(store, extents);
+      backgroundCheck = checkAgain(store, extentsByObjectId);
     }
     extentsByObjectId.keySet().removeAll(seenIds);
     CompletableFuture<?> firstCheck =
         extentsByObjectId.size() > MAX_PROBED_OBJECT_COUNT
             ? compareWithListing(store, extentsByObjectId.keySet())
-            : readExtents(extentsByObjectId.values(), store::readLastByte);
+            : readObjects(
+                extentsByObjectId.values(), extents -> store.readLastByte(extents.getLast()));
     return firstCheck.thenApply(
         _ -> {
           seenIds.addAll(extentsByObjectId.keySet());
@@ -86,7 +98,8 @@ final class ExtentAudit {
   }
 
   /** A failure of the store ends this check. The point's own requests report that. */
-  private CompletableFuture<?> checkAgain(BackupStore store, List<BackupExtent> extents) {
+  private CompletableFuture<?> checkAgain(
+      BackupStore store, Map<ObjectId, List<BackupExtent>> extentsByObjectId) {
     long nowNanos = store.loop().getMonotonicNanos();
     if (nowNanos >= nextListingNanos) {
       nextListingNanos =
@@ -95,9 +108,30 @@ final class ExtentAudit {
                   MIN_LISTING_INTERVAL_NANOS, seenIds.size() * LISTING_INTERVAL_NANOS_PER_OBJECT);
       return compareWithListing(store, new HashSet<>(seenIds));
     }
-    int startIndex = sampleIndex < extents.size() ? sampleIndex : 0;
-    sampleIndex = Math.min(startIndex + SAMPLED_EXTENTS_PER_POINT, extents.size());
-    return readExtents(extents.subList(startIndex, sampleIndex), store::readExtent);
+    return readObjects(selectSample(extentsByObjectId, store.objectBytes()), store::checkExtents);
+  }
+
+  /** Takes twice as many objects as the point has added, up to the size of a few full ones. */
+  private List<List<BackupExtent>> selectSample(
+      Map<ObjectId, List<BackupExtent>> extentsByObjectId, int objectBytes) {
+    if (unsampledIds.isEmpty()) {
+      extentsByObjectId.keySet().stream().filter(seenIds::contains).forEach(unsampledIds::add);
+    }
+    int maxCount =
+        Math.clamp(
+            2L * (extentsByObjectId.size() - seenIds.size()),
+            MIN_SAMPLED_OBJECT_COUNT,
+            MAX_SAMPLED_OBJECT_COUNT);
+    long remainingBytes = (long) MIN_SAMPLED_OBJECT_COUNT * objectBytes;
+    List<List<BackupExtent>> sample = new ArrayList<>();
+    while (!unsampledIds.isEmpty() && sample.size() < maxCount && remainingBytes > 0) {
+      List<BackupExtent> extents = extentsByObjectId.get(unsampledIds.remove());
+      if (extents != null) {
+        sample.add(extents);
+        remainingBytes -= extents.stream().mapToLong(each -> each.getExtent().getSizeBytes()).sum();
+      }
+    }
+    return sample;
   }
 
   private CompletableFuture<?> compareWithListing(BackupStore store, Set<ObjectId> objectIds) {
@@ -114,21 +148,23 @@ final class ExtentAudit {
         .thenRun(() -> lostIds.addAll(unlistedIds));
   }
 
-  private CompletableFuture<?> readExtents(
-      Collection<BackupExtent> extents, Function<BackupExtent, CompletableFuture<byte[]>> reader) {
+  private CompletableFuture<?> readObjects(
+      Collection<List<BackupExtent>> objects,
+      Function<List<BackupExtent>, CompletableFuture<?>> reader) {
     return AsyncSteps.runForEach(
-        extents,
+        objects,
         MAX_CONCURRENT_READ_COUNT,
-        extent ->
+        extents ->
             reader
-                .apply(extent)
+                .apply(extents)
+                .thenApply(_ -> true)
                 .exceptionallyCompose(
                     failure -> {
                       if (!ArchiveStore.isDamage(failure) && !ArchiveStore.isUnreadable(failure)) {
                         return failedFuture(failure);
                       }
-                      lostIds.add(ObjectId.fromExtent(extent));
-                      return completedFuture(new byte[0]);
+                      lostIds.add(ObjectId.fromExtent(extents.getFirst()));
+                      return completedFuture(false);
                     }));
   }
 }

@@ -150,11 +150,7 @@ record PointLoader(BackupStore store) {
 
   private CompletableFuture<LoadedPoint> checkExtents(
       LoadedPoint loaded, Stream<BackupExtent> extents, ExtentChecks checks) {
-    return AsyncSteps.runForEach(
-            extents.toList(),
-            MAX_CONCURRENT_READ_COUNT,
-            extent -> checks.checkExtent(store, extent))
-        .thenApply(_ -> loaded);
+    return checks.checkExtents(store, extents).thenApply(_ -> loaded);
   }
 
   /** Returns the first of {@code keys} whose list of streams is intact. It reads no record. */
@@ -180,7 +176,7 @@ record PointLoader(BackupStore store) {
 
   private CompletableFuture<Optional<LoadedPoint>> loadPinnedPoint(
       Chain chain, long maxTimeNanos, Function<String, CompletableFuture<LoadedPoint>> loader) {
-    return findIntact(chain.listPoints().filter(key -> key.timeNanos() <= maxTimeNanos), loader)
+    return findIntact(TimeSelection.selectPoints(chain.listPoints().toList(), maxTimeNanos), loader)
         .thenApply(
             found ->
                 found.filter(

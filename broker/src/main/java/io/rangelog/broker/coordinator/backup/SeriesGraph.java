@@ -158,22 +158,37 @@ final class SeriesGraph {
     for (SeriesNode end : ends) {
       if (ends.stream()
           .noneMatch(other -> mayBeSameCluster(end, other) && timeOrder.compare(other, end) > 0)) {
-        Comparator<SeriesNode> order =
-            Comparator.<SeriesNode>comparingLong(
-                    node -> end.hasHeader() ? node.header().getDepth() : 0)
-                .thenComparing(timeOrder);
-        Stream<SeriesNode> earlierNodes =
+        List<SeriesNode> members =
             branch.stream()
-                .filter(node -> !node.equals(end))
                 .filter(
                     node ->
                         end.findAncestorLimit(node.getNumber()).isPresent()
                             || mayBeSameCluster(end, node))
-                .sorted(order.reversed());
+                .toList();
+        Comparator<SeriesNode> order =
+            Comparator.<SeriesNode>comparingLong(
+                    node -> end.hasHeader() ? computeRank(node, members) : 0)
+                .thenComparing(timeOrder);
+        Stream<SeriesNode> earlierNodes =
+            members.stream().filter(node -> !node.equals(end)).sorted(order.reversed());
         chains.add(new Chain(Stream.concat(Stream.of(end), earlierNodes).toList()));
       }
     }
     return chains;
+  }
+
+  /** A series without a header follows each of {@code members} that does not name it. */
+  private static long computeRank(SeriesNode node, List<SeriesNode> members) {
+    if (node.hasHeader()) {
+      return 2 * node.header().getDepth();
+    }
+    return 1
+        + 2
+            * members.stream()
+                .filter(member -> member.findAncestorLimit(node.getNumber()).isEmpty())
+                .mapToLong(member -> member.header().getDepth())
+                .max()
+                .orElse(0);
   }
 
   /** Only times can order the series of release 0.3.0, which have no headers. */

@@ -1,0 +1,116 @@
+package io.rangelog.broker.coordinator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.BackupStore;
+import io.rangelog.broker.archive.ExtentWriter;
+import io.rangelog.broker.metadata.proto.BackupExtent;
+import io.rangelog.broker.proto.BackupTail;
+import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedObjectStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** The checks of a backup whose objects hold the extents of many streams. */
+class ExtentChecksTest {
+  private static final int EXTENTS_PER_OBJECT = 12;
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final SimulatedObjectStore objects =
+      new SimulatedObjectStore(scheduler, new SplittableRandom(1));
+  private final BackupStore store =
+      new BackupStore(
+          new ArchiveStore(objects.createQueue(), _ -> objects)
+              .selectSource(RestoreFromArchive.newBuilder().setSourceClusterId(1).build()),
+          scheduler.createProcess("broker").createLoop("backup"),
+          /* shard= */ 0,
+          /* objectBytes= */ 1 << 20);
+  private final List<BackupExtent> extents = new ArrayList<>();
+
+  ExtentChecksTest() {
+    objects.putObject(ClusterIds.formatId(1) + "/brokers/0", new byte[1]);
+  }
+
+  @Test
+  void restoreReadsEachObjectOnce() {
+    writeObjects(5);
+    long earlierRequestCount = objects.getRequestCount();
+    ExtentChecks checks = new ExtentChecks();
+
+    assertThat(runTask(() -> checks.checkExtents(store, extents.stream()))).isCompleted();
+    assertThat(runTask(() -> checks.checkExtents(store, extents.stream()))).isCompleted();
+
+    assertThat(objects.getRequestCount() - earlierRequestCount).isEqualTo(5);
+  }
+
+  @Test
+  void damagedExtentDoesNotFailTheOthersOfItsObject() {
+    writeObjects(1);
+    damageExtent(extents.getLast());
+    ExtentChecks checks = new ExtentChecks();
+
+    assertThat(runTask(() -> checks.checkExtents(store, extents.stream())).exceptionNow())
+        .hasMessageContaining("checksum mismatch");
+    assertThat(
+            runTask(() -> checks.checkExtents(store, extents.stream().limit(extents.size() - 1))))
+        .isCompleted();
+  }
+
+  @Test
+  void auditReachesADamagedExtentWhileEachPointAddsObjects() {
+    ExtentAudit audit = new ExtentAudit();
+    Set<ExtentAudit.ObjectId> lostIds = new HashSet<>();
+    for (int pointIndex = 0; pointIndex < 20; pointIndex++) {
+      writeObjects(6);
+      if (pointIndex == 8) {
+        damageExtent(extents.getLast());
+      }
+      BackupTail.Builder tail = BackupTail.newBuilder();
+      extents.forEach(extent -> tail.addPartsBuilder().setExtent(extent));
+      lostIds.addAll(
+          runTask(
+                  () ->
+                      audit.findLostObjects(
+                          store, RestorePoint.getDefaultInstance(), List.of(tail.build())))
+              .resultNow());
+    }
+
+    assertThat(lostIds)
+        .containsExactly(
+            ExtentAudit.ObjectId.fromExtent(extents.get(9 * 6 * EXTENTS_PER_OBJECT - 1)));
+  }
+
+  private void writeObjects(int objectCount) {
+    ExtentWriter writer = new ExtentWriter(store, /* series= */ 1);
+    for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
+      for (int extentIndex = 0; extentIndex < EXTENTS_PER_OBJECT; extentIndex++) {
+        extents.add(writer.addExtent(new byte[100]).resultNow());
+      }
+      assertThat(runTask(writer::flushObject)).isCompleted();
+    }
+  }
+
+  private void damageExtent(BackupExtent extent) {
+    String suffix = "/data/%016x".formatted(extent.getObjectId());
+    objects.damageObject(
+        objects.listKeys("").stream().filter(key -> key.endsWith(suffix)).findFirst().orElseThrow(),
+        extent.getExtent().getOffsetBytes());
+  }
+
+  private <T> CompletableFuture<T> runTask(Supplier<CompletableFuture<T>> task) {
+    CompletableFuture<T> result = task.get();
+    scheduler.runFor(Duration.ofSeconds(1).toNanos());
+    return result;
+  }
+}

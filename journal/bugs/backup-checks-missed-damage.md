@@ -1,0 +1,16 @@
+# The background checks missed a damaged extent and a lost upload, and a restore's check was slow
+
+An independent model tester found these (`recheck-archive/01`, `05`, `06`).
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| On a shard with 12 active topics, a flipped bit was never found. The age was low, and a restore went back to the point before it. | The audit read four extents per point, and each point added more. | `ExtentAudit` makes passes over whole objects. Per point it takes twice as many as the point has added, at least 4 and at most 64, up to the size of four full objects. |
+| The store lost its last seconds, which held an upload. The age was low, and a restored cluster lacked that stream. | A rollback between two rounds loses no marker, so only the hourly listing noticed it. | `RecentUploadAudit` reads each upload's manifest after 40 s. A later rollback loses a marker too. |
+| A restore made one request per stream and restore point. | It read the extents of one object separately. | `ExtentChecks` reads them together, and separately only if one is damaged. |
+
+**Tests.** `ExtentChecksTest` and `ArchiveCheckTest#uploadThatTheStoreLosesBetweenTwoRoundsIsRepeated`. That test and the audit's fail without their fixes.
+
+**Cost.** A coordinator reads its shard's backup about twice more, within the limits above. Each upload takes one more small read. Nothing was measured.
+
+**What remains.** The age is too low until a check arrives: for 40 s after a lost upload, and for up to one pass after damage to an extent. A pass grows with the unarchived records, and a shard that exceeds the limits above may not finish it before its streams are archived.
+A restore still reads every unarchived byte, and one damaged extent still takes its whole shard back.
