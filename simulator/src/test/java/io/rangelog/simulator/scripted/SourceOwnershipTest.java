@@ -87,4 +87,21 @@ class SourceOwnershipTest {
     assertThat(listKeys(cluster, ClusterIds.formatId(request.getSourceClusterId()) + "/backup/"))
         .isEmpty();
   }
+
+  @SeededTest
+  void ownerIsHealthyAfterTheOperatorHasRemovedThePrefixOfItsSource(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setTakeOwnership(true);
+    restoreCluster(cluster, request);
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+
+    listKeys(cluster, ClusterIds.formatId(request.getSourceClusterId()))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+    cluster.runForSeconds(70);
+
+    assertThat(StoreSteps.listProblems(cluster))
+        .noneMatch(row -> row.getError().contains("cannot be deleted"));
+  }
 }

@@ -10,6 +10,7 @@ import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.RestoreFromArchive;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ public final class OwnershipGuard {
   /** The deletions that start within this time share one listing of the source's points. */
   private static final long MAX_CHECK_AGE_NANOS = 1_000_000_000;
 
-  private record Check(long startNanos, CompletableFuture<Boolean> isSourceGone) {}
+  private record Check(long startNanos, CompletableFuture<Boolean> permitsDeletion) {}
 
   private final CoordinatorContext services;
   private final Backups backups;
@@ -41,7 +42,8 @@ public final class OwnershipGuard {
 
   /**
    * Runs {@code deletion} of objects of {@code generation}, or succeeds without it if a cluster
-   * that needs them still runs. Any thread may call {@code deletion}.
+   * that needs them still runs, or an operator has removed their cluster's prefix. Any thread may
+   * call {@code deletion}.
    */
   public CompletableFuture<?> runIfOwned(int generation, Supplier<CompletableFuture<?>> deletion) {
     ArchiveGenerations generations = services.metadata().getArchiveLedger().getGenerations();
@@ -54,9 +56,10 @@ public final class OwnershipGuard {
       checksByGeneration.put(generation, check);
     }
     return check
-        .isSourceGone()
+        .permitsDeletion()
         .thenCompose(
-            isGone -> isGone ? deletion.get().thenApply(_ -> true) : completedFuture(false));
+            isPermitted ->
+                isPermitted ? deletion.get().thenApply(_ -> true) : completedFuture(false));
   }
 
   /**
@@ -89,16 +92,47 @@ public final class OwnershipGuard {
         generations.listSuccessors(generation).stream()
             .filter(ArchiveGeneration::hasSource)
             .toList();
+    RestoreSource writer = generations.findWriter(generation).orElseThrow();
     return backups.runTask(
         services.metadata().getShard(),
         store ->
-            AsyncSteps.mapEach(
-                    imports,
-                    1,
-                    each ->
-                        isSourceGone(
-                            store, each.getSource(), generations.selectPredecessors(each.getId())))
-                .thenApply(results -> !results.contains(false)));
+            isPrefixRemoved(store, writer)
+                .thenCompose(
+                    isRemoved ->
+                        isRemoved
+                            ? completedFuture(false)
+                            : areSourcesGone(store, imports, generations)));
+  }
+
+  private static CompletableFuture<Boolean> areSourcesGone(
+      BackupStore store, List<ArchiveGeneration> imports, ArchiveGenerations generations) {
+    return AsyncSteps.mapEach(
+            imports,
+            1,
+            each ->
+                isPrefixRemoved(store, each.getSource())
+                    .thenCompose(
+                        isRemoved ->
+                            isRemoved
+                                ? completedFuture(true)
+                                : isSourceGone(
+                                    store,
+                                    each.getSource(),
+                                    generations.selectPredecessors(each.getId()))))
+        .thenApply(results -> !results.contains(false));
+  }
+
+  /** Only the markers of this cluster in the source's store rule out an empty mount point. */
+  private static CompletableFuture<Boolean> isPrefixRemoved(
+      BackupStore store, RestoreSource source) {
+    RestoreFromArchive ownPrefix =
+        source.getRequest().toBuilder().setSourceClusterId(store.archive().getClusterId()).build();
+    return store
+        .selectSource(source.getRequest())
+        .hasAnyMarker()
+        .thenCompose(
+            hasMarker ->
+                hasMarker ? completedFuture(false) : store.selectSource(ownPrefix).hasAnyMarker());
   }
 
   private static CompletableFuture<Boolean> isSourceGone(
