@@ -66,11 +66,13 @@ class AcceptedDataLossIT {
       int expectedExitCode = brokerId == 1 ? 3 : 0;
       waitUntil(
           "broker " + brokerId + " is declared lost",
-          () ->
-              cluster
-                      .tryCommand("broker declare-lost " + brokerId + " --accept-data-loss", "")
-                      .exitCode()
-                  == expectedExitCode);
+          () -> {
+            CommandResult result =
+                cluster.tryCommand("broker declare-lost " + brokerId + " --accept-data-loss", "");
+            // The cluster may still await the restarted broker 0, but no command may succeed early.
+            assertThat(result.exitCode()).as(result.error()).isIn(1, 3, expectedExitCode);
+            return result.exitCode() == expectedExitCode;
+          });
     }
     produceRecords(200, 300);
 
@@ -108,7 +110,8 @@ class AcceptedDataLossIT {
     result.requireFailure("DATA_LOST", "parcels");
     assertThat(result.error().lines())
         .filteredOn(line -> line.contains("DATA_LOST"))
-        .hasSizeBetween(1, 2);
+        .hasSizeBetween(1, 2)
+        .doesNotHaveDuplicates();
     assertThat(consumeRecords(option).requireSuccess().output()).isEmpty();
     return result.output();
   }
