@@ -10,8 +10,8 @@ These entries say what still limits a path: [ninety brokers](ninety-brokers.md),
 ## Bugs
 
 Each file in `bugs/` describes one bug: who found it, how it showed, its cause, its fix and its test. Names such as `reads/01` and `K7`
-identify the testers' scripts and findings. Each file in `leads/` settles suspicions. Only the scripts of open bugs are kept, in [cases](../cases/README.md).
-[A review](test-reviews-correctness.md) covers the tests that those fixes changed, and [a measurement](correctness-costs.md) what they cost.
+identify the testers' scripts and findings. Each file in `leads/` settles suspicions. The scripts of open bugs, and of some fixed ones, are in [cases](../cases/README.md).
+Reviews for [0.2.0](test-reviews-correctness.md) and [0.4.0](test-reviews-0.4.md) cover the tests that those fixes changed, and [a measurement](correctness-costs.md) what they cost.
 
 ## Decisions
 

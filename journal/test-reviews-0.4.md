@@ -1,1 +1,38 @@
 # Reviews of the tests that release 0.4.0 changed
+
+Independent model testers, who wrote none of the changes, read each changed test and checker, and compared it with its earlier version. They ran two of the three replaced cases, and only read the rest.
+
+## Replaced cases
+
+`declare-lost --accept-data-loss` now exits with 3 while further disks are awaited, so three scripts that expected 0 from each command were replaced. The review found them as strict.
+
+| Tester's script | Replacement |
+|---|---|
+| `interfaces/13` | `cases/known/data-lost-after-commit`, which uses only one range |
+| `groups/13` | `cases/restores/generation-after-accepted-loss` |
+| `groups/14` | `cases/restores/billing-passes-accepted-loss` |
+
+`http/10` now passes even without its fix, because its proxy fails a producer's first request, which has become an empty one. `ResponseTest` of `test_faults.py` covers that bug instead. `records/02` passes without reading its resends.
+
+## Stricter or equal
+
+- `FormatChecker` lost the 20 exemptions of 0.2.0. `LossChecker` requires a report for each reader that had received a destroyed record.
+- The benchmark permits a group's repeat only for a record whose commit was refused. A start by time may be refused for a slow clock only during a clock step.
+- `RackHealthTest` had required a decommission that the manual refuses, and now requires the refusal.
+- The tests that end a rollback of all disks use `cluster restore` instead of `declare-lost`. Those of a lost closed stream expect its second `DATA_LOST` exactly.
+- The client tests that lose a first response now lose the first one with records.
+
+## Weaker, or narrower
+
+- `SiteLoss.readRecords` fails after 60 s without progress, and no longer after 60 s in all. Seeds 41100389 and 42510067 had read steadily past that limit, from row groups of about five records. A read that is merely slow now passes.
+- `LossDemandChecker` excuses a refusal for "unknown streams" if another broker is down or has ever lost data. `RandomFaultTest`'s operator may pass the flag after an earlier disk fault.
+- `AcceptedDataLossIT` accepts one or two reports, because the order of a truncation and a recovery decides that. After the review, it forbids two equal reports, and an exit code 0 from the first command.
+  A trial that also forbade code 3 from the last command failed on six brokers: that command named the restarted broker 0 as awaited, and its repetition succeeded.
+- `PacedUploadTest` replaces three tests on real sockets, and so omits the listener's wiring. Each of its tests fails if its rule is removed.
+- The simulator's upgrades now start at feature version 0.3. `ReleasedFormatsIT` and the scripted restores still cover 0.2.
+- CI runs only the cases of `cases/quick-cases`. `workload-on-two-cores` is not among them. It no longer counts every failure as expected, and on a machine with a load above 100 it ended with a failed assertion on its recorder's exit code or the count of forwarded frames, which is not diagnosed.
+
+## Not yet tightened
+
+`AvailabilityChecker` still excuses a refusal for exhausted spans, and `RejoiningWorker` any `CURSOR_EXPIRED` with a short retention. `CommitCycleTest` still starts in a chosen phase, and one test of `HttpServerTest` still depends on real time.
+The five allowances of `LossChecker` and `RefusalChecker` that a tester showed to excuse real defects are still there, and `ClusterRestore.mayAdopt` is wider than the new rule for restores.
