@@ -80,28 +80,44 @@ final class HttpConsumerPool {
     Cursor cursor = start instanceof StartPosition.AfterCursor after ? after.cursor() : null;
     Reservation reservation =
         stateBudget.reserveBytes(session, optionBytes + StateSizes.estimateCursorBytes(cursor));
+    Lease lease;
     try {
-      return createLease(
-          session,
-          () -> session.getClient().createConsumer(topic, start, limitPrefetch(options)),
-          reservation,
-          optionBytes);
+      lease =
+          createLease(
+              session,
+              () -> session.getClient().createConsumer(topic, start, limitPrefetch(options)),
+              reservation,
+              options);
     } catch (RuntimeException e) {
       reservation.close();
       throw e;
     }
+    // Only the consumer knows the size of a start or end that the request has not passed as a
+    // cursor.
+    if (!tryChargeLease(lease, lease.consumer().getCursor())) {
+      closeLease(lease);
+      throw StateBudget.createOverloadError();
+    }
+    return lease;
+  }
+
+  private static boolean tryChargeLease(Lease lease, Cursor cursor) {
+    return lease
+        .reservation()
+        .tryResize(lease.optionBytes() + StateSizes.estimateCursorBytes(cursor));
   }
 
   private Lease createLease(
       Session session,
       Supplier<Consumer> consumerFactory,
       Reservation reservation,
-      long optionBytes) {
+      ConsumerOptions options) {
     reserveConsumer(session);
     long openGeneration = generation;
     try {
-      return addActiveLease(
-          new Lease(session, consumerFactory.get(), openGeneration, reservation, optionBytes));
+      Consumer consumer = consumerFactory.get();
+      long optionBytes = StateSizes.estimateOptionBytes(options.withEnd(consumer.getEnd()));
+      return addActiveLease(new Lease(session, consumer, openGeneration, reservation, optionBytes));
     } catch (RuntimeException e) {
       releaseConsumer(session);
       throw e;
@@ -123,9 +139,7 @@ final class HttpConsumerPool {
    * Keeps the consumer for its caller only if its state fits at {@code cursor}, its present one.
    */
   void releaseLease(Lease lease, Object key, Cursor cursor) {
-    if (lease
-        .reservation()
-        .tryResize(lease.optionBytes() + StateSizes.estimateCursorBytes(cursor))) {
+    if (tryChargeLease(lease, cursor)) {
       releaseLease(lease, key);
     } else {
       closeLease(lease);

@@ -28,7 +28,9 @@ import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +44,8 @@ class StateBudgetTest {
   private static final Cursor LARGE_CURSOR = createCursor(3000);
 
   private final List<String> calledMethods = new ArrayList<>();
+  private final Map<String, Cursor> cursorsByMethodName =
+      new HashMap<>(Map.of("getCursor", LARGE_CURSOR));
   private final SharedHeapBudget heapBudget = new SharedHeapBudget();
   private final ClientPool clients = new ClientPool(_ -> createClient(), 3, () -> 0);
   private final Session session = clients.acquireSession("");
@@ -56,9 +60,33 @@ class StateBudgetTest {
     assertOverloaded(() -> openLeases(session, 1));
 
     assertThat(calledMethods).filteredOn("createConsumer"::equals).hasSize(4);
+    cursorsByMethodName.put("getCursor", createCursor(2));
     pool.closeLease(pool.openLease(session, "parcels", StartPosition.earliest(), DEFAULTS));
     leases.forEach(pool::closeLease);
     assertThat(heapBudget.getChargedBytes()).isZero();
+  }
+
+  @Test
+  void startThatResolvesToALargeCursorIsRefused() {
+    List<Lease> leases = openLeases(session, 4);
+
+    assertOverloaded(() -> pool.openLease(session, "parcels", StartPosition.latest(), DEFAULTS));
+
+    assertThat(calledMethods).containsOnlyOnce("close");
+    leases.forEach(pool::closeLease);
+    assertThat(heapBudget.getChargedBytes()).isZero();
+    assertThat(pool.hasConsumers()).isFalse();
+  }
+
+  @Test
+  void endThatResolvesToALargeCursorIsRefused() {
+    openLeases(session, 4);
+    cursorsByMethodName.putAll(Map.of("getCursor", createCursor(2), "getEnd", LARGE_CURSOR));
+
+    assertOverloaded(
+        () ->
+            pool.openLease(
+                session, "parcels", StartPosition.earliest(), DEFAULTS.withStopAtEnd(true)));
   }
 
   @Test
@@ -90,6 +118,7 @@ class StateBudgetTest {
   @Test
   void largeFiltersAreRefusedBelowTheLimitOnConsumers() {
     ConsumerOptions options = DEFAULTS.withFilter(HeaderFilter.matchValues("a", "v".repeat(4000)));
+    cursorsByMethodName.put("getCursor", createCursor(2));
 
     assertOverloaded(
         () -> {
@@ -159,7 +188,12 @@ class StateBudgetTest {
         RangelogClient.class,
         name -> {
           calledMethods.add(name);
-          return createFake(Consumer.class, this::recordCall);
+          return createFake(
+              Consumer.class,
+              method ->
+                  cursorsByMethodName.containsKey(method)
+                      ? cursorsByMethodName.get(method)
+                      : recordCall(method));
         });
   }
 
