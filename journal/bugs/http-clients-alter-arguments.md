@@ -11,3 +11,5 @@ An independent model tester found this (`http/11`, and the leads of `http`).
 **Test.** `test_sequence_that_is_no_integer_is_refused`, `test_callback_whose_body_does_not_run_commits_nothing`, and TypeScript's "a key that has no exact encoding is refused".
 
 **Cost.** A TypeScript program that sent such strings now gets an error.
+
+An independent model tester later found that Python stored the header name `b"type"` as the text `b'type'` (`recheck-http/07`). A name that is no `str` is now a `TypeError` too: `test_header_name_that_is_no_string_is_refused`.

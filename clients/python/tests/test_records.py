@@ -50,6 +50,11 @@ class ProducerTest(TopicTestCase):
             with self.assertRaises(TypeError):
                 producer.send("k", "v", sequence=sequence)
 
+    def test_header_name_that_is_no_string_is_refused(self) -> None:
+        headers: Any = {b"type": "delivered"}
+        with self.assertRaisesRegex(TypeError, "header name"):
+            self.client.create_producer(self.topic).send("k", "v", headers)
+
     def test_bytes_text_and_headers_are_preserved_with_and_without_compression(self) -> None:
         all_bytes, largest_value = bytes(range(256)), bytes(2**20 - 1)
         with self.client.create_producer(self.topic) as producer:

@@ -247,9 +247,14 @@ def _encode_base64(data: str | bytes) -> bytes:
 
 def _encode_headers(headers: Headers) -> bytes:
     pairs = headers.items() if isinstance(headers, Mapping) else headers
-    # The broker refuses a whole request for one name that is not UTF-8, so encode() fails here.
     return b',"headers":[%b]' % b",".join(
-        b'{"name":%b,"valueBase64":"%b"}'
-        % (json.dumps(str(name), ensure_ascii=False).encode(), _encode_base64(value))
+        b'{"name":%b,"valueBase64":"%b"}' % (_encode_header_name(name), _encode_base64(value))
         for name, value in pairs
     )
+
+
+def _encode_header_name(name: str) -> bytes:
+    if not isinstance(name, str):
+        raise TypeError(f"a header name must be a str, but is {name!r}")
+    # The broker refuses a whole request for one name that is not UTF-8, so encode() fails here.
+    return json.dumps(name, ensure_ascii=False).encode()
