@@ -34,8 +34,11 @@ final class GroupTable {
 
   private final TreeMap<GroupKey, Group> groups = new TreeMap<>(GroupKey.ORDER);
 
-  /** The idempotency keys of the latest joins, resets and deletions, whose retries do nothing. */
+  /** The idempotency keys of the latest changes, whose retries do nothing. */
   private final SequencedSet<Long> appliedKeys = new LinkedHashSet<>();
+
+  /** From feature version 0.4, joins are kept apart, so that they evict no key of an operator. */
+  private final SequencedSet<Long> appliedJoinKeys = new LinkedHashSet<>();
 
   private final GenerationCounter generations;
   private final GroupLoss loss;
@@ -46,6 +49,7 @@ final class GroupTable {
     generations = new GenerationCounter(snapshot);
     loss = new GroupLoss(snapshot);
     appliedKeys.addAll(snapshot.getAppliedIdempotencyKeysList());
+    appliedJoinKeys.addAll(snapshot.getAppliedJoinKeysList());
     snapshot
         .getGroupsList()
         .forEach(group -> addGroup(Group.fromSnapshot(group, generations::createGeneration)));
@@ -56,6 +60,7 @@ final class GroupTable {
         .toSnapshot()
         .setLossWallClockMillis(loss.getLossMillis())
         .addAllAppliedIdempotencyKeys(appliedKeys)
+        .addAllAppliedJoinKeys(appliedJoinKeys)
         .addAllGroups(groups.values().stream().map(Group::toSnapshot).toList())
         .build();
   }
@@ -87,7 +92,7 @@ final class GroupTable {
     GroupKey key = GroupKey.fromChange(change);
     Group group = groups.get(key);
     long idempotencyKey = change.getIdempotencyKey();
-    if (appliedKeys.contains(idempotencyKey)) {
+    if (appliedKeys.contains(idempotencyKey) || appliedJoinKeys.contains(idempotencyKey)) {
       GroupMember joined = group == null ? null : group.findJoinedWorker(idempotencyKey);
       if (joined != null) {
         return Outcome.createJoined(joined.workerId());
@@ -118,9 +123,12 @@ final class GroupTable {
       clearStartPositions(Objects.requireNonNull(groups.get(key)));
     }
     if (outcome.isOk() && idempotencyKey != 0) {
-      appliedKeys.add(idempotencyKey);
-      if (appliedKeys.size() > MAX_APPLIED_KEY_COUNT) {
-        appliedKeys.removeFirst();
+      // A change has an instance ID only from feature version 0.4.
+      SequencedSet<Long> keys =
+          change.hasJoin() && change.getInstanceId() != 0 ? appliedJoinKeys : appliedKeys;
+      keys.add(idempotencyKey);
+      if (keys.size() > MAX_APPLIED_KEY_COUNT) {
+        keys.removeFirst();
       }
     }
     return outcome;

@@ -363,6 +363,11 @@ public final class Topic {
     return forcedRequests.values().stream().filter(Topic::isUnfinished).toList();
   }
 
+  /** Returns false if this topic still has every forced request that it has accepted. */
+  public boolean mayHaveEvictedForcedRequests() {
+    return forcedRequests.size() >= TopicChanges.MAX_FORCED_REQUEST_COUNT;
+  }
+
   public @Nullable ForcedRequest findForcedRequest(long idempotencyKey) {
     return forcedRequests.get(idempotencyKey);
   }

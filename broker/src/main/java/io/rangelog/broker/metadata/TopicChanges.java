@@ -14,7 +14,7 @@ import java.util.List;
 /** Applies the changes that administrators request. */
 final class TopicChanges {
   static final int MAX_DELETED_TOPIC_COUNT = 1024;
-  private static final int MAX_FORCED_REQUEST_COUNT = 256;
+  static final int MAX_FORCED_REQUEST_COUNT = 256;
   private static final int MAX_APPLIED_CALL_COUNT = 4096;
 
   private final ShardMetadata metadata;

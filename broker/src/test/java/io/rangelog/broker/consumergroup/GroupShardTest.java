@@ -160,6 +160,40 @@ class GroupShardTest {
   }
 
   @Test
+  void joinsDoNotEvictTheKeyOfADeletion() {
+    joinAndLeave(/* idempotencyKey= */ 1);
+    ControlRequest deletion =
+        createRequest(
+                "group",
+                GroupRequest.newBuilder().setDelete(GroupRequest.Delete.getDefaultInstance()))
+            .toBuilder()
+            .setIdempotencyKey(2)
+            .build();
+    assertThat(sendRequest(deletion).getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_OK);
+    for (long key = 3; key < 4200; key++) {
+      joinAndLeave(key);
+    }
+
+    sendRequest(deletion);
+
+    assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_OK);
+    GroupShard<Effects> restored = createShard(createTopicShard());
+    restored.restoreSnapshot(shard.createSnapshot());
+    assertThat(restored.createSnapshot()).isEqualTo(shard.createSnapshot());
+    assertThat(readSnapshot().getAppliedJoinKeysList()).hasSize(4096).endsWith(4199L);
+  }
+
+  @Test
+  void joinKeysKeepTheirFormatBeforeTheFinalization() {
+    featureVersion = FeatureVersion.V0_3;
+
+    joinAndLeave(/* idempotencyKey= */ 1);
+
+    assertThat(readSnapshot().getAppliedIdempotencyKeysList()).containsExactly(1L);
+    assertThat(readSnapshot().getAppliedJoinKeysList()).isEmpty();
+  }
+
+  @Test
   void coordinatorWithoutAQuorumAnswersNoHeartbeat() {
     WorkerAssignment worker = joinGroup("group").getAssignment();
     List<ControlResponse> responses = new ArrayList<>();
@@ -355,11 +389,20 @@ class GroupShardTest {
     assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_NOT_FOUND);
   }
 
-  private Map<Long, IntervalSet> getTargetsByWorkerId() {
+  private void joinAndLeave(long idempotencyKey) {
+    ControlRequest join = createJoin("group").toBuilder().setIdempotencyKey(idempotencyKey).build();
+    sendHeartbeat(createHeartbeat(sendRequest(join).getAssignment()).setLeave(true));
+  }
+
+  private GroupSnapshot readSnapshot() {
     ByteBuffer envelope = ByteBuffer.wrap(shard.createSnapshot()).position(Integer.BYTES + 1);
     byte[] groupBytes = new byte[envelope.getInt()];
     envelope.get(groupBytes);
-    return Messages.parse(GroupSnapshot.parser(), groupBytes).getGroups(0).getWorkersList().stream()
+    return Messages.parse(GroupSnapshot.parser(), groupBytes);
+  }
+
+  private Map<Long, IntervalSet> getTargetsByWorkerId() {
+    return readSnapshot().getGroups(0).getWorkersList().stream()
         .collect(
             Collectors.toMap(
                 GroupSnapshot.Worker::getWorkerId,

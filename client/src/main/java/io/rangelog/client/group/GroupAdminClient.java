@@ -167,6 +167,7 @@ public final class GroupAdminClient implements GroupAdmin {
                   new GroupId(topic, state.getTopicId(), name),
                   options,
                   appendTime,
+                  /* mayBeRepeat= */ guard != null && guard.getIdempotencyKey() != 0,
                   body -> sendRequest(state, name, body));
           return requestSummary(state, name)
               .thenCompose(response -> call.skipRecords(response.getGroups(0)));

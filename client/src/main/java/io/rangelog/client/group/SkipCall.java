@@ -2,6 +2,7 @@ package io.rangelog.client.group;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.SkippedRecords;
@@ -36,6 +37,7 @@ final class SkipCall {
   private final ByteString key;
   private final long keyHash;
   private final @Nullable Instant appendTime;
+  private final boolean mayBeRepeat;
   private final Function<GroupRequest.Builder, CompletableFuture<GroupResponse>> sender;
 
   /**
@@ -43,12 +45,14 @@ final class SkipCall {
    *
    * @param options has the key
    * @param appendTime of the only record to skip, or null for all uncommitted ones
+   * @param mayBeRepeat whether an earlier call can have had the same idempotency key
    */
   SkipCall(
       GroupContext context,
       GroupId group,
       ConsumerOptions options,
       @Nullable Instant appendTime,
+      boolean mayBeRepeat,
       Function<GroupRequest.Builder, CompletableFuture<GroupResponse>> sender) {
     this.context = context;
     this.group = group;
@@ -56,6 +60,7 @@ final class SkipCall {
     this.key = Objects.requireNonNull(options.key());
     this.keyHash = Hashes.hashKey(key.toByteArray());
     this.appendTime = appendTime;
+    this.mayBeRepeat = mayBeRepeat;
     this.sender = sender;
   }
 
@@ -66,7 +71,42 @@ final class SkipCall {
         .thenCompose(
             keyEnd ->
                 findRecords(summary, keyEnd)
-                    .thenCompose(positions -> storeSkip(positions, keyEnd)));
+                    .thenCompose(
+                        positions ->
+                            mayBeRepeat && positions.getCount() == 0
+                                ? confirmRepeat(summary, keyEnd.timeline())
+                                : storeSkip(requireRecords(positions), keyEnd)));
+  }
+
+  /**
+   * Succeeds without records if an earlier call with this idempotency key has stored its skip. It
+   * sends a skip of a committed position, which the coordinator refuses unless it knows the key.
+   */
+  private CompletableFuture<SkippedRecords> confirmRepeat(GroupSummary summary, Timeline timeline) {
+    TopicCursor committed = CursorCodec.decode(summary.getCursor().toByteArray());
+    // The coordinator would otherwise store that skip.
+    if (Objects.requireNonNull(committed.positions().get(keyHash)) < 1
+        || !committed.timeline().equals(committed.timeline().removeCuts())) {
+      throw createNoRecordsError();
+    }
+    RecordSkip.Builder skip =
+        RecordSkip.newBuilder()
+            .setKey(key)
+            .setFirstPosition(1)
+            .setLastPosition(1)
+            .setTimeline(committed.timeline().toBytes());
+    Cursor cursor =
+        group.toCursor(createPositions(findCommittedPosition(summary, timeline)), timeline);
+    return sender
+        .apply(GroupRequest.newBuilder().setSkip(skip))
+        .exceptionallyCompose(
+            error ->
+                CompletableFuture.failedFuture(
+                    error instanceof RangelogException failure
+                            && failure.getCode() == ErrorCode.INVALID_ARGUMENT
+                        ? createNoRecordsError()
+                        : error))
+        .thenApply(response -> new SkippedRecords(0, cursor, cursor));
   }
 
   private CompletableFuture<SkippedRecords> storeSkip(
@@ -86,7 +126,7 @@ final class SkipCall {
             summary ->
                 findCommittedPosition(summary, timeline) < positions.getMin()
                     ? CompletableFuture.completedFuture(positions)
-                    : findRecords(summary, keyEnd))
+                    : findRecords(summary, keyEnd).thenApply(this::requireRecords))
         .thenApply(
             skipped ->
                 new SkippedRecords(
@@ -95,7 +135,7 @@ final class SkipCall {
                     group.toCursor(createPositions(skipped.getMax()), timeline)));
   }
 
-  /** Returns the positions of the requested records that are uncommitted, or fails without any. */
+  /** Returns the positions of the requested records that are uncommitted. */
   private CompletableFuture<LongSummaryStatistics> findRecords(
       GroupSummary summary, TopicCursor keyEnd) {
     long afterPosition = findCommittedPosition(summary, keyEnd.timeline());
@@ -118,17 +158,21 @@ final class SkipCall {
               positions.accept(record.getAppendTimeNanos());
               return true;
             })
-        .thenApply(unused -> requireRecords(positions));
+        .thenApply(unused -> positions);
   }
 
   private LongSummaryStatistics requireRecords(LongSummaryStatistics positions) {
     if (positions.getCount() == 0) {
-      throw new RangelogException(
-          ErrorCode.INVALID_ARGUMENT,
-          "%s has no uncommitted record with that key%s, so nothing was skipped"
-              .formatted(group, appendTime == null ? "" : " and the append time " + appendTime));
+      throw createNoRecordsError();
     }
     return positions;
+  }
+
+  private RangelogException createNoRecordsError() {
+    return new RangelogException(
+        ErrorCode.INVALID_ARGUMENT,
+        "%s has no uncommitted record with that key%s, so nothing was skipped"
+            .formatted(group, appendTime == null ? "" : " and the append time " + appendTime));
   }
 
   private long findCommittedPosition(GroupSummary summary, Timeline timeline) {

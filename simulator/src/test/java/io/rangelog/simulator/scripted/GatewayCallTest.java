@@ -1,10 +1,12 @@
 package io.rangelog.simulator.scripted;
 
 import static io.rangelog.simulator.scripted.TestWorker.GROUP;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.GroupOptions;
+import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.client.control.CallGuard;
@@ -16,8 +18,11 @@ import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulator.history.SentRecord;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +62,82 @@ class GatewayCallTest {
           ? pausedCheck
           : CompletableFuture.completedFuture(index < pausedCheckIndex);
     }
+  }
+
+  /** Has the caller's key, and takes one ticket, as a caller does after TICKET_REQUIRED. */
+  private static final class KeyedGuard implements CallGuard {
+    final long idempotencyKey;
+    int checkCount;
+
+    KeyedGuard(long idempotencyKey) {
+      this.idempotencyKey = idempotencyKey;
+    }
+
+    @Override
+    public long getIdempotencyKey() {
+      return idempotencyKey;
+    }
+
+    @Override
+    public long getTicket() {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> checkTicket(long ticket) {
+      return CompletableFuture.completedFuture(++checkCount == 1);
+    }
+  }
+
+  @Test
+  void repeatedSplitOfARecreatedTopicEndsWithOneTicket() {
+    TopicSettings settings = TopicSettings.getDefaultInstance();
+    Supplier<CompletableFuture<TopicState>> split =
+        () ->
+            gateway
+                .createAdmin(new KeyedGuard(1))
+                .forceOperationsAsync(OTHER_TOPIC, ForceOperations.Kind.SPLIT, 1);
+    run.await(run.getAdmin().createTopicAsync(OTHER_TOPIC, 1, settings));
+    run.await(split.get());
+    run.getModel().getHistory().addDeletionRequest(OTHER_TOPIC);
+    run.await(run.getAdmin().deleteTopicAsync(OTHER_TOPIC));
+    run.await(run.getAdmin().createTopicAsync(OTHER_TOPIC, 1, settings));
+
+    assertFails(split.get(), "TOPIC_NOT_FOUND");
+  }
+
+  @Test
+  void keyedChangeReportsWhyItsCoordinatorCannotApplyIt() {
+    ScriptedRun largeRun = new RunBuilder(1).start();
+    largeRun.pollUntil("five shard members", () -> largeRun.getShardMemberIds().size() == 5);
+    List<Integer> replicaIds = largeRun.selectReplicas(1);
+    largeRun.handOff(Keys.LOWER, replicaIds);
+    replicaIds.subList(0, 2).forEach(id -> largeRun.getBroker(id).destroy());
+    largeRun.getModel().getHistory().addDeletionRequest(topic);
+    GatewayClient client =
+        (GatewayClient) largeRun.createClient(config -> config).getSession().client();
+    largeRun.runFor(Duration.ofSeconds(10));
+
+    assertThatThrownBy(
+            () -> largeRun.await(client.createAdmin(new KeyedGuard(1)).deleteTopicAsync(topic)))
+        .hasMessageContainingAll("TIMEOUT", "waits for the brokers");
+  }
+
+  @Test
+  void repeatedSkipSucceedsAfterItsGroupHasPassedTheRecords() {
+    run.startProducer("producer").sendAndWait(Keys.LOWER);
+    joinAndLeave(null);
+    LongFunction<CompletableFuture<SkippedRecords>> skip =
+        key ->
+            gateway
+                .createGroupAdmin(new KeyedGuard(key))
+                .skipBacklogAsync(topic, GROUP, Keys.LOWER.getBytes(UTF_8));
+    assertThat(run.await(skip.apply(1)).recordCount()).isEqualTo(1);
+    run.await(gateway.getGroupAdmin().resetGroupAsync(topic, GROUP, StartPosition.latest()));
+
+    assertThat(run.await(skip.apply(1)).recordCount()).isZero();
+    assertThatThrownBy(() -> run.await(skip.apply(2)))
+        .hasMessageContaining("has no uncommitted record");
   }
 
   @Test

@@ -324,10 +324,12 @@ public final class AdminRequests {
       responder.accept(Responses.createTopicNotFound(request));
       return;
     }
-    if (request.hasProgressTopicId()
-        || topic.findForcedRequest(key) != null
-        || services.metadata().isCallApplied(key)) {
+    if (request.hasProgressTopicId() || topic.findForcedRequest(key) != null) {
       sendProgress.run();
+      return;
+    }
+    if (services.metadata().isCallApplied(key)) {
+      responder.accept(createUnknownProgressFailure(topic));
       return;
     }
     Optional<String> conflict =
@@ -355,6 +357,19 @@ public final class AdminRequests {
                         .setIdempotencyKey(key)
                         .setOperations(request.getForceOperations())),
             sendProgress);
+  }
+
+  /** The failure is final, because no retry could find the progress of the applied request. */
+  private static ControlResponse createUnknownProgressFailure(Topic topic) {
+    return topic.mayHaveEvictedForcedRequests()
+        ? createFailure(
+            StatusCode.ACCEPTANCE_TIMEOUT,
+            "the request was accepted earlier, and topic '%s' no longer has its outcome"
+                .formatted(topic.getName()))
+        : createFailure(
+            StatusCode.TOPIC_NOT_FOUND,
+            "the request was applied to an earlier topic '%s', which was deleted"
+                .formatted(topic.getName()));
   }
 
   private static ControlResponse getProgress(Topic topic, long key) {
