@@ -12,4 +12,4 @@ An independent model tester found this (`http/11`, and the leads of `http`).
 
 **Cost.** A TypeScript program that sent such strings now gets an error.
 
-An independent model tester later found that Python stored the header name `b"type"` as the text `b'type'` (`recheck-http/07`). A name that is no `str` is now a `TypeError` too: `test_header_name_that_is_no_string_is_refused`.
+An independent model tester later found that Python stored the header name `b"type"` as the text `b'type'` (`recheck-http/06`). A name that is no `str` is now a `TypeError` too: `test_header_name_that_is_no_string_is_refused`.

@@ -1,6 +1,6 @@
 # One stopped broker hid a revoked token from the Python and TypeScript clients
 
-An independent model tester found this (`recheck-http/06`). It came with [http-clients-trust-revoked-broker.md](http-clients-trust-revoked-broker.md), and was never released.
+An independent model tester found this (`recheck-http/05`). It came with [http-clients-trust-revoked-broker.md](http-clients-trust-revoked-broker.md), and was never released.
 
 **How it showed.** With one of three brokers down, a worker whose token was revoked iterated forever, without an error.
 

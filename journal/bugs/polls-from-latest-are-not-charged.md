@@ -1,8 +1,8 @@
-# Polls with `from=latest` on a fragmented topic halted a broker
+# Polls with `from=latest` were not charged for their cursors
 
-An independent model tester found this (`recheck-http/05`). The fix of [waiting-polls-fill-heap.md](waiting-polls-fill-heap.md) had missed it.
+An independent model tester found this (lead 1 of `recheck-http`). The fix of [waiting-polls-fill-heap.md](waiting-polls-fill-heap.md) had missed it.
 
-**How it showed.** 600 long polls of a topic with 4,096 ranges, half of them handed off, exhausted a broker of 2 GiB.
+**How it showed.** Of 1,200 long polls of a fragmented topic in 1 GiB, about 500 got status 504 or no response, and none got `OVERLOADED`. No broker halted.
 
 **Cause.** A consumer was charged only for the cursors in its request. `from` and `untilEnd` resolve to cursors that are just as large.
 
