@@ -96,8 +96,14 @@ final class LossDemandChecker {
                             .anyMatch(this::hasFailedMajority))
             .mapToObj("shard %d,"::formatted);
     Stream<String> unknownStreams =
-        Stream.of("unknown streams,").filter(_ -> mayOtherBrokerLackWrites(brokerId));
+        Stream.of("unknown streams,")
+            .filter(_ -> mayOtherBrokerLackWrites(brokerId) || isSoleFounder(brokerId));
     return Stream.of(topics, shards, unknownStreams).flatMap(subjects -> subjects).toList();
+  }
+
+  /** Without its shard, no broker can tell whether a stream with one replica has been copied. */
+  private boolean isSoleFounder(int brokerId) {
+    return brokerId == 0 && cluster.getScenario().founderCount() == 1;
   }
 
   /** Without its shard, no broker can tell which streams such a second failure has affected. */

@@ -9,6 +9,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health.Finding;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.trace.LogCapture;
@@ -132,6 +133,35 @@ class LossAdviceTest {
     cluster.await(cluster.getAdmin().declareBrokerLostAsync(3, /* acceptDataLoss= */ false));
 
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
+  }
+
+  @Test
+  void soleFounderNeedsTheFlagWhileTheShardsWait() {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(1).setBrokerCount(3).setMaxFounderCount(1).setRepairBytesPerSecond(1),
+            TopicSettings.getDefaultInstance());
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.addBroker();
+    cluster.addBroker();
+    cluster.runForSeconds(20);
+    assertThat(cluster.listShardMemberIds()).hasSize(3);
+    cluster.getBrokers().forEach(BrokerHost::losePower);
+    cluster.getBrokers(List.of(1, 2)).forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    Admin admin = cluster.getAdmin(1);
+
+    assertThat(
+            listCommands(cluster.await(admin.getHealthWithoutAsync(List.of())).getFindingsList()))
+        .isNotEmpty()
+        .allMatch(command -> command.contains("declare-lost 0 --accept-data-loss"));
+    assertThatThrownBy(() -> cluster.await(admin.declareBrokerLostAsync(0, false)))
+        .hasMessageContaining("DATA_LOSS_NOT_ACCEPTED")
+        .hasMessageContaining("from before the cluster grew");
+
+    cluster.getBrokers().getFirst().start();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1");
   }
 
   @ParameterizedTest

@@ -28,6 +28,7 @@ final class RunBuilder {
 
   private final long seed;
   private int brokerCount = 6;
+  private int maxFounderCount = Integer.MAX_VALUE;
   private int shardCount = 1;
   private Duration retention = Duration.ofDays(7);
   private Duration memberReplacementDelay =
@@ -52,6 +53,11 @@ final class RunBuilder {
 
   RunBuilder setBrokerCount(int brokerCount) {
     this.brokerCount = brokerCount;
+    return this;
+  }
+
+  RunBuilder setMaxFounderCount(int maxFounderCount) {
+    this.maxFounderCount = maxFounderCount;
     return this;
   }
 
@@ -138,7 +144,7 @@ final class RunBuilder {
     HistoryTopic topic = new HistoryTopic("topic", retention.toNanos());
     return new SimulationScenario(
         seed,
-        /* founderCount= */ brokerCount,
+        /* founderCount= */ Math.min(maxFounderCount, brokerCount),
         brokerCount,
         RACK_COUNT,
         shardCount,

@@ -27,6 +27,7 @@ import io.rangelog.simulator.cluster.SimulatedArchive;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
@@ -69,13 +70,17 @@ final class UncheckedCluster {
             return version.getWireVersion();
           }
         });
-    IntStream.range(0, scenario.brokerCount()).forEach(_ -> cluster.addBroker());
+    IntStream.range(0, scenario.founderCount()).forEach(_ -> cluster.addBroker());
     runForSeconds(2);
     await(getAdmin().createTopicAsync(TOPIC, 2, settings.toBuilder().setAutoscale(false).build()));
   }
 
   UncheckedCluster(long seed, int brokerCount) {
     this(new RunBuilder(seed).setBrokerCount(brokerCount), TopicSettings.getDefaultInstance());
+  }
+
+  void addBroker() {
+    cluster.addBroker();
   }
 
   List<BrokerHost> getBrokers() {
@@ -195,16 +200,24 @@ final class UncheckedCluster {
     return createClient().getAdmin();
   }
 
+  Admin getAdmin(int brokerId) {
+    return createHost(List.of(Hosts.formatBrokerAddress(brokerId)))
+        .getSession()
+        .client()
+        .getAdmin();
+  }
+
   RangelogClient createClient() {
     return createHost().getSession().client();
   }
 
   ClientHost createHost() {
+    return createHost(cluster.getScenario().getSeedAddresses());
+  }
+
+  private ClientHost createHost(List<String> seedAddresses) {
     return new ClientHost(
-        scheduler,
-        network,
-        "client" + clientCount++,
-        ClientConfig.createBuilder(cluster.getScenario().getSeedAddresses()));
+        scheduler, network, "client" + clientCount++, ClientConfig.createBuilder(seedAddresses));
   }
 
   void runForSeconds(int seconds) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -160,7 +161,18 @@ public final class BrokerDirectory {
 
   /** Predicts from the latest frames what the probes of {@code declare-lost} would prove. */
   public LossProof createLossProof() {
-    return new LossProof(getBrokers(), this::findLikelySender);
+    return createLossProof(this::findLikelySender);
+  }
+
+  /** {@code findSender} gives the running process of a broker ID, or null if none is known. */
+  public LossProof createLossProof(IntFunction<@Nullable Sender> findSender) {
+    List<Integer> founderIds =
+        entries.values().stream()
+            .map(entry -> entry.registration)
+            .filter(registration -> registration.getFounderDiskGenerationId() != 0)
+            .map(registration -> registration.getEndpoint().getBrokerId())
+            .toList();
+    return new LossProof(getBrokers(), founderIds, findSender);
   }
 
   private @Nullable Sender findLikelySender(int brokerId) {

@@ -117,7 +117,7 @@ public final class DeclareLostHandler {
             request,
             process,
             health,
-            new LossProof(environment.directory().getBrokers(), this::findPeer),
+            environment.directory().createLossProof(this::findPeer),
             result -> sendResponse(request, health, result, responder));
       } else if (roundCount < MAX_PROBE_ROUNDS) {
         startProbeRound();
@@ -206,7 +206,6 @@ public final class DeclareLostHandler {
     List<Long> diskIds =
         selectedDiskIds.filter(diskId -> process == null || diskId != process.getDiskId()).toList();
     List<Integer> unknownShards = LossProof.listUnknownShards(health);
-    List<Integer> suspectIds = proof.listOtherSuspectIds(brokerId);
     if (dataLoss.isPresent() && !request.getAcceptDataLoss()) {
       responder.accept(
           Failures.createResponse(
@@ -214,14 +213,14 @@ public final class DeclareLostHandler {
     } else if (!request.getAcceptDataLoss()
         && !diskIds.stream().allMatch(environment.local().getLosses()::isLost)
         && !unknownShards.isEmpty()
-        && !suspectIds.isEmpty()) {
+        && !proof.isRedundancyProven(brokerId)) {
       responder.accept(
           Failures.createResponse(
               StatusCode.DATA_LOSS_NOT_ACCEPTED,
               ("declaring broker %d lost may lose acknowledged records of unknown streams, since the shards %s"
-                      + " do not report theirs, and the brokers %s are down or may once have lost writes;"
+                      + " do not report theirs, and %s;"
                       + " bring the missing brokers back, or repeat the command with --accept-data-loss")
-                  .formatted(brokerId, unknownShards, suspectIds)));
+                  .formatted(brokerId, unknownShards, describeMissingProof(proof, brokerId))));
     } else if (diskIds.isEmpty() && dataLoss.isEmpty()) {
       responder.accept(createUnchangedResponse(request));
     } else {
@@ -317,6 +316,14 @@ public final class DeclareLostHandler {
       }
     }
     return declarations.build();
+  }
+
+  private static String describeMissingProof(LossProof proof, int brokerId) {
+    List<Integer> suspectIds = proof.listOtherSuspectIds(brokerId);
+    return suspectIds.isEmpty()
+        ? "broker %d may hold the only copy of records from before the cluster grew"
+            .formatted(brokerId)
+        : "the brokers %s are down or may once have lost writes".formatted(suspectIds);
   }
 
   private static String describeLoss(Finding finding, int brokerId) {
