@@ -56,6 +56,7 @@ public final class DiskGeneration {
   private final long id;
   private final long incarnation;
   private final WriteLoss loss;
+  private final boolean afterGracefulStop;
   private final DiskGenerationHistory history;
 
   /**
@@ -74,6 +75,7 @@ public final class DiskGeneration {
       RandomGenerator random) {
     this.memory = memory;
     this.persistentMemory = persistentMemory;
+    this.afterGracefulStop = storedHistory.stored().getStopped();
     long storedIncarnation = storedHistory.getLastIncarnation();
     long storedStartNumber = storedHistory.stored().getStartNumber();
     boolean isLatestCopy =
@@ -178,6 +180,11 @@ public final class DiskGeneration {
    */
   public boolean containsStopAfter(long otherIncarnation) {
     return history.containsStopAfter(otherIncarnation);
+  }
+
+  /** Returns whether the last process that wrote to the disk before this one stopped gracefully. */
+  public boolean isAfterGracefulStop() {
+    return afterGracefulStop;
   }
 
   /** Returns the history with this process, which must be the first thing that it writes. */

@@ -29,6 +29,12 @@ public interface DiskRegistry {
    */
   boolean isExcludedFromRestore();
 
+  /**
+   * Returns whether the local disk is intact, and its broker has known no leader of the group since
+   * a graceful stop. A restore of a backup from that stop is undetectable on such a disk.
+   */
+  boolean isIdleSinceStop();
+
   /** Like {@link #isRolledBackSince}, and also true after a move to a machine that cannot tell. */
   boolean mayHaveBeenRestoredSince(long diskGenerationId);
 

@@ -305,6 +305,7 @@ final class Election {
         .setPossiblyRestored(disks.mayHaveBeenRestoredSince(diskGenerationId))
         .setDamaged(disks.isRolledBackSince(diskGenerationId))
         .setExcludedFromRestore(disks.isExcludedFromRestore())
+        .setIdleSinceStop(disks.isIdleSinceStop())
         .setWatermarks(disks.getWatermarks())
         .setAnnouncedTerm(disks.getAnnouncedTerm())
         .setLastIndex(log.getLastIndex())

@@ -2,6 +2,7 @@ package io.rangelog.consensus.raft;
 
 import io.rangelog.consensus.proto.VoteResponse;
 import io.rangelog.consensus.proto.Watermarks;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,14 +29,7 @@ final class LossEvidence {
 
   void addResponse(MemberId responder, VoteResponse response) {
     responsesByMember.put(responder, response.toBuilder().clearSalvagedRecords().build());
-    for (LogPosition position :
-        List.of(
-            new LogPosition(response.getCommitTerm(), response.getCommitIndex()),
-            new LogPosition(response.getAnnouncedTerm(), 0))) {
-      if (position.compareTo(committedPosition) > 0) {
-        committedPosition = position;
-      }
-    }
+    committedPosition = Collections.max(List.of(committedPosition, getCommittedPosition(response)));
   }
 
   Set<MemberId> getResponders() {
@@ -60,10 +54,23 @@ final class LossEvidence {
 
   /**
    * Returns whether every responder was restored, or moved to another machine, since it last knew a
-   * leader. That excuses no loss. It only proves that none of them serves the group's streams.
+   * leader, or may equal its backup. That excuses no loss. It only proves that none of them serves
+   * the group's streams.
    */
   boolean areAllRespondersRestored() {
-    return responsesByMember.values().stream().noneMatch(VoteResponse::getExcludedFromRestore);
+    return responsesByMember.values().stream()
+        .allMatch(response -> !response.getExcludedFromRestore() || mayEqualBackup(response));
+  }
+
+  /**
+   * A broker that has been stopped since the backup detects no restore. It contradicts one only if
+   * it knows of a committed entry beyond the logs of the restored responders.
+   */
+  private boolean mayEqualBackup(VoteResponse response) {
+    return response.getIdleSinceStop()
+        && responsesByMember.values().stream()
+            .filter(other -> other.getPossiblyRestored() && !other.getExcludedFromRestore())
+            .anyMatch(other -> getLogEnd(other).compareTo(getCommittedPosition(response)) >= 0);
   }
 
   /** Returns whether the responders are restored, and not merely new disks. */
@@ -117,5 +124,12 @@ final class LossEvidence {
                 entry.getKey().hasSameDisk(voter)
                     && !entry.getKey().equals(voter)
                     && condition.test(entry.getValue()));
+  }
+
+  private static LogPosition getCommittedPosition(VoteResponse response) {
+    return Collections.max(
+        List.of(
+            new LogPosition(response.getCommitTerm(), response.getCommitIndex()),
+            new LogPosition(response.getAnnouncedTerm(), 0)));
   }
 }

@@ -163,6 +163,11 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public boolean isIdleSinceStop() {
+    return false;
+  }
+
+  @Override
   public boolean mayHaveBeenRestoredSince(long diskGenerationId) {
     return restored && diskGenerationId == 0;
   }

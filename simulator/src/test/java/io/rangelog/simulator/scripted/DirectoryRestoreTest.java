@@ -50,6 +50,47 @@ class DirectoryRestoreTest {
   }
 
   @SeededTest
+  void brokerThatWasStoppedSinceTheBackupCountsAsRestored(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    stopBrokers(cluster);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    cluster.getBrokers(List.of(0, 1)).forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    replaceTopic(cluster);
+    snapshots.forEach(BrokerHost::restoreDisk);
+    snapshots.keySet().forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    requireWaitForRestore(cluster);
+
+    acceptLoss(cluster, 0);
+
+    requireWaitForRestore(cluster);
+    cluster.declareRestore();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void stoppedBrokerThatRanAfterTheBackupExcludesARestore(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    stopBrokers(cluster);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers(List.of(0, 1)));
+    cluster.getBrokers().forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    stopBrokers(cluster);
+
+    snapshots.forEach(BrokerHost::restoreDisk);
+    cluster.getBrokers().forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.getHealth().getFindingsList())
+        .anyMatch(finding -> finding.getWait().getNeedsDataLoss())
+        .noneMatch(finding -> finding.getWait().getNeedsRestore());
+  }
+
+  @SeededTest
   void restoreTakesNoLaterSettingOrRecordFromTheArchive(long seed) {
     UncheckedCluster cluster = startCluster(seed, 3);
     backUpRecord(cluster, 0);
@@ -116,12 +157,22 @@ class DirectoryRestoreTest {
     backUpRecord(cluster, 0);
     Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
         UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    replaceTopic(cluster);
+    return snapshots;
+  }
+
+  private static void replaceTopic(UncheckedCluster cluster) {
     cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
     cluster.await(
         cluster.getAdmin().createTopicAsync(TOPIC, 2, TopicSettings.getDefaultInstance()));
     backUpRecord(cluster, 1);
     releaseStreams(cluster);
-    return snapshots;
+  }
+
+  private static void stopBrokers(UncheckedCluster cluster) {
+    cluster.getBrokers().forEach(BrokerHost::stopAndRecordStop);
+    cluster.runForSeconds(30);
+    assertThat(cluster.getBrokers()).allMatch(broker -> broker.getProcess() == null);
   }
 
   /** The command cannot end the wait, so it may fail. */

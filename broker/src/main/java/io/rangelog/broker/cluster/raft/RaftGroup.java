@@ -19,6 +19,7 @@ import io.rangelog.consensus.raft.RaftStatus;
 import io.rangelog.consensus.raft.RaftStore;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.StateLog;
@@ -260,6 +261,14 @@ final class RaftGroup<R> implements RaftHost {
           case FORGOTTEN, DAMAGED -> !isRestoreDeclared(environment.local().getMemberId());
           case NO_KNOWN_LOSS, UNRECOGNIZED -> true;
         };
+  }
+
+  @Override
+  public boolean isIdleSinceStop() {
+    return environment.store().getView().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
+        && environment.local().getStorage().getDiskGeneration().isAfterGracefulStop()
+        && leaders.getTerm(group) == 0
+        && getLossSince(announcedTerms.getDiskGenerationId(group)) == WriteLoss.NO_KNOWN_LOSS;
   }
 
   @Override
