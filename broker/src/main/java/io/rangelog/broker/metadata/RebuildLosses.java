@@ -28,7 +28,8 @@ final class RebuildLosses {
    * Removes the streams of the epochs in which the topic has had no record, and lowers {@code
    * knownEnds} so that their positions become gaps. Restored machines look rebooted, so they
    * recover each stream before the restore is declared, and its empty successor spans the lost
-   * period.
+   * period. Machines that are restored with their memory start no epoch, so after an undetected
+   * restore, all streams since the last used one are removed.
    */
   void removeStreamsOfIdleEpochs(IntervalMap<Long> knownEnds) {
     long lastUsedNumber =
@@ -44,10 +45,13 @@ final class RebuildLosses {
     if (idleEpochStart == null) {
       return;
     }
-    long lastSkippedNumber = metadata.skippedStreamNumbers.getOrDefault(idleEpochStart, 0L);
+    long lastRetainedNumber =
+        metadata.restoreUndetected
+            ? lastUsedNumber
+            : metadata.skippedStreamNumbers.getOrDefault(idleEpochStart, 0L);
     List<ClosedStream> idleStreams =
         topic.getClosedStreams().stream()
-            .filter(stream -> ShardIds.getLocalId(stream.streamId()) > lastSkippedNumber)
+            .filter(stream -> ShardIds.getLocalId(stream.streamId()) > lastRetainedNumber)
             .toList();
     HistoryChanges history = new HistoryChanges(metadata, editor, editor.getWallClockNanos());
     idleStreams.forEach(stream -> history.removeStream(topic, stream));

@@ -66,6 +66,9 @@ public final class ShardMetadata {
   /** The highest position that any machine, disk or topic had at that restore. */
   long restorePosition;
 
+  /** The shard is reconciling after a restore, and has served between it and its declaration. */
+  boolean restoreUndetected;
+
   Timeline timeline = Timeline.INITIAL;
 
   /** The last number of each range of stream numbers that was skipped, by its first. */
@@ -127,7 +130,10 @@ public final class ShardMetadata {
         case ADOPT_STREAM -> rebuilds.adoptStream(change.getAdoptStream());
         case REOPEN_TOPIC -> rebuilds.reopenTopic(change.getReopenTopic());
         case ACKNOWLEDGE_LOSS -> losses.acknowledgeLosses();
-        case FINISH_RECONCILIATION -> reconciling = false;
+        case FINISH_RECONCILIATION -> {
+          reconciling = false;
+          restoreUndetected = false;
+        }
         case SET_STREAM_SIZE -> history.setStreamSize(change.getSetStreamSize());
         case ARCHIVE -> new ArchiveChanges(this, editor).applyChange(change.getArchive());
         case BACKUP -> new BackupChanges(this, editor).applyChange(change.getBackup());
@@ -163,6 +169,11 @@ public final class ShardMetadata {
     if (featureVersion.isAtLeast(FeatureVersion.V0_3)) {
       archiveLedger.startGeneration(Long.hashCode(epochId) | 1, restorePosition);
     }
+  }
+
+  /** Follows {@link #applyClusterRestore} if the shard has served before the declaration. */
+  public void markRestoreUndetected() {
+    restoreUndetected = featureVersion.isAtLeast(FeatureVersion.V0_4);
   }
 
   /** Returns whether the shard has never had a topic, or been restored. */

@@ -76,6 +76,7 @@ public final class SnapshotDecoder {
     }
     metadata.lossFloor = snapshot.getLossFloor();
     metadata.reconciling = snapshot.getReconciling();
+    metadata.restoreUndetected = snapshot.getRestoreUndetected();
   }
 
   private SnapshotDecoder(ShardMetadata metadata) {

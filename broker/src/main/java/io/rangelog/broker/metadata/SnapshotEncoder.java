@@ -60,6 +60,7 @@ public final class SnapshotEncoder {
                     .toList())
             .setLossFloor(metadata.lossFloor)
             .setReconciling(metadata.reconciling)
+            .setRestoreUndetected(metadata.restoreUndetected)
             .build());
     Snapshot.Archive archive = metadata.getArchiveLedger().toProto();
     if (archive.getSerializedSize() > 0) {

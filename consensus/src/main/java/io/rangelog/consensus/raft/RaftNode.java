@@ -418,7 +418,10 @@ public final class RaftNode<R> {
         stateMachine.onEpochStarted(entry.getEpochId());
       }
       if (entry.getClusterRestored()) {
-        stateMachine.onClusterRestored(entry.getWatermarks());
+        stateMachine.onClusterRestored(
+            entry.getWatermarks().toBuilder()
+                .setRestoreUndetected(!entry.hasRestoredTerm())
+                .build());
       }
       if (entry.getEntriesLost()) {
         LOGGER.warn(

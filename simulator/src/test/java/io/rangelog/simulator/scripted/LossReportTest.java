@@ -14,10 +14,11 @@ import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.loss.ReportedLosses;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each cursor that has read a lost record gets an error whose span includes that record. */
 class LossReportTest {
@@ -100,21 +101,25 @@ class LossReportTest {
     assertThat(getLastSpanStart(consumer)).isAfter(survivingTime.minusSeconds(1));
   }
 
-  /** To the brokers, the restore of whole machines is a power loss at the backup's time. */
+  /**
+   * To the brokers, the restore of whole machines is a power loss at the backup's time, or a
+   * restart if the snapshots include the memory.
+   */
   @ParameterizedTest
-  @ValueSource(longs = {0, 1L << 30})
-  void restoreOfMachinesLosesTheTimeBeforeTheirStart(long retentionBytes) {
+  @CsvSource({"0, false", "1073741824, false", "0, true", "1073741824, true"})
+  void restoreOfMachinesLosesTheTimeBeforeTheirStart(long retentionBytes, boolean includesMemory) {
+    Consumer<BrokerHost> stopBroker = includesMemory ? BrokerHost::crash : BrokerHost::losePower;
     cluster =
         new UncheckedCluster(
             new RunBuilder(1).setBrokerCount(3),
             TopicSettings.newBuilder().setRetentionBytes(retentionBytes).build());
     sendRecord(0);
-    cluster.getBrokers().forEach(BrokerHost::losePower);
+    cluster.getBrokers().forEach(stopBroker);
     cluster.runForSeconds(10);
     Instant lostTime = getTime();
     cluster.runForSeconds(10);
     for (int rebootCount = 0; rebootCount < 2; rebootCount++) {
-      cluster.getBrokers().forEach(BrokerHost::losePower);
+      cluster.getBrokers().forEach(stopBroker);
       cluster.getBrokers().forEach(BrokerHost::start);
       cluster.runForSeconds(15);
     }

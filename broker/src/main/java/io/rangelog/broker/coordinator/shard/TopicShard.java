@@ -110,6 +110,9 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   @Override
   public void onClusterRestored(Watermarks watermarks) {
     getMetadata().applyClusterRestore(watermarks.getPosition());
+    if (watermarks.getRestoreUndetected()) {
+      getMetadata().markRestoreUndetected();
+    }
     // A fork below the blocks of a broker that was not asked would make cursors repeat them.
     if (watermarks.getCoversAllBrokers()) {
       getMetadata().forkTimeline();
