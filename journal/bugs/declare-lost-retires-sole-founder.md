@@ -13,7 +13,7 @@ While a shard does not report its streams, the proof also fails for a broker if 
 
 ## Test
 
-`LossAdviceTest#soleFounderNeedsTheFlagWhileTheShardsWait`. `LossDemandChecker` allows the refusal for unknown streams for broker 0 of a scenario with one founder.
+`LossAdviceTest#soleFounderNeedsTheFlagWhileTheShardsWait` fails without the fix. `LossDemandChecker` allows the refusal for unknown streams for broker 0 of a scenario with one founder.
 
 ## Cost
 

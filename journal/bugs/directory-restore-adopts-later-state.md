@@ -10,7 +10,7 @@ A restore of stopped brokers took a later, mistaken retention from the archive, 
 
 ## Fix
 
-- A truncated disk counts as restored (`RaftGroup.isExcludedFromRestore`). A damaged one does once the restore is declared, so the first log entry after `cluster restore` always declares it.
+- A truncated disk counts as restored (`RaftGroup.isExcludedFromRestore`). A damaged one does once the restore is declared, so the first log entry after `cluster restore` declares it. [A later fix](restore-with-stopped-broker.md) covers an intact disk that equals its backup.
 - If all remaining disks are rolled back, only `cluster restore` ends the wait (`Ballot.awaitsRestore`). `declare-lost` retires disks and nothing more.
 - `HistoryFilter` takes a stream of an earlier generation only if no restored disk has a copy, and the backup knows it: the metadata lists it, or a disk has a later stream of its topic. It takes no settings from such a manifest.
 
