@@ -12,6 +12,7 @@ import io.rangelog.broker.coordinator.placement.InitialPlacement;
 import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
+import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.BackupExtent;
 import io.rangelog.broker.metadata.proto.Change;
@@ -77,14 +78,16 @@ final class ShardImporter {
 
   /** Discards what an earlier attempt has imported. */
   CompletableFuture<?> importTopics() {
-    CompletableFuture<Boolean> manifests = new CompletableFuture<>();
+    CompletableFuture<List<ArchiveGeneration>> preparation = new CompletableFuture<>();
     ArchiveStore.deliverOutcome(
-        writeManifests(),
+        prepareImport(),
         services.loop(),
-        _ -> manifests.complete(true),
-        manifests::completeExceptionally);
-    return manifests
-        .thenCompose(_ -> proposeChange(BackupChange.newBuilder().setImportShard(describeShard())))
+        preparation::complete,
+        preparation::completeExceptionally);
+    return preparation
+        .thenCompose(
+            generations ->
+                proposeChange(BackupChange.newBuilder().setImportShard(describeShard(generations))))
         .thenCompose(
             _ ->
                 AsyncSteps.runForEach(
@@ -103,24 +106,31 @@ final class ShardImporter {
                         .setFinishRestore(BackupChange.FinishRestore.getDefaultInstance())));
   }
 
-  private CompletableFuture<?> writeManifests() {
+  /** Writes the manifests of the tails, and returns the earlier generations. */
+  private CompletableFuture<List<ArchiveGeneration>> prepareImport() {
     return backups.runTask(
         services.metadata().getShard(),
         store ->
             AsyncSteps.runForEach(
-                loaded.tails().listTails(),
-                MAX_CONCURRENT_WRITE_COUNT,
-                tail ->
-                    store.writeTailManifest(
-                        ArchiveRef.createRestoredTail(tail.getStreamId(), generation),
-                        store.selectSource(source.getRequest()),
-                        tail)));
+                    loaded.tails().listTails(),
+                    MAX_CONCURRENT_WRITE_COUNT,
+                    tail ->
+                        store.writeTailManifest(
+                            ArchiveRef.createRestoredTail(tail.getStreamId(), generation),
+                            store.selectSource(source.getRequest()),
+                            tail))
+                .thenCompose(
+                    _ ->
+                        new SourceRelocation(store, loaded, source.getRequest().getUri())
+                            .relocateSources()));
   }
 
-  private Snapshot describeShard() {
+  private Snapshot describeShard(List<ArchiveGeneration> earlierGenerations) {
     Snapshot.Builder shard = point.getShard().toBuilder();
     shard
         .getArchiveBuilder()
+        .clearLaterGenerations()
+        .addAllLaterGenerations(earlierGenerations)
         .addLaterGenerationsBuilder()
         .setId(generation)
         .setRestorePosition(point.getTimeNanos() - CLOCK_MARGIN_NANOS)

@@ -1,0 +1,14 @@
+# A restore from a copy of the archive read and deleted in the original archive
+
+An independent model tester found this (`operator/06` of the recheck).
+
+**How it showed.** The source had itself been restored into the same URI. A restore from a complete copy served no record once the original was lost, and a drill with `--take-ownership` deleted objects in the original.
+
+**Cause.** The restore imported the URIs of the source's own restores unchanged.
+
+**Fix.** `SourceRelocation` replaces such a URI with that of `--from`, if that store has the earlier cluster's markers, every manifest that the point needs of it, and the point that holds its restored tails.
+Markers alone would also accept an outdated copy.
+
+**Tests.** `SourceRelocationTest` checks the decision. The simulator has one store for all sources, so only the tester's case shows the whole restore.
+
+**Cost and limits.** Such a restore lists the earlier clusters' manifests. If the copy lacks one, the original URI stays, for reads and deletions, and the command does not check that it is readable.
