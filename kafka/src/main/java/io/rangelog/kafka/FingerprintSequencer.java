@@ -24,6 +24,7 @@ final class FingerprintSequencer implements Sequencer {
   /** How long a batch waits for earlier ones at another listener, before it is refused. */
   private static final Duration GAP_TIMEOUT = Duration.ofSeconds(2);
 
+  /** After this time, the answers of some leaders may decide a batch without the others. */
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(1);
 
   /**
@@ -146,7 +147,11 @@ final class FingerprintSequencer implements Sequencer {
     BatchSpan span = Objects.requireNonNull(run.lastSpan);
     return () -> {
       for (int attempt = 0; ; attempt++) {
-        StoredSequences stored = lookUpPage(sequences, BatchSpan.getSlotStart(span.slot() + 1));
+        StoredSequences stored =
+            lookUpPage(
+                sequences,
+                BatchSpan.getSlotStart(span.slot() + 1),
+                getLookupTimeout(attempt > 0, deadline));
         if (span.isRetired(stored.spans())) {
           throw new OutOfOrderSequenceException(
               "the producer has had another batch with these sequences acknowledged");
@@ -167,8 +172,10 @@ final class FingerprintSequencer implements Sequencer {
   private long waitForSlot(Batch batch, SequenceAccess sequences, Deadline deadline) {
     boolean hasExactRetries = ProducerIds.hasExactRetries(batch.producerId());
     Deadline gapDeadline = deadline.limitTo(GAP_TIMEOUT);
+    boolean needsAllLeaders = false;
     for (int attempt = 0; ; attempt++) {
-      Lookup lookup = lookUpBatch(batch, sequences, deadline);
+      Lookup lookup = lookUpBatch(batch, sequences, needsAllLeaders, deadline);
+      needsAllLeaders = !lookup.isComplete();
       if (lookup.span().slot() > BatchSpan.MAX_SLOT) {
         throw endEpoch("the producer has sent 2^39 records to this partition");
       }
@@ -218,8 +225,10 @@ final class FingerprintSequencer implements Sequencer {
   }
 
   /** Reads pages from the highest sequence downward, until they decide the batch's status. */
-  private static Lookup lookUpBatch(Batch batch, SequenceAccess sequences, Deadline deadline) {
-    StoredSequences stored = lookUpPage(sequences, SpanSet.MAX_VALUE);
+  private static Lookup lookUpBatch(
+      Batch batch, SequenceAccess sequences, boolean needsAllLeaders, Deadline deadline) {
+    StoredSequences stored =
+        lookUpPage(sequences, SpanSet.MAX_VALUE, getLookupTimeout(needsAllLeaders, deadline));
     BatchSpan span = BatchSpan.createNear(batch, stored);
     if (span.slot() > BatchSpan.MAX_SLOT) {
       return new Lookup(span, BatchSpan.Status.UNDECIDED, stored);
@@ -229,14 +238,25 @@ final class FingerprintSequencer implements Sequencer {
     while (status == BatchSpan.Status.UNDECIDED && !deadline.hasPassed()) {
       stored =
           stored.addEarlierPage(
-              lookUpPage(sequences, Math.min(endSequence, stored.startSequence())));
+              lookUpPage(
+                  sequences,
+                  Math.min(endSequence, stored.startSequence()),
+                  getLookupTimeout(needsAllLeaders, deadline)));
       status = span.findStatus(stored);
     }
     return new Lookup(span, status, stored);
   }
 
-  private static StoredSequences lookUpPage(SequenceAccess sequences, long endSequence) {
-    return Futures.awaitResult(sequences.lookUpSequences(endSequence, LOOKUP_TIMEOUT));
+  private static StoredSequences lookUpPage(
+      SequenceAccess sequences, long endSequence, Duration timeout) {
+    return Futures.awaitResult(sequences.lookUpSequences(endSequence, timeout));
+  }
+
+  /** A leader answers after one commit, so repeated short lookups would never hear a slow one. */
+  private static Duration getLookupTimeout(boolean needsAllLeaders, Deadline deadline) {
+    return needsAllLeaders
+        ? Duration.ofNanos(Math.max(deadline.getRemainingNanos(), LOOKUP_TIMEOUT.toNanos()))
+        : LOOKUP_TIMEOUT;
   }
 
   private ApiException endEpoch(String cause) {

@@ -19,8 +19,11 @@ import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
  * Answers Metadata requests. This listener names itself as the leader of every partition, unless it
- * has recently failed to store a batch of the topic. It cannot tell whether its own broker is cut
- * off, so it then names another.
+ * has recently failed to store a batch of a requested topic. It cannot tell whether its own broker
+ * is cut off, so it then names another.
+ *
+ * <p>All topics of a response have the same leader. KafkaJS remembers across retries which brokers,
+ * not which partitions, have succeeded. If two topics swapped leaders, it would skip one's batch.
  */
 record MetadataHandler(ListenerContext context, MetadataCache cache) {
   /** Keeps a response below 32 MiB. */
@@ -78,9 +81,10 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
     Deadline refreshDeadline = Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT);
     List<String> names =
         request.isAllTopics() ? cache.readTopicNames(refreshDeadline) : request.topics();
+    int leaderId = selectLeader(names, peers);
     int partitionCount = 0;
     for (String name : names.stream().distinct().toList()) {
-      MetadataResponseTopic topic = describeTopic(name, peers, refreshDeadline);
+      MetadataResponseTopic topic = describeTopic(name, leaderId, refreshDeadline);
       if (partitionCount + topic.partitions().size() > MAX_PARTITION_COUNT) {
         topic.setPartitions(List.of()).setErrorCode(Errors.MESSAGE_TOO_LARGE.code());
       }
@@ -97,13 +101,11 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
         .setPort(nativeAddress.port() + context.config().portOffset());
   }
 
-  private MetadataResponseTopic describeTopic(
-      String name, List<ClusterStatus.Broker> peers, Deadline refreshDeadline) {
+  private MetadataResponseTopic describeTopic(String name, int leaderId, Deadline refreshDeadline) {
     MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
     try {
       return topic.setPartitions(
-          new PartitionList(
-              cache.readPartitionCount(name, refreshDeadline), selectLeader(name, peers)));
+          new PartitionList(cache.readPartitionCount(name, refreshDeadline), leaderId));
     } catch (RangelogException | IllegalArgumentException e) {
       Errors error = KafkaErrors.convertFailure(e).error();
       return topic.setErrorCode(
@@ -117,8 +119,11 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
   }
 
   /** A broker that is cut off sees none of its peers alive. */
-  private int selectLeader(String topic, List<ClusterStatus.Broker> peers) {
-    if (peers.isEmpty() || !context.unavailableBatches().hasEventWithin(topic, REDIRECT_PERIOD)) {
+  private int selectLeader(List<String> topics, List<ClusterStatus.Broker> peers) {
+    if (peers.isEmpty()
+        || topics.stream()
+            .noneMatch(
+                topic -> context.unavailableBatches().hasEventWithin(topic, REDIRECT_PERIOD))) {
       return context.config().brokerId();
     }
     List<ClusterStatus.Broker> livePeers =

@@ -31,6 +31,7 @@ final class FakeCluster {
   private Predicate<String> isHeld = _ -> false;
 
   volatile boolean hasAllLeaders = true;
+  volatile Duration commitDelay = Duration.ZERO;
   volatile long staleFloor;
   volatile Runnable afterLookup = () -> {};
 
@@ -100,6 +101,9 @@ final class FakeCluster {
 
     @Override
     public CompletableFuture<StoredSequences> lookUpSequences(long endSequence, Duration timeout) {
+      if (timeout.compareTo(commitDelay) < 0) {
+        return CompletableFuture.completedFuture(new StoredSequences(new SpanSet(), 0, 0, false));
+      }
       StoredSequences page;
       synchronized (FakeCluster.this) {
         SpanSet all = spans.copyRange(staleFloor, endSequence, Integer.MAX_VALUE);

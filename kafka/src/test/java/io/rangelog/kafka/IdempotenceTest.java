@@ -49,6 +49,29 @@ class IdempotenceTest extends ProduceFixture {
   }
 
   @Test
+  void newConnectionContinuesWhileCommitsAreSlow() {
+    producerId = RENUMBERING_ID;
+    timeoutMillis = 30_000;
+    cluster.commitDelay = Duration.ofMillis(1100);
+
+    assertThat(sendBatch(openConnection(), 0, "a")).isEqualTo(NONE);
+    assertThat(sendBatch(openConnection(), 0, "a")).isEqualTo(NONE);
+    assertThat(sendBatch(openConnection(), 1, "b")).isEqualTo(NONE);
+    assertThat(cluster.listValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  void repeatedBatchOfAPlainIdIsAcceptedAtOnce() {
+    producerId = PLAIN_ID;
+    ProduceHandler connection = openConnection();
+
+    assertThat(sendBatch(connection, 0, "a", "b")).isEqualTo(NONE);
+    assertThat(sendBatch(connection, 2, "c")).isEqualTo(NONE);
+    assertThat(sendBatch(connection, 0, "a", "b")).isEqualTo(NONE);
+    assertThat(cluster.listValues()).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void producerContinuesAfterItHasGivenAStoredBatchUp() {
     producerId = RENUMBERING_ID;
     ListenerContext listener = createListener(/* conflictTimeout= */ Duration.ZERO);

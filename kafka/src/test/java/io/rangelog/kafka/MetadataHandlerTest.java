@@ -84,6 +84,15 @@ class MetadataHandlerTest {
   }
 
   @Test
+  void allTopicsOfAResponseHaveOneLeader() {
+    listener.unavailableBatches().addEvent("parcels");
+
+    assertThat(describeTopics(List.of("invoices", "parcels", "refunds")).topics())
+        .extracting(topic -> topic.partitions().getFirst().leaderId())
+        .containsExactly(2, 2, 2);
+  }
+
+  @Test
   void topicsBeyondTheSizeLimitGetAnError() {
     MetadataResponseData response =
         describeTopics(IntStream.range(0, 2340).mapToObj(index -> "topic-" + index).toList());
