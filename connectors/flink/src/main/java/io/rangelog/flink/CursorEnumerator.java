@@ -91,7 +91,8 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
         InitialCursors.getOrResolve(
             new InitialCursors.SourceId(
                 Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_JOB_ID)),
-                Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_OPERATOR_ID))),
+                Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_OPERATOR_ID)),
+                settings.instanceId()),
             this::resolveCursors);
     List<Cursor> cursors = initial.start().split(settings.splitCount());
     return IntStream.range(0, cursors.size())

@@ -3,6 +3,7 @@ package io.rangelog.flink;
 import io.rangelog.client.Cursor;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ record InitialCursors(Cursor start, @Nullable Cursor end) {
 
   private static final Map<SourceId, InitialCursors> CURSORS_BY_SOURCE = new LinkedHashMap<>();
 
-  record SourceId(String jobId, String operatorId) {}
+  record SourceId(String jobId, String operatorId, UUID instanceId) {}
 
   /** Returns the result of the first successful {@code resolveCursors} for {@code source}. */
   static InitialCursors getOrResolve(SourceId source, Supplier<InitialCursors> resolveCursors) {

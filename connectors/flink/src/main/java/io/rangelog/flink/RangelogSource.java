@@ -9,6 +9,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import org.apache.flink.api.common.serialization.DeserializationSchema;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.connector.source.Boundedness;
@@ -207,6 +208,7 @@ public final class RangelogSource<T>
       }
       return new RangelogSource<>(
           new SourceSettings(
+              UUID.randomUUID(),
               clientConfig,
               topic,
               start,

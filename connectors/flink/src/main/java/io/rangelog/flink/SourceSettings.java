@@ -5,11 +5,17 @@ import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.UUID;
 import org.apache.flink.util.function.SerializableSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What {@link RangelogSource.Builder} collects, and documents. */
+/**
+ * What {@link RangelogSource.Builder} collects, and documents.
+ *
+ * @param instanceId distinguishes the sources of one operator, as in a {@code HybridSource}
+ */
 record SourceSettings(
+    UUID instanceId,
     SerializableSupplier<ClientConfig> clientConfig,
     String topic,
     SerializableSupplier<StartPosition> start,

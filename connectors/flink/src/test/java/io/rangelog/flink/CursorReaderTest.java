@@ -42,7 +42,8 @@ class CursorReaderTest {
     CursorReader<String> reader =
         new CursorReader<>(
             null,
-            new SourceSettings(null, "parcels", null, null, /* isBounded= */ false, 1, null, false),
+            new SourceSettings(
+                null, null, "parcels", null, null, /* isBounded= */ false, 1, null, false),
             (_, _) -> {},
             new SimpleCounter());
 
@@ -78,6 +79,7 @@ class CursorReaderTest {
         new CursorReader<>(
             createFake(RangelogClient.class, _ -> consumers.next()),
             new SourceSettings(
+                null,
                 null,
                 "parcels",
                 null,

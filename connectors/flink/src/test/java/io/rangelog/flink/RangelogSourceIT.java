@@ -33,8 +33,10 @@ import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.connector.base.source.hybrid.HybridSource;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.streaming.api.datastream.DataStream;
@@ -157,6 +159,27 @@ class RangelogSourceIT {
     waitForAllRecords();
     waitUntil("the last timer has fired", () -> lastTimerTimestamp.get() == lastTimestamp.get());
     job.cancel().get();
+  }
+
+  @Test
+  void eachPartOfAHybridSourceHasItsOwnStart() throws Exception {
+    produceRecords(KEY_COUNT);
+    RangelogSource<String> first = createBuilder().setBounded(true).build();
+    RangelogSource<String> second =
+        createBuilder().setStart(StartPosition::latest).setBounded(true).build();
+    HybridSource<String> source =
+        new HybridSource.HybridSourceBuilder<String, CursorEnumerator>()
+            .addSource(context -> first, Boundedness.BOUNDED)
+            .addSource(context -> second, Boundedness.BOUNDED)
+            .build();
+    StreamExecutionEnvironment environment = StreamExecutionEnvironment.createLocalEnvironment(1);
+
+    assertThat(
+            environment
+                .fromSource(source, WatermarkStrategy.noWatermarks(), "hybrid", Types.STRING)
+                .executeAndCollect(2 * KEY_COUNT))
+        .hasSize(KEY_COUNT)
+        .doesNotHaveDuplicates();
   }
 
   @Test
