@@ -4,8 +4,8 @@ import os
 import sys
 from pathlib import Path
 
-LIB_DIRECTORY = Path(__file__).absolute().parent
-CASES_DIRECTORY = Path(__file__).absolute().parents[2]
+LIB_DIRECTORY = Path(__file__).resolve().parent
+CASES_DIRECTORY = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(CASES_DIRECTORY / "connectors/lib"))
 from loopback import *
 from kafka_checker import check_records, format_result  # noqa: F401

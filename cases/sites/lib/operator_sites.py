@@ -14,7 +14,7 @@ from datetime import datetime, timezone
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-CASES_DIRECTORY = Path(__file__).absolute().parents[2]
+CASES_DIRECTORY = Path(__file__).resolve().parents[2]
 sys.path += [str(CASES_DIRECTORY / area / "lib") for area in ("contracts", "connectors")]
 from harness import *
 

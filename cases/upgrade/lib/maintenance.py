@@ -6,7 +6,7 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parents[2] / "history/lib"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "history/lib"))
 from scenario import *
 from cluster import poll_until, start_brokers  # noqa: F401
 
