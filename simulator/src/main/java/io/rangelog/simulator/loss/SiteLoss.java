@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -100,14 +99,9 @@ record SiteLoss(
     Set<StoredRecord> records = new HashSet<>();
     for (HistoryTopic topic : workload.getReadsByTopic().keySet()) {
       ReadLog read = new ReadLog(topic, "the read after a restore", /* atLeastOnce= */ false);
-      BooleanSupplier isFinished = workload.startFinalRead(read)::isFinished;
-      // With tiny row groups, every few records cost a request to the store.
-      for (int count = 0;
-          !scheduler.runUntil(isFinished, RESTORE_TIMEOUT_NANOS);
-          count = read.getDeliveries().size()) {
-        if (read.getDeliveries().size() == count) {
-          throw new Violation(Property.CONVERGENCE, "%s stalled after %d records", read, count);
-        }
+
+      if (!scheduler.runUntil(workload.startFinalRead(read)::isFinished, RESTORE_TIMEOUT_NANOS)) {
+        throw new Violation(Property.CONVERGENCE, "%s did not finish", read);
       }
       read.getDeliveries().stream()
           .flatMap(delivery -> ledger.getAppearances(delivery.record()).stream())
