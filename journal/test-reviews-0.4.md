@@ -24,13 +24,19 @@ Independent model testers, who wrote none of the changes, read each changed test
 
 ## Weaker, or narrower
 
-- `SiteLoss.readRecords` fails after 60 s without progress, and no longer after 60 s in all. Seeds 41100389 and 42510067 had read steadily past that limit, from row groups of about five records. A read that is merely slow now passes.
+- For a while, `SiteLoss.readRecords` failed only after 60 s without progress, because seeds 41100389 and 42510067 read steadily past that limit, from row groups of about five records. The review found that weaker, so the total limit is back, and those seeds are open.
+- `SequenceCheckTest` lost its test of an immediate repeat with a plain producer ID. After the review, `IdempotenceTest.repeatedBatchOfAPlainIdIsAcceptedAtOnce` replaces it. One window of `ProduceHandlerTest` is an hour instead of the redirect period.
 - `LossDemandChecker` excuses a refusal for "unknown streams" if another broker is down or has ever lost data. `RandomFaultTest`'s operator may pass the flag after an earlier disk fault.
 - `AcceptedDataLossIT` accepts one or two reports, because the order of a truncation and a recovery decides that. After the review, it forbids two equal reports, and an exit code 0 from the first command.
   A trial that also forbade code 3 from the last command failed on six brokers: that command named the restarted broker 0 as awaited, and its repetition succeeded.
 - `PacedUploadTest` replaces three tests on real sockets, and so omits the listener's wiring. Each of its tests fails if its rule is removed.
 - The simulator's upgrades now start at feature version 0.3. `ReleasedFormatsIT` and the scripted restores still cover 0.2.
 - CI runs only the cases of `cases/quick-cases`. `workload-on-two-cores` is not among them. It no longer counts every failure as expected, and on a machine with a load above 100 it ended with a failed assertion on its recorder's exit code or the count of forwarded frames, which is not diagnosed.
+
+## Not yet reviewed
+
+- `LossDemandChecker` allows the refusal for "unknown streams" for the only founder of a cluster.
+- `test_producer_avoids_an_old_broker_of_another_cluster` replaces a test that required clients to avoid every older broker. The fake consumer of `StateBudgetTest` has a cursor.
 
 ## Not yet tightened
 

@@ -15,7 +15,7 @@ A batch waited for the native send timeout of 60 s, and then got `REQUEST_TIMED_
 - A request ends at nine tenths of its own timeout, with `NOT_LEADER_OR_FOLLOWER`. The Java client and KafkaJS stop waiting at the full timeout.
   It goes on waiting while its topic stores other batches. The first version did not, and would have failed and repeated every batch that a quota had queued for longer.
 - A batch whose repetition is certain to be recognized ends after 3 s if its topic has keys without a leader. Others do not, because each repetition could store them again.
-- For 30 s after such an error, the listener names another broker as that topic's leader. It need not know whether it is the one that is cut off.
+- For 30 s after such an error, the listener names another broker as that topic's leader. It need not know whether it is the one that is cut off. Doing so for that topic alone [lost KafkaJS records](kafka-redirect-drops-kafkajs-records.md).
 - `MetadataCache` returns the previous answer if a fresh one takes over 1 s, and at once while that call is still running.
 
 ## Tests

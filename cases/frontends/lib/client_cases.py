@@ -43,7 +43,8 @@ def install_maven_artifacts(name, *coordinates):
     )
     install_tool(
         name,
-        f"mkdir -p {name}; cd {name}; echo '{project}' > pom.xml; mvn -q -B dependency:copy-dependencies -DoutputDirectory=lib",
+        f"source '{ROOT}/bin/find-jdk.sh'; require_jdk; mkdir -p {name}; cd {name}; echo '{project}' > pom.xml; "
+        "mvn -q -B dependency:copy-dependencies -DoutputDirectory=lib",
     )
 
 
