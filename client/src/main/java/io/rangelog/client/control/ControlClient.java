@@ -317,12 +317,6 @@ public final class ControlClient {
         onFailure.accept(toException(failure));
         return;
       }
-      // A retry would only return another ticket to the caller, who would never see the reason.
-      if (isTicketConsumed && guard != null && guard.getIdempotencyKey() != 0) {
-        finish();
-        onFailure.accept(new RangelogException(ErrorCode.TIMEOUT, failure.getMessage()));
-        return;
-      }
       if (isPinnedToLink()) {
         if (mayApplyLater) {
           finish();

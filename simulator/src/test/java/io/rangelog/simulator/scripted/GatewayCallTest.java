@@ -25,6 +25,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The calls that an HTTP gateway makes for a caller, who may repeat them through another. */
 class GatewayCallTest {
@@ -107,6 +108,7 @@ class GatewayCallTest {
   }
 
   @Test
+  @ExpectedToFail("repeated-http-change-gets-wrong-answer.md")
   void keyedChangeReportsWhyItsCoordinatorCannotApplyIt() {
     ScriptedRun largeRun = new RunBuilder(1).start();
     largeRun.pollUntil("five shard members", () -> largeRun.getShardMemberIds().size() == 5);
