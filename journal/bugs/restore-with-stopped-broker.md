@@ -25,3 +25,4 @@ One field of the vote, which is set only at feature version 0.4. A shard whose o
 ## What remains
 
 By reading, the status still names `declare-lost` if that broker had crashed instead of stopping, if one of the backups is damaged, or if the backup precedes feature version 0.4.
+That command [no longer deletes a topic](acceptance-deletes-restored-topic.md).

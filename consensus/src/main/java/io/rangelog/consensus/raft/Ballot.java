@@ -5,6 +5,7 @@ import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.consensus.proto.VoteRequest;
 import io.rangelog.consensus.proto.VoteResponse;
+import io.rangelog.consensus.proto.Watermarks;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -113,10 +114,17 @@ final class Ballot {
             .toList();
     LogEntry.Builder entry =
         LogEntry.newBuilder().setEntriesLost(mayLackEntries(disks::isDeclaredLost));
-    if (entry.getEntriesLost() && evidence.areAllRespondersRestored()) {
+    boolean areAllRestored = evidence.areAllRespondersRestored();
+    if (entry.getEntriesLost()
+        && (areAllRestored
+            || evidence.listRestoredResponders().anyMatch(disks::isRestoreDeclared))) {
+      Watermarks watermarks = evidence.computeWatermarks();
       entry
           .setClusterRestored(true)
-          .setWatermarks(evidence.computeWatermarks())
+          // A responder that has detected no restore may be committing blocks above the watermarks.
+          .setWatermarks(
+              watermarks.toBuilder()
+                  .setCoversAllBrokers(areAllRestored && watermarks.getCoversAllBrokers()))
           .setRestoredTerm(getCommittedTerm());
     }
     return entry

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What the responses to a {@link Ballot} reveal about committed entries that no log holds. */
 final class LossEvidence {
@@ -69,8 +70,19 @@ final class LossEvidence {
   private boolean mayEqualBackup(VoteResponse response) {
     return response.getIdleSinceStop()
         && responsesByMember.values().stream()
-            .filter(other -> other.getPossiblyRestored() && !other.getExcludedFromRestore())
+            .filter(LossEvidence::isRestored)
             .anyMatch(other -> getLogEnd(other).compareTo(getCommittedPosition(response)) >= 0);
+  }
+
+  /** Returns the responders that have lost writes, and have known no leader since. */
+  Stream<MemberId> listRestoredResponders() {
+    return responsesByMember.entrySet().stream()
+        .filter(entry -> isRestored(entry.getValue()))
+        .map(Map.Entry::getKey);
+  }
+
+  private static boolean isRestored(VoteResponse response) {
+    return response.getPossiblyRestored() && !response.getExcludedFromRestore();
   }
 
   /** Returns whether the responders are restored, and not merely new disks. */

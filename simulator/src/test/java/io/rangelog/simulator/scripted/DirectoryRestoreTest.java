@@ -9,12 +9,20 @@ import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore of data directories returns to the time of its backup, whatever the archive has. */
 class DirectoryRestoreTest {
@@ -68,6 +76,52 @@ class DirectoryRestoreTest {
 
     requireWaitForRestore(cluster);
     cluster.declareRestore();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void acceptanceDeletesNoRestoredTopicIfTheLastBrokerToStopHasNotRunSince(long seed) {
+    UncheckedCluster cluster = restoreWithLastStoppedBroker(seed);
+
+    acceptLossOnAllBrokers(cluster);
+
+    requireRestoreAdvice(cluster);
+    cluster.declareRestore();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void acceptanceDeletesNoRestoredTopicIfABrokerHadCrashedBeforeTheBackup(long seed) {
+    UncheckedCluster cluster = restoreWithCrashedBroker(seed, DirectoryRestoreTest::replaceTopic);
+
+    acceptLossOnAllBrokers(cluster);
+
+    requireRestoreAdvice(cluster);
+    cluster.declareRestore();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 105, 120, 140, 200, 300})
+  void interruptedRestoreTakesNoLaterRecordIfABrokerHadCrashedBeforeTheBackup(int delayMillis) {
+    UncheckedCluster cluster =
+        restoreWithCrashedBroker(
+            /* seed= */ 1,
+            running -> {
+              backUpRecord(running, 1);
+              releaseStreams(running);
+            });
+    ClientHost operator = cluster.createHost(List.of(Hosts.formatBrokerAddress(2)));
+    assertThat(operator.getSession().client().getAdmin().restoreClusterAsync()).isNotDone();
+    // After some of the delays, the brokers have the declaration, and no shard has a leader yet.
+    operator.getSession().scheduler().runFor(Duration.ofMillis(delayMillis).toNanos());
+    operator.getProcess().crash();
+    cluster.getBrokers().get(2).crash();
+    cluster.getBrokers().get(2).start();
+    cluster.runForSeconds(20);
+
+    cluster.declareRestore();
+
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
   }
 
@@ -159,6 +213,56 @@ class DirectoryRestoreTest {
         UncheckedCluster.takeSnapshots(cluster.getBrokers());
     replaceTopic(cluster);
     return snapshots;
+  }
+
+  /** Broker 2 has later log entries than the other backups, and detects no restore. */
+  private static UncheckedCluster restoreWithLastStoppedBroker(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.getBrokers().get(0).stopAndRecordStop();
+    cluster.runForSeconds(30);
+    cluster.getBrokers().get(1).crash();
+    cluster.getBrokers().get(1).start();
+    cluster.runForSeconds(10);
+    cluster.getBrokers(List.of(1, 2)).forEach(BrokerHost::stopAndRecordStop);
+    cluster.runForSeconds(30);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers(List.of(0, 2)));
+    cluster.getBrokers(List.of(0, 1)).forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    replaceTopic(cluster);
+    cluster.getBrokers().get(1).destroy();
+    snapshots.forEach(BrokerHost::restoreDisk);
+    snapshots.keySet().forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    return cluster;
+  }
+
+  /** Broker 2 has not run since its crash, so it detects no restore. */
+  private static UncheckedCluster restoreWithCrashedBroker(
+      long seed, Consumer<UncheckedCluster> afterBackup) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.getBrokers().get(2).crash();
+    cluster.runForSeconds(10);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    afterBackup.accept(cluster);
+    snapshots.forEach(BrokerHost::restoreDisk);
+    snapshots.keySet().forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+    return cluster;
+  }
+
+  private static void acceptLossOnAllBrokers(UncheckedCluster cluster) {
+    cluster.getBrokers().forEach(broker -> acceptLoss(cluster, broker.getBrokerId()));
+  }
+
+  private static void requireRestoreAdvice(UncheckedCluster cluster) {
+    List<DiskWait> waits =
+        cluster.getHealth().getFindingsList().stream().map(Health.Finding::getWait).toList();
+    assertThat(waits.stream().flatMap(wait -> Findings.listCommands(wait, waits).stream()))
+        .containsOnly(Findings.RESTORE_COMMAND);
   }
 
   private static void replaceTopic(UncheckedCluster cluster) {

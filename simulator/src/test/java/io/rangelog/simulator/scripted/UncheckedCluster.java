@@ -215,7 +215,7 @@ final class UncheckedCluster {
     return createHost(cluster.getScenario().getSeedAddresses());
   }
 
-  private ClientHost createHost(List<String> seedAddresses) {
+  ClientHost createHost(List<String> seedAddresses) {
     return new ClientHost(
         scheduler, network, "client" + clientCount++, ClientConfig.createBuilder(seedAddresses));
   }

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +57,16 @@ public final class RebuildPlanner {
   private final Set<Long> deletedTopicIds = new HashSet<>();
   private final List<Change.Builder> changes = new ArrayList<>();
 
+  /**
+   * The outcome of the planning.
+   *
+   * @param changes in the order in which they must apply; empty if a topic is replaced
+   * @param replacedTopicNames of the topics that only the archive knows to have been deleted and
+   *     created again. Disks that were restored on purpose look the same, so no rebuild deletes
+   *     them.
+   */
+  record Plan(List<Change.Builder> changes, List<String> replacedTopicNames) {}
+
   private RebuildPlanner(
       CoordinatorContext services, List<Integer> brokerIds, long forgottenPosition) {
     this.services = services;
@@ -65,13 +76,13 @@ public final class RebuildPlanner {
   }
 
   /**
-   * Returns the changes in the order in which they must apply.
+   * Plans the rebuild of all topics of the shard.
    *
    * @param brokerIds whose copies count; at least one
    * @param forgottenPosition the highest position of any stream of the shard
    * @param copiesByStream of the streams that the metadata holds open
    */
-  public static List<Change.Builder> planChanges(
+  static Plan planChanges(
       CoordinatorContext services,
       CopyInventory inventory,
       Collection<CopyList.Copy> archivedCopies,
@@ -97,11 +108,11 @@ public final class RebuildPlanner {
     for (int brokerId : brokerIds) {
       inventory.getPages(brokerId).forEach(page -> planner.addPage(brokerId, page));
     }
+    Set<Long> localTopicIds = new TreeSet<>(planner.streamsByTopicId.keySet());
     planner.addPage(
         StreamEvidence.ARCHIVE_HOLDER_ID,
         CopyList.newBuilder().addAllCopies(archivedCopies).build());
-    planner.planTopics();
-    return planner.changes;
+    return planner.planTopics(localTopicIds);
   }
 
   private NavigableMap<Long, StreamEvidence> getStreams(long topicId) {
@@ -133,7 +144,8 @@ public final class RebuildPlanner {
     }
   }
 
-  private void planTopics() {
+  /** {@code localTopicIds} has the topics that the metadata or a broker's copy names. */
+  private Plan planTopics(Set<Long> localTopicIds) {
     // A name is free only after a deletion, so only its topic with the latest stream can exist.
     Map<Long, TopicRecord> recordsByTopicId = new TreeMap<>();
     Map<String, Long> topicIdsByName = new HashMap<>();
@@ -147,6 +159,17 @@ public final class RebuildPlanner {
     }
     Set<Long> liveTopicIds = new HashSet<>(topicIdsByName.values());
     liveTopicIds.removeAll(deletedTopicIds);
+    List<String> replacedNames =
+        localTopicIds.stream()
+            .filter(topicId -> !deletedTopicIds.contains(topicId))
+            .map(topicId -> requireNonNull(recordsByTopicId.get(topicId)).getName())
+            .filter(name -> liveTopicIds.contains(topicIdsByName.get(name)))
+            .filter(name -> !localTopicIds.contains(topicIdsByName.get(name)))
+            .distinct()
+            .toList();
+    if (!replacedNames.isEmpty()) {
+      return new Plan(List.of(), replacedNames);
+    }
     for (Topic topic : metadata.getTopics()) {
       if (!liveTopicIds.contains(topic.getTopicId())) {
         LOG.warn("Deleting topic {}, whose deletion was in a lost log entry", topic.getName());
@@ -161,6 +184,7 @@ public final class RebuildPlanner {
             planTopic(topicId, record);
           }
         });
+    return new Plan(changes, List.of());
   }
 
   private long getLastStreamId(long topicId) {

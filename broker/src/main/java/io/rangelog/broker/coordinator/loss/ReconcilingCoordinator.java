@@ -21,6 +21,7 @@ import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -34,6 +35,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -51,7 +53,8 @@ import org.slf4j.LoggerFactory;
  * <p>Every broker fences all of the shard's streams, and those that are open in the metadata are
  * copied to a majority. The brokers then list their copies, from which the topics are rebuilt, with
  * a possible loss that reaches above every position that any broker holds. The ordinary coordinator
- * then takes over.
+ * then takes over. If the rebuild would delete a topic on the archive's evidence alone, the shard
+ * waits for {@code cluster restore} instead.
  */
 public final class ReconcilingCoordinator implements ShardCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(ReconcilingCoordinator.class);
@@ -69,6 +72,7 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
   private long forgottenPosition;
   private boolean isFloorChecked;
   private boolean proposed;
+  private List<String> replacedTopicNames = List.of();
   private @Nullable ShardCoordinator successor;
 
   public ReconcilingCoordinator(
@@ -117,7 +121,7 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
               .setShard(services.metadata().getShard())
               .setError(
                   "it is reconciling after a loss of log entries"
-                      + archives.describeWait().map(wait -> ", and its topics " + wait).orElse(""))
+                      + describeArchiveWait().map(wait -> ", and its topics " + wait).orElse(""))
               .setWait(createWait());
       responder.accept(
           ControlResponse.newBuilder()
@@ -243,16 +247,19 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
       return;
     }
     proposed = true;
-    Stream.of(
-            archives.planLosses(brokerIds.getFirst()),
-            RebuildPlanner.planChanges(
-                services,
-                inventory,
-                archives.getCopies(),
-                brokerIds,
-                forgottenPosition,
-                copiesByStream),
-            archives.planAdoptions())
+    RebuildPlanner.Plan plan =
+        RebuildPlanner.planChanges(
+            services,
+            inventory,
+            archives.getCopies(),
+            brokerIds,
+            forgottenPosition,
+            copiesByStream);
+    replacedTopicNames = plan.replacedTopicNames();
+    if (!replacedTopicNames.isEmpty()) {
+      return;
+    }
+    Stream.of(archives.planLosses(brokerIds.getFirst()), plan.changes(), archives.planAdoptions())
         .flatMap(List::stream)
         .forEach(services.proposer()::propose);
     services
@@ -302,6 +309,12 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
 
   /** A running broker replies by itself, unless the awaited disk is an earlier one. */
   private DiskWait createWait() {
+    if (!replacedTopicNames.isEmpty()) {
+      return DiskWait.newBuilder()
+          .addAllBrokerIds(listRemainingBrokerIds())
+          .setNeedsRestore(true)
+          .build();
+    }
     return DiskWait.newBuilder()
         .addAllBrokerIds(
             getAwaitedBrokerIds().stream()
@@ -319,8 +332,20 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     return "shard %d has lost log entries, and its topics %s"
         .formatted(
             services.metadata().getShard(),
-            wait.getBrokerIdsCount() == 0
-                ? archives.describeWait().orElse("are being recovered")
+            wait.getBrokerIdsCount() == 0 || wait.getNeedsRestore()
+                ? describeArchiveWait().orElse("are being recovered")
                 : services.brokers().describeWait(wait));
+  }
+
+  /** Returns the rest of a sentence about the topics. */
+  private Optional<String> describeArchiveWait() {
+    if (replacedTopicNames.isEmpty()) {
+      return archives.describeWait();
+    }
+    return Optional.of(
+        ("wait, because the archive has later topics with the names %s than the data directories."
+                + " To keep the topics of the directories, run '%s'. To get those of the archive,"
+                + " restore it into a new cluster")
+            .formatted(replacedTopicNames, Findings.RESTORE_COMMAND));
   }
 }

@@ -1,0 +1,31 @@
+# An accepted loss deleted restored topics whose names were reused
+
+An independent model tester found this while rechecking [the previous fix](restore-with-stopped-broker.md). One broker detected no restore of its directory, because it had not run since the backup.
+It had been the last to stop, or had crashed. `declare-lost --accept-data-loss`, as the manual or the status advised it, then deleted the restored topics in favor of later ones in the archive.
+
+## Cause
+
+The election guessed from the disks whether the loss was a restore, and the rebuild acted on that guess. No evidence can decide it: an intact disk with later entries is also what a later backup looks like.
+
+The same guess could override the operator. If `cluster restore` was interrupted after it had stored its declaration, the shard elected a leader as after an accepted loss, and took later records from the archive.
+
+## Fix
+
+- A rebuild deletes no topic on the archive's evidence alone (`RebuildPlanner.Plan.replacedTopicNames`). If a topic that no disk knows has the name of one that no disk knows as deleted, the shard proposes nothing, and names `cluster restore`.
+  This reads no evidence of a restore, so it holds for crashed brokers, damaged backups and feature version 0.3 alike.
+- The first log entry declares the restore whenever the operator has declared one to a restored disk (`Ballot.createFirstEntry`).
+
+Two rounds of better guesses had each left another case. Demanding `cluster restore` after every rollback without a running witness would be sound too, but would break the documented recovery from two restored disks.
+Keeping both topics would need a new name, which also selects the shard and the rights.
+
+## Test
+
+The two `DirectoryRestoreTest#acceptanceDeletesNoRestoredTopic...` tests fail without the first part, and `#interruptedRestoreTakesNoLaterRecordIfABrokerHadCrashedBeforeTheBackup` without the second.
+
+## Cost
+
+After a real loss that leaves only brokers which missed a topic's deletion, and no copy of its successor, the shard waits. The operator chooses between `cluster restore` and a restore from the archive. No format changes.
+
+## What remains
+
+With such a broker, an acceptance before `cluster restore` still adds the archive's later records, topics and settings to the shards without a reused name. It deletes nothing, because rebuilt topics keep their records until the loss is acknowledged.
