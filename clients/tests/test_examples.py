@@ -12,6 +12,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import httpx
@@ -46,6 +47,9 @@ class ExamplesTest(unittest.TestCase):
         for table in ["suspicious_claims", "alerts"]:
             statement = f"CREATE TABLE {table} (id BIGSERIAL, parcel TEXT, cents BIGINT)"
             execute_statement(self.conninfo, statement)
+        for table in ["fraud_event_ids", "alert_event_ids"]:
+            statement = f"CREATE TABLE {table} (id BYTEA, EXCLUDE USING hash (id WITH =))"
+            execute_statement(self.conninfo, statement)
         self.stop_event = threading.Event()
 
     def test_output_is_exact_with_killed_workers_killed_brokers_and_continual_splits(self) -> None:
@@ -77,6 +81,30 @@ class ExamplesTest(unittest.TestCase):
 
         self.send_claim_and_wait_for_rows(expected_row_count=2)
         self.assertEqual([worker.poll() for worker in workers], [None, None])
+
+    def test_resent_claims_take_effect_once(self) -> None:
+        self.prepare_servers(Cluster(*SMALL_CLUSTER_OPTIONS))
+        self.addCleanup(self.cluster.kill_brokers)
+        for command in WORKER_COMMANDS[:2]:
+            self.start_worker(command)
+        first, second = Claim("a", 60_001, "high"), Claim("a", 60_002, "high")
+        for claims, expected in [([first, first], [first]), ([first, second], [first, second])]:
+            with self.cluster.create_client() as client:
+                producer = client.create_producer("claims")
+                for claim in claims:
+                    headers = {"priority": claim.priority, "event-id": str(claim.cents)}
+                    producer.send(claim.parcel, json.dumps({"cents": claim.cents}), headers)
+            statement = (
+                "SELECT 1 FROM suspicious_claims JOIN alerts USING (cents)"
+                f" WHERE cents = {claims[-1].cents}"
+            )
+            wait_until(
+                "both tables have the last claim",
+                partial(execute_statement, self.conninfo, statement),
+            )
+
+            self.assert_output("fraud", "suspicious_claims", expected)
+            self.assert_output("alerts", "alerts", expected)
 
     def send_claim_and_wait_for_rows(self, expected_row_count: int) -> None:
         with self.cluster.create_client() as client:

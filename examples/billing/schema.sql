@@ -11,3 +11,9 @@ CREATE TABLE dead_letters (
   append_time TIMESTAMPTZ NOT NULL,
   reason TEXT NOT NULL
 );
+
+-- The constraint makes the IDs unique. A primary key would refuse one above 2,704 bytes.
+CREATE TABLE event_ids (
+  id BYTEA NOT NULL,
+  EXCLUDE USING hash (id WITH =)
+);

@@ -3,7 +3,11 @@
 //
 //   node alerts.js http://127.0.0.1:8400,http://127.0.0.1:8401 postgresql://localhost/alerts
 //
-// The database needs: CREATE TABLE alerts (id BIGSERIAL, parcel TEXT, cents BIGINT)
+// A claim that is resent after a restore of the cluster is recognized by its header "event-id".
+// The database needs:
+//
+//   CREATE TABLE alerts (id BIGSERIAL, parcel TEXT, cents BIGINT);
+//   CREATE TABLE alert_event_ids (id BYTEA, EXCLUDE USING hash (id WITH =));
 
 import { readFileSync } from "node:fs";
 import pg from "pg";
@@ -12,8 +16,27 @@ import { Client, type ConsumerRecord, PostgresStore } from "rangelog";
 const [urls = "", connectionString] = process.argv.slice(2);
 const { RANGELOG_TOKEN: token, RANGELOG_TLS_CA: caFile } = process.env;
 
-function queueAlerts(connection: pg.PoolClient, records: ConsumerRecord[]) {
-  return connection.query(
+/** Stores the event IDs of `records`, and returns the records whose ID is new or absent. */
+async function selectNewRecords(connection: pg.PoolClient, records: ConsumerRecord[]) {
+  const ids = records.map((record) => record.headers?.find(([name]) => name === "event-id")?.[1]);
+  const presentIds = ids.filter((id) => id !== undefined);
+  if (presentIds.length === 0) {
+    return records;
+  }
+  const { rows } = await connection.query<{ id: Buffer }>(
+    "INSERT INTO alert_event_ids SELECT unnest($1::bytea[]) ON CONFLICT DO NOTHING RETURNING id",
+    [presentIds],
+  );
+  const newIds = new Set(rows.map((row) => row.id.toString("hex")));
+  return records.filter((_, index) => {
+    const id = ids[index];
+    return id === undefined || newIds.delete(id.toString("hex"));
+  });
+}
+
+async function queueAlerts(connection: pg.PoolClient, batch: ConsumerRecord[]) {
+  const records = await selectNewRecords(connection, batch);
+  await connection.query(
     "INSERT INTO alerts (parcel, cents) SELECT * FROM unnest($1::text[], $2::bigint[])",
     [
       records.map((record) => record.key.toString()),

@@ -9,7 +9,6 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Writes charges. A record's key is the account, and its value is an amount in cents. */
@@ -26,9 +25,7 @@ final class Ledger {
   private Ledger() {}
 
   static void writeBatch(Connection connection, GroupBatch batch) throws SQLException {
-    List<ConsumerRecord> records = new ArrayList<>();
-    batch.forEach(records::add);
-    writeRecords(connection, records);
+    writeRecords(connection, EventIds.selectNewRecords(connection, batch));
   }
 
   /** Bisects a list that fails, until each bad record is isolated and becomes a dead letter. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupDescription;
+import io.rangelog.client.Header;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
@@ -29,6 +30,7 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -143,6 +145,32 @@ class BillingIT {
   }
 
   @Test
+  void resentRecordsTakeEffectOnce() throws Exception {
+    fixture.startProcess(BillingWorker.class, bootstrap, jdbcUrl);
+    // The random ID is too long for a B-tree, even after compression.
+    byte[] longId = new byte[4000];
+    new Random(1).nextBytes(longId);
+    try (Producer producer = client.createProducer("charges")) {
+      for (int round = 1; round <= 2; round++) {
+        sendEvent(producer, new byte[] {1}, "1");
+        sendEvent(producer, new byte[] {1}, "1");
+        sendEvent(producer, new byte[] {2}, "twelve");
+        sendEvent(producer, longId, "20");
+        sendRecord(producer, "account-0", "300");
+        long minTotalCents = 21 + 300L * round;
+        waitUntil(
+            "the round's last charge is billed",
+            () ->
+                queryColumn(jdbcUrl, "SELECT total_cents FROM account_totals").stream()
+                    .anyMatch(total -> Long.parseLong(total) >= minTotalCents));
+      }
+    }
+
+    assertThat(queryColumn(jdbcUrl, TOTALS_QUERY)).containsExactly("account-0 621 4");
+    assertThat(queryColumn(jdbcUrl, "SELECT reason FROM dead_letters")).hasSize(1);
+  }
+
+  @Test
   void badRecordBecomesADeadLetterInADatabaseThatCannotEncodeIt() throws Exception {
     String latinUrl = POSTGRES.createDatabase("LATIN1");
     executeStatement(latinUrl, Files.readString(Path.of("schema.sql")));
@@ -201,6 +229,14 @@ class BillingIT {
 
   private static void sendRecord(Producer producer, String key, String value) {
     var _ = producer.send(key.getBytes(ISO_8859_1), value.getBytes(ISO_8859_1));
+  }
+
+  private static void sendEvent(Producer producer, byte[] eventId, String value) {
+    var _ =
+        producer.send(
+            "account-0".getBytes(ISO_8859_1),
+            value.getBytes(ISO_8859_1),
+            List.of(new Header("event-id", eventId)));
   }
 
   private void assertDeadLetters() throws SQLException {

@@ -50,11 +50,16 @@ public final class ScannerGateway {
       Thread inputThread = new Thread(input, "scanner-input");
       inputThread.setDaemon(true);
       inputThread.start();
-      while (waitForScans(outbox, input) && !forwardScans(outbox, client, input)) {
-        if (input.isDone()) {
-          input.get(); // Reports a failure of the input without waiting for the cluster.
+      while (waitForScans(outbox, input)) {
+        try {
+          forwardScans(outbox, client, input);
+        } catch (RangelogException e) {
+          LOG.warn("The scans stay in the outbox until a retry succeeds: {}", e.getMessage());
+          if (input.isDone()) {
+            input.get(); // Reports a failure of the input without waiting for the cluster.
+          }
+          Thread.sleep(RETRY_DELAY_MILLIS);
         }
-        Thread.sleep(RETRY_DELAY_MILLIS);
       }
       input.get();
     }
@@ -80,7 +85,7 @@ public final class ScannerGateway {
       throws SQLException, InterruptedException {
     while (true) {
       boolean hasInputEnded = input.isDone();
-      if (!outbox.readNextScans().isEmpty()) {
+      if (outbox.findNextProducerId().isPresent()) {
         return true;
       }
       if (hasInputEnded) {
@@ -90,21 +95,21 @@ public final class ScannerGateway {
     }
   }
 
-  /** Returns true once the input has ended and the outbox is empty, or false after a failure. */
-  private static boolean forwardScans(Outbox outbox, RangelogClient client, Future<?> input)
+  /** Forwards the scans of one producer ID, until the next scan has another or the input ends. */
+  private static void forwardScans(Outbox outbox, RangelogClient client, Future<?> input)
       throws SQLException, InterruptedException {
-    try (SequencedProducer producer = client.createProducer("parcels", outbox.readProducerId())) {
+    String producerId = outbox.findNextProducerId().orElseThrow();
+    try (SequencedProducer producer = client.createProducer("parcels", producerId)) {
       while (waitForScans(outbox, input)) {
-        List<Outbox.Scan> scans = outbox.readNextScans();
+        List<Outbox.Scan> scans = outbox.readNextScans(producerId);
+        if (scans.isEmpty()) {
+          return;
+        }
         sendScans(producer, scans);
         // After a kill at this point, the next process sends the scans again, under the same ID
         // and sequences. The brokers answer DUPLICATE and store nothing.
         outbox.deleteScans(scans);
       }
-      return true;
-    } catch (RangelogException e) {
-      LOG.warn("The scans stay in the outbox until a retry succeeds: {}", e.getMessage());
-      return false;
     }
   }
 

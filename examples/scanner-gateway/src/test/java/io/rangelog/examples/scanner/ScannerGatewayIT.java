@@ -8,6 +8,7 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.examples.testing.ExampleFixture;
 import io.rangelog.examples.testing.ExampleProcess;
@@ -17,9 +18,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +82,42 @@ class ScannerGatewayIT {
   }
 
   @Test
+  void restoredOutboxRepeatsNoScanAndDropsNoNewOne() throws Exception {
+    killWhileTheClusterIsUnreachable();
+    try (Connection connection = connectToOutbox();
+        Statement statement = connection.createStatement()) {
+      statement.execute("VACUUM INTO '%s'".formatted(directory.resolve("backup.db")));
+    }
+    runUntilEndOfInput("outbox.db");
+    Files.copy(directory.resolve("backup.db"), directory.resolve("restored.db"));
+    runUntilEndOfInput("restored.db");
+
+    assertThat(groupByParcel(readTopic())).isEqualTo(groupByParcel(expectedScans));
+  }
+
+  @Test
+  void scansOfAnOutboxWithOneProducerIdKeepThatId() throws Exception {
+    try (Connection connection = connectToOutbox();
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(
+          """
+          CREATE TABLE scans (
+            sequence INTEGER PRIMARY KEY AUTOINCREMENT, parcel_id TEXT NOT NULL, event TEXT NOT NULL);
+          CREATE TABLE producer AS SELECT 'scanner-1' AS id;
+          INSERT INTO scans VALUES (1, 'parcel-1', 'stored'), (2, 'parcel-1', 'pending');
+          """);
+    }
+    try (SequencedProducer producer = client.createProducer("parcels", "scanner-1")) {
+      producer.send(1, "parcel-1".getBytes(UTF_8), "stored".getBytes(UTF_8)).join();
+    }
+    expectedScans.addAll(List.of("parcel-1 stored", "parcel-1 pending"));
+
+    runUntilEndOfInput("outbox.db");
+
+    assertThat(groupByParcel(readTopic())).isEqualTo(groupByParcel(expectedScans));
+  }
+
+  @Test
   void exitsWithoutAClusterIfTheInputAndTheOutboxAreEmpty() throws Exception {
     fixture.getCluster().getBroker(0).kill();
     ExampleProcess gateway = startGateway("outbox.db");
@@ -113,8 +152,7 @@ class ScannerGatewayIT {
 
   /** A write lock on the outbox lets the gateway send scans, but not delete them. */
   private void killBetweenSendAndDeletion() throws Exception {
-    try (Connection connection =
-            DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("outbox.db"));
+    try (Connection connection = connectToOutbox();
         Statement statement = connection.createStatement()) {
       statement.execute("BEGIN IMMEDIATE");
       ExampleProcess gateway = startGateway("outbox.db");
@@ -147,6 +185,10 @@ class ScannerGatewayIT {
     assertThat(answers.subList(SCANS_PER_PROCESS, answers.size()))
         .hasSize(2)
         .allMatch(answer -> answer.startsWith("rejected: "));
+  }
+
+  private Connection connectToOutbox() throws SQLException {
+    return DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("outbox.db"));
   }
 
   private ExampleProcess startGateway(String outboxName) throws IOException {
