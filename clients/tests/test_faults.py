@@ -5,6 +5,7 @@ import socket
 import ssl
 import subprocess
 import threading
+import time
 import unittest
 from collections.abc import Callable
 from functools import partial
@@ -29,6 +30,8 @@ class Reply(NamedTuple):
     body: Any
     content_type: str = "application/json"
     cluster_id: str | None = None
+    # The interim responses that precede it, two per second, if the request asks for them.
+    keepalive_count: int = 0
 
 
 STORED = Reply(200, {"topicId": "1", "duplicateLines": [], "failures": []})
@@ -42,6 +45,10 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
         with client:
             if call == "send":
                 return client.create_producer("parcels").send("k", "v").wait_for_result()
+            if call == "backlog":
+                producer = client.create_producer("parcels")
+                deliveries = [producer.send("k", bytes(700_000)) for _ in range(2)]
+                return ",".join(delivery.wait_for_result() for delivery in deliveries)
             if call == "rejoin":
                 return f"generation {client.join_group('parcels', 'billing').poll().generation}"
             records = client.create_consumer("parcels", cursor="c").poll().records
@@ -79,6 +86,10 @@ class FaultTestCase(unittest.TestCase):
                 body = (
                     reply.body if isinstance(reply.body, bytes) else json.dumps(reply.body).encode()
                 )
+                for _ in range(reply.keepalive_count):
+                    time.sleep(0.5)
+                    if self.headers.get("Prefer") == "processing":
+                        self.wfile.write(b"HTTP/1.1 102 Processing\r\n\r\n")
                 self.send_response_only(reply.status)
                 self.send_header("Content-Type", reply.content_type)
                 self.send_header("Content-Length", str(len(body)))
@@ -197,6 +208,47 @@ class ResponseTest(FaultTestCase):
         self.assert_result("poll", lambda: ",".join(urls), "UNAUTHENTICATED", retry_timeout=3)
         with rangelog.Client(urls, retry_timeout=3) as client:
             self.assertRaises(rangelog.AccessError, client.join_group, "parcels", "billing")
+
+
+class SlowBrokerTest(FaultTestCase):
+    OVERLOADED = Reply(503, {"code": "OVERLOADED", "message": "no memory"})
+
+    def start_broker(self, replies: list[Reply]) -> str:
+        pending = iter(replies)
+        return self.start_server(lambda body: next(pending) if body else STORED)
+
+    def test_quota_delay_counts_toward_no_timeout(self) -> None:
+        """The first batch outlasts all timeouts, and the second one still gets its retry."""
+        delayed = Reply(200, {**STORED.body, "throttled": True}, keepalive_count=12)
+        start_broker = partial(self.start_broker, [delayed, self.OVERLOADED, STORED])
+        self.assert_result("backlog", start_broker, "APPENDED,APPENDED", retry_timeout=4)
+
+    def test_refusals_of_a_throttled_token_count_toward_no_timeout(self) -> None:
+        refusal = Reply(503, {**self.OVERLOADED.body, "throttled": True})
+        start_broker = partial(self.start_broker, [refusal] * 9 + [STORED])
+        self.assert_result("send", start_broker, "APPENDED", retry_timeout=2)
+
+    def test_five_silent_brokers_in_a_row_leave_time_for_the_sixth(self) -> None:
+        test_end = threading.Event()
+
+        def start_brokers() -> str:
+            asked_ids: list[int] = []
+
+            def select_reply(broker_id: int, _: bytes) -> Reply:
+                if broker_id not in asked_ids:
+                    asked_ids.append(broker_id)
+                if asked_ids.index(broker_id) < 5:
+                    test_end.wait()
+                    # The client has gone, so the handler's thread ends without a reply.
+                    raise SystemExit
+                return STORED
+
+            return ",".join(self.start_server(partial(select_reply, index)) for index in range(6))
+
+        try:
+            self.assert_result("send", start_brokers, "APPENDED", retry_timeout=30)
+        finally:
+            test_end.set()
 
 
 class RollbackTest(FaultTestCase):

@@ -25,10 +25,10 @@ class ForkTest(TopicTestCase):
 
     def test_child_reads_and_writes_on_connections_of_its_own(self) -> None:
         self.produce_pairs([(b"k", b"parent")])
-        parent_pool = self.client._transport._http.get_value()
+        parent_pool = self.client._transport._pools.get_value()
 
         def use_client() -> None:
-            self.assertIsNot(self.client._transport._http.get_value(), parent_pool)
+            self.assertIsNot(self.client._transport._pools.get_value(), parent_pool)
             self.produce_pairs([(b"k", b"child")])
             self.assertEqual(len(self.read_records()), 2)
             self.client.close()

@@ -2,6 +2,7 @@ import { randomUUID } from "node:crypto";
 import { setImmediate } from "node:timers/promises";
 import { types } from "node:util";
 import { type ErrorResponse, hasCode, RangelogError, SendError } from "./errors.js";
+import { unreportedSends } from "./exit.js";
 import type { Request, Transport } from "./transport.js";
 
 const MAX_BATCH_BYTES = 1 << 20;
@@ -42,6 +43,7 @@ export interface SendOptions {
 
 interface ProduceResponse {
   topicId?: string;
+  throttled?: boolean;
   duplicateLines: number[];
   failures: (ErrorResponse & { lines: number[] })[];
 }
@@ -68,6 +70,7 @@ export class Producer {
   #producerId: string;
   #topicId: string | undefined;
   #nextSequence = 0;
+  #throttledMillis = 0;
   #sendCountSinceYield = 0;
   #unreportedError: SendError | undefined;
   #isClosed = false;
@@ -98,6 +101,7 @@ export class Producer {
     batch.sizeBytes += batch.buffer.write(line, batch.sizeBytes);
     const lineNumber = ++batch.lineCount;
     this.#sendCountSinceYield++;
+    unreportedSends.pendingRecordCount++;
     const result = batch.outcomes.then((outcomes): SendResult => {
       const outcome = outcomes.get(lineNumber) ?? "APPENDED";
       if (outcome instanceof SendError) {
@@ -128,7 +132,7 @@ export class Producer {
     const error =
       this.#unreportedError ??
       outcomes.flatMap((map) => [...map.values()]).find((outcome) => outcome !== "DUPLICATE");
-    this.#unreportedError = undefined;
+    this.#setUnreportedError(undefined);
     if (error) {
       throw error;
     }
@@ -138,6 +142,15 @@ export class Producer {
   close(): Promise<void> {
     this.#isClosed = true;
     return this.flush();
+  }
+
+  #setUnreportedError(error: SendError | undefined): void {
+    unreportedSends.failedProducerCount += (error ? 1 : 0) - (this.#unreportedError ? 1 : 0);
+    this.#unreportedError = error;
+  }
+
+  #readTimeoutClock(): number {
+    return performance.now() - this.#throttledMillis;
   }
 
   #selectSequence(sequence: number | bigint | undefined): number | bigint {
@@ -181,7 +194,7 @@ export class Producer {
       const message = `${MAX_BATCH_COUNT} batches are queued; await waitForSpace() between sends`;
       throw new SendError({ code: "BUFFER_FULL", message, outcome: "NOT_STORED" });
     }
-    const deadlineMillis = performance.now() + this.transport.retryTimeoutMillis;
+    const deadlineMillis = this.#readTimeoutClock() + this.transport.retryTimeoutMillis;
     const previous: Promise<unknown> = this.#batches.at(-1)?.outcomes ?? setImmediate();
     const batch: Batch = {
       buffer: Buffer.alloc(0),
@@ -192,6 +205,7 @@ export class Producer {
         batch.isSealed = true;
         const response = await this.#sendLines(batch, deadlineMillis);
         this.#batches.shift();
+        unreportedSends.pendingRecordCount -= batch.lineCount;
         return this.#readOutcomes(response);
       }),
     };
@@ -214,20 +228,34 @@ export class Producer {
   async #sendLines(batch: Batch, deadlineMillis: number): Promise<ProduceResponse> {
     const body = batch.buffer.subarray(0, batch.sizeBytes);
     let mayBeStored = false;
+    let previousEndMillis = performance.now();
+    // Only the keepalives of a throttled request let it last longer than its timeout.
+    const excludeQuotaDelay = (isThrottled: unknown, maxSilentEndMillis: number) => {
+      const startMillis = isThrottled ? previousEndMillis : maxSilentEndMillis;
+      previousEndMillis = performance.now();
+      this.#throttledMillis += Math.max(0, previousEndMillis - startMillis);
+    };
     const postLines = async (origin: string, timeoutMillis: number) => {
       // No record is sent without the ID, so no late copy can reach a later topic.
       this.#topicId ??= (await this.#postBody(origin, Buffer.alloc(0), timeoutMillis)).topicId;
-      return this.#postBody(origin, body, timeoutMillis).catch((error) => {
+      const maxSilentEndMillis = performance.now() + timeoutMillis;
+      try {
+        const response = await this.#postBody(origin, body, timeoutMillis);
+        excludeQuotaDelay(response.throttled, maxSilentEndMillis);
+        return response;
+      } catch (error) {
+        const isThrottled = error instanceof RangelogError && error.response.throttled;
+        excludeQuotaDelay(isThrottled, maxSilentEndMillis);
         // A retry of a failed line could store it after a later line of its key.
         if (error instanceof RangelogError && error.response.failures) {
           return error.response as ErrorResponse & ProduceResponse;
         }
         mayBeStored ||= !hasCode(error, ...NOT_STORED_CODES);
         throw error;
-      });
+      }
     };
     const response = await this.transport
-      .runWithFailover(postLines, deadlineMillis)
+      .runWithFailover(postLines, deadlineMillis, () => this.#readTimeoutClock())
       .catch((error): ProduceResponse => {
         const cause =
           error instanceof RangelogError
@@ -254,7 +282,7 @@ export class Producer {
     );
     for (const { lines, ...failure } of response.failures) {
       const error = new SendError(failure);
-      this.#unreportedError ??= error;
+      this.#setUnreportedError(this.#unreportedError ?? error);
       for (const line of lines) {
         outcomes.set(line, error);
       }

@@ -1,4 +1,5 @@
 import { randomInt } from "node:crypto";
+import { once } from "node:events";
 import { stringify } from "node:querystring";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
@@ -40,11 +41,15 @@ export interface Request {
   requiredFields?: readonly string[];
 }
 
-// A paused broker never answers. The timeout doubles with each attempt, because an outage of some
-// keys can delay a valid response for a minute.
+// A paused broker never answers. The timeout doubles with each slow attempt, because an outage of
+// some keys can delay a valid response for a minute.
 export const FIRST_RESPONSE_TIMEOUT_MILLIS = 5000;
 const MAX_RESPONSE_TIMEOUT_MILLIS = 80_000;
 const MAX_BACKOFF_MILLIS = 1000;
+// After a slow attempt, a broker must first answer a probe, so that a lost rack does not use up the
+// deadline with long timeouts. A slow network needs longer probes, so their timeout doubles too.
+const FIRST_PROBE_TIMEOUT_MILLIS = 2000;
+const MAX_PROBE_COUNT_PER_TIMEOUT = 8;
 const CLUSTER_ID_HEADER = "rangelog-cluster-id";
 /** One broker's refusal with such a code is not the cluster's answer. */
 export const BROKER_REFUSAL_CODES = ["TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"];
@@ -59,7 +64,7 @@ export class Transport {
   readonly #origins: string[];
   readonly #agent: Agent;
   readonly #headers: Record<string, string>;
-  #originIndex: number;
+  #originIndex = 0;
   #clusterId: string | undefined;
 
   constructor(urls: readonly string[], options: ClientOptions) {
@@ -79,13 +84,18 @@ export class Transport {
     this.#clusterId = options.clusterId?.toLowerCase();
     this.retryTimeoutMillis = options.retryTimeoutMillis ?? 60_000;
     this.onRetry = options.onRetry ?? (() => {});
-    this.#origins = urls.map((url) => new URL(url).origin);
-    this.#originIndex = randomInt(urls.length);
+    // The brokers of a rack, which fail together, are often adjacent in `urls`.
+    this.#origins = [];
+    for (const url of urls) {
+      this.#origins.splice(randomInt(this.#origins.length + 1), 0, new URL(url).origin);
+    }
     this.#agent = new Agent({
       connect: { ca: options.ca, ...createRevocationOptions(options.ca) },
     });
     this.#headers = {
       accept: `${MESSAGE_PACK_TYPE}, application/json`,
+      // Asks for interim responses while a quota delays a request.
+      prefer: "processing",
       ...(options.compression && { "accept-encoding": "gzip" }),
       ...(token && { authorization: `Bearer ${token}` }),
     };
@@ -134,17 +144,38 @@ export class Transport {
       requireFields(target, fields, request.requiredFields ?? []);
       return fields as T;
     } catch (cause) {
-      if (cause instanceof RangelogError) {
-        throw cause;
-      }
-      if (this.#agent.destroyed) {
-        throw new RangelogError({ code: "CLOSED", message: "the client is closed" });
-      }
-      const message = `${target}: ${cause}`;
-      throw /CERT|SIGNATURE/.test(`${(cause as NodeJS.ErrnoException).code}`)
-        ? new AccessError({ code: "TLS_FAILED", message }, { cause })
-        : new UnavailableError({ code: "NO_RESPONSE", message }, { cause });
+      throw this.#convertError(target, cause);
     }
+  }
+
+  #convertError(target: string, cause: unknown): RangelogError {
+    if (cause instanceof RangelogError) {
+      return cause;
+    }
+    if (this.#agent.destroyed) {
+      return new RangelogError({ code: "CLOSED", message: "the client is closed" });
+    }
+    const message = `${target}: ${cause}`;
+    return /CERT|SIGNATURE/.test(`${(cause as NodeJS.ErrnoException).code}`)
+      ? new AccessError({ code: "TLS_FAILED", message }, { cause })
+      : new UnavailableError({ code: "NO_RESPONSE", message }, { cause });
+  }
+
+  /** Throws unless the broker sends any response. */
+  async #probeBroker(origin: string, failedProbeCount: number, maxTimeoutMillis: number) {
+    const probeCountPerTimeout = Math.min(this.#origins.length, MAX_PROBE_COUNT_PER_TIMEOUT);
+    const exponent = Math.floor(failedProbeCount / probeCountPerTimeout);
+    const signal = AbortSignal.timeout(
+      Math.min(FIRST_PROBE_TIMEOUT_MILLIS * 2 ** exponent, maxTimeoutMillis),
+    );
+    const response = this.#agent
+      .request({ origin, path: "/healthz", method: "GET", signal })
+      .then(({ body }) => body.dump());
+    // undici applies the signal only once it has a connection.
+    const timeout = once(signal, "abort").then(() => signal.throwIfAborted());
+    await Promise.race([response, timeout]).catch((cause) => {
+      throw this.#convertError(`GET ${origin}/healthz`, cause);
+    });
   }
 
   /**
@@ -154,18 +185,26 @@ export class Transport {
   async runWithFailover<T>(
     attempt: (origin: string, timeoutMillis: number) => Promise<T>,
     deadlineMillis = performance.now() + this.retryTimeoutMillis,
+    readClockMillis = () => performance.now(),
   ): Promise<T> {
     const errorsByIndex = new Map<number, RangelogError>();
+    let timeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
+    let failedProbeCount = 0;
     for (let attemptIndex = 0; ; attemptIndex++) {
       const originIndex = this.#originIndex;
       const backoffMillis = Math.min(20 * 2 ** attemptIndex, MAX_BACKOFF_MILLIS);
-      const timeoutMillis = Math.min(
-        FIRST_RESPONSE_TIMEOUT_MILLIS * 2 ** attemptIndex,
-        Math.max(FIRST_RESPONSE_TIMEOUT_MILLIS, deadlineMillis - performance.now()),
-        MAX_RESPONSE_TIMEOUT_MILLIS,
-      );
+      const origin = this.#origins[originIndex] as string;
+      let startMillis: number | undefined;
       try {
-        return await attempt(this.#origins[originIndex] as string, timeoutMillis);
+        if (timeoutMillis > FIRST_RESPONSE_TIMEOUT_MILLIS) {
+          await this.#probeBroker(origin, failedProbeCount, timeoutMillis);
+        }
+        startMillis = performance.now();
+        const remainingMillis = Math.max(
+          FIRST_RESPONSE_TIMEOUT_MILLIS,
+          deadlineMillis - readClockMillis(),
+        );
+        return await attempt(origin, Math.min(timeoutMillis, remainingMillis));
       } catch (error) {
         if (!(error instanceof RangelogError)) {
           throw error;
@@ -175,7 +214,7 @@ export class Transport {
         }
         errorsByIndex.set(originIndex, error);
         this.#originIndex = (originIndex + 1) % this.#origins.length;
-        const isExpired = performance.now() + backoffMillis >= deadlineMillis;
+        const isExpired = readClockMillis() + backoffMillis >= deadlineMillis;
         const refusal = this.#findConclusiveRefusal([...errorsByIndex.values()], isExpired);
         if (refusal) {
           const { response } = refusal;
@@ -189,6 +228,11 @@ export class Transport {
             : new UnavailableError(error.response, { cause: error });
         }
         this.onRetry(error);
+      }
+      if (startMillis === undefined) {
+        failedProbeCount++;
+      } else if (performance.now() - startMillis >= FIRST_PROBE_TIMEOUT_MILLIS) {
+        timeoutMillis = Math.min(2 * timeoutMillis, MAX_RESPONSE_TIMEOUT_MILLIS);
       }
       await sleep(randomInt(backoffMillis / 2, backoffMillis));
     }

@@ -13,6 +13,14 @@ async function makeCall(): Promise<string> {
   if (call === "send") {
     return await client.createProducer("parcels").send("k", "v");
   }
+  if (call === "backlog") {
+    const producer = client.createProducer("parcels");
+    return (await Promise.all([0, 1].map(() => producer.send("k", Buffer.alloc(700_000))))).join();
+  }
+  if (call === "exit") {
+    client.createProducer("parcels").send("k", "v");
+    process.exit();
+  }
   if (call === "rejoin") {
     const { generation } = await (await client.joinGroup("parcels", "billing")).poll();
     return `generation ${generation}`;

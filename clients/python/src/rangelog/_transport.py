@@ -4,7 +4,6 @@ import logging
 import random
 import re
 import ssl
-import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
@@ -14,6 +13,7 @@ from urllib.parse import quote
 
 import httpx
 
+from rangelog._pools import ConnectionPools
 from rangelog._process import ProcessLocal
 from rangelog._responses import CLUSTER_ID_HEADER, MESSAGE_PACK_TYPE, decode_response
 from rangelog.errors import AccessError, InvalidArgumentError, RangelogError, UnavailableError
@@ -22,11 +22,15 @@ T = TypeVar("T")
 
 LOGGER = logging.getLogger("rangelog")
 
-# A paused broker never answers. The timeout doubles with each attempt, because an outage of some
-# keys can delay a valid response for a minute.
+# A paused broker never answers. The timeout doubles with each slow attempt, because an outage of
+# some keys can delay a valid response for a minute.
 FIRST_RESPONSE_TIMEOUT = 5.0
 _MAX_RESPONSE_TIMEOUT = 80.0
 _MAX_BACKOFF = 1.0
+# After a slow attempt, a broker must first answer a probe, so that a lost rack does not use up the
+# deadline with long timeouts. A slow network needs longer probes, so their timeout doubles too.
+_FIRST_PROBE_TIMEOUT = 2.0
+_MAX_PROBE_COUNT_PER_TIMEOUT = 8
 # One broker's refusal with such a code is not the cluster's answer.
 BROKER_REFUSAL_CODES = {"TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"}
 _CONCLUSIVE_ACCESS_REFUSAL_COUNT = 3
@@ -85,16 +89,19 @@ class Transport:
         if cluster_id is not None and not re.fullmatch("[0-9a-fA-F]{16}", cluster_id):
             raise ValueError(f"cluster_id must be 16 hexadecimal digits, but is {cluster_id!r}")
         self.retry_timeout = retry_timeout
-        self._cluster_id = cluster_id and cluster_id.lower()
-        self._binding_lock = ProcessLocal(threading.Lock)
+        # The first entry counts. An append needs no lock, which a signal handler could interrupt.
+        self._cluster_ids = [cluster_id.lower()] if cluster_id else []
         self._urls = [url.rstrip("/") for url in random.sample(urls, len(urls))]
         self._url_index = 0
         tls_context = _create_tls_context(ca_file)
-        self._http = ProcessLocal(
-            lambda: httpx.Client(
+
+        def create_pool() -> httpx.Client:
+            return httpx.Client(
                 headers={
                     "Accept": f"{MESSAGE_PACK_TYPE}, application/json",
                     "Accept-Encoding": "gzip" if compression else "identity",
+                    # Asks for interim responses while a quota delays a request.
+                    "Prefer": "processing",
                     **({"Authorization": f"Bearer {token}"} if token else {}),
                 },
                 verify=tls_context,
@@ -102,7 +109,8 @@ class Transport:
                 limits=httpx.Limits(max_connections=None, max_keepalive_connections=None),
                 trust_env=False,
             )
-        )
+
+        self._pools = ProcessLocal(lambda: ConnectionPools(create_pool))
 
     def send_request(
         self,
@@ -118,7 +126,7 @@ class Transport:
         A broker of release 0.3 refuses IDs. It gets the request again without them, once its
         status has shown that it belongs to the cluster.
         """
-        query = {"clusterId": self._cluster_id, **(query or {})}
+        query = {"clusterId": self._get_cluster_id(), **(query or {})}
         try:
             return self._send_once(method, url, timeout, query, body)
         except InvalidArgumentError as error:
@@ -133,24 +141,33 @@ class Transport:
         return self._send_once(method, url, timeout, query, body)
 
     def run_with_failover(
-        self, attempt: Callable[[str, float], T], deadline: float | None = None
+        self,
+        attempt: Callable[[str, float], T],
+        deadline: float | None = None,
+        read_clock: Callable[[], float] = time.monotonic,
     ) -> T:
         """Calls `attempt(api_url, timeout)` with each broker in turn while it is unavailable or
-        refuses the client, until the monotonic time `deadline`. Raises a refusal once it counts
-        as the cluster's answer."""
-        deadline = deadline or time.monotonic() + self.retry_timeout
+        refuses the client, until `read_clock()` reaches `deadline`. Raises a refusal once it
+        counts as the cluster's answer."""
+        deadline = deadline or read_clock() + self.retry_timeout
         timeout, backoff = FIRST_RESPONSE_TIMEOUT, 0.02
         errors_by_index: dict[int, RangelogError] = {}
+        failed_probe_count = 0
         while True:
             url_index = self._url_index
+            start_time = None
             try:
-                return attempt(self._urls[url_index] + "/v1", timeout)
+                if timeout > FIRST_RESPONSE_TIMEOUT:
+                    self._probe_broker(url_index, failed_probe_count, timeout)
+                start_time = time.monotonic()
+                remaining_timeout = max(FIRST_RESPONSE_TIMEOUT, deadline - read_clock())
+                return attempt(self._urls[url_index] + "/v1", min(timeout, remaining_timeout))
             except RangelogError as error:
                 if not (error.code in BROKER_REFUSAL_CODES or isinstance(error, UnavailableError)):
                     raise
                 errors_by_index[url_index] = error
                 self._url_index = (url_index + 1) % len(self._urls)
-                is_expired = time.monotonic() + backoff >= deadline
+                is_expired = read_clock() + backoff >= deadline
                 refusal = self._find_conclusive_refusal(list(errors_by_index.values()), is_expired)
                 if refusal is not None:
                     error_type = AccessError if isinstance(refusal, AccessError) else RangelogError
@@ -158,9 +175,11 @@ class Transport:
                 if is_expired:
                     raise UnavailableError(error.code, error.message, error.fields) from error
                 LOGGER.info("Retrying after %s", error)
+            if start_time is None:
+                failed_probe_count += 1
+            elif time.monotonic() - start_time >= _FIRST_PROBE_TIMEOUT:
+                timeout = min(2 * timeout, _MAX_RESPONSE_TIMEOUT)
             time.sleep(random.uniform(backoff / 2, backoff))
-            remaining_timeout = max(FIRST_RESPONSE_TIMEOUT, deadline - time.monotonic())
-            timeout = min(2 * timeout, _MAX_RESPONSE_TIMEOUT, remaining_timeout)
             backoff = min(2 * backoff, _MAX_BACKOFF)
 
     def send_to_any_broker(
@@ -181,7 +200,13 @@ class Transport:
         return self.run_with_failover(send_once)
 
     def close(self) -> None:
-        self._http.get_value().close()
+        self._pools.get_value().close()
+
+    def _probe_broker(self, url_index: int, failed_probe_count: int, max_timeout: float) -> None:
+        """Raises an error unless the broker sends any response."""
+        exponent = failed_probe_count // min(len(self._urls), _MAX_PROBE_COUNT_PER_TIMEOUT)
+        timeout = min(_FIRST_PROBE_TIMEOUT * 2 ** min(exponent, 6), max_timeout)
+        self._fetch_response("GET", f"{self._urls[url_index]}/healthz", timeout=timeout)
 
     def _send_once(
         self,
@@ -191,21 +216,32 @@ class Transport:
         query: Mapping[str, Any],
         body: Mapping[str, Any] | bytes | None,
     ) -> Any:
+        response = self._fetch_response(
+            method,
+            url,
+            params=_omit_none(query),
+            content=body if isinstance(body, bytes) else None,
+            json=_omit_none(body) if isinstance(body, Mapping) else None,
+            timeout=timeout,
+        )
+        self._bind_cluster(url, response.headers.get(CLUSTER_ID_HEADER))
+        return decode_response(response, f"{method} {url}")
+
+    def _fetch_response(self, method: str, url: str, **arguments: Any) -> httpx.Response:
+        pools = self._pools.get_value()
         try:
-            response = self._http.get_value().request(
-                method,
-                url,
-                params=_omit_none(query),
-                content=body if isinstance(body, bytes) else None,
-                json=_omit_none(body) if isinstance(body, Mapping) else None,
-                timeout=timeout,
-            )
+            with pools.borrow_pool() as pool:
+                if not pools.is_closed:
+                    return pool.request(method, url, **arguments)
         except httpx.RequestError as error:
             if _is_untrusted_certificate(error):
                 raise AccessError("TLS_FAILED", f"{method} {url}: {error}") from error
             raise UnavailableError("NO_RESPONSE", f"{method} {url}: {error!r}") from error
-        self._bind_cluster(url, response.headers.get(CLUSTER_ID_HEADER))
-        return decode_response(response, f"{method} {url}")
+        except RuntimeError:
+            # httpx raises it if another thread has just closed the pool.
+            if not pools.is_closed:
+                raise
+        raise RangelogError("CLOSED", "the client is closed")
 
     def _find_conclusive_refusal(
         self, errors: list[RangelogError], is_expired: bool
@@ -227,12 +263,15 @@ class Transport:
 
     def _bind_cluster(self, url: str, cluster_id: str | None) -> None:
         """Only a request that began before the first response can reach another cluster."""
-        with self._binding_lock.get_value():
-            self._cluster_id = self._cluster_id or cluster_id
-        if cluster_id not in (None, self._cluster_id):
+        if cluster_id and not self._cluster_ids:
+            self._cluster_ids.append(cluster_id)
+        if cluster_id not in (None, self._get_cluster_id()):
             raise UnavailableError(
-                "WRONG_CLUSTER", f"{url} does not belong to cluster {self._cluster_id}"
+                "WRONG_CLUSTER", f"{url} does not belong to cluster {self._get_cluster_id()}"
             )
+
+    def _get_cluster_id(self) -> str | None:
+        return self._cluster_ids[0] if self._cluster_ids else None
 
 
 def _omit_none(fields: Mapping[str, Any]) -> dict[str, Any]:

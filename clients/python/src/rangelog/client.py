@@ -48,7 +48,7 @@ class Client:
             url_list, token, ca_file, retry_timeout, compression, cluster_id
         )
         self._resources: list[_Resource] = []
-        self._lock = ProcessLocal(threading.Lock)
+        self._lock = ProcessLocal(threading.RLock)
 
     def create_producer(self, topic: str, *, producer_id: str | None = None) -> Producer:
         """With `producer_id`, each send takes a sequence, and is safe to repeat after a restart."""

@@ -1,5 +1,6 @@
 """Sends records in batches, from a background thread."""
 
+import itertools
 import json
 import operator
 import threading
@@ -11,13 +12,16 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal, Self
 
+from rangelog._exit import get_exit_callbacks
 from rangelog._process import ProcessKey, describe_inheritance, get_process_key
-from rangelog._transport import Transport, format_path
+from rangelog._transport import LOGGER, Transport, format_path
 from rangelog.errors import RangelogError, SendError
 
 _MAX_BATCH_BYTES = 1 << 20
 _MAX_BATCH_COUNT = 16
 _MAX_SEQUENCE = 2**63 - 2
+# A signal handler that waits between a check and its wait can consume the notification.
+_RECHECK_INTERVAL = 1.0
 
 # A request that has failed with one of these codes, and without "failures", has stored nothing.
 _NOT_STORED_CODES = {
@@ -42,35 +46,48 @@ Headers = Mapping[str, str | bytes] | Iterable[tuple[str, str | bytes]]
 
 
 @dataclass
-class _Batch:
-    """One request. Its line numbers count from 1."""
+class _Outcomes:
+    """The result of one batch. Its line numbers count from 1."""
 
-    deadline: float
+    condition: threading.Condition
     process_key: ProcessKey = field(default_factory=get_process_key)
-    # One append adds a line and numbers it, so that no interrupt can separate the two.
-    lines: list[bytes] = field(default_factory=list)
-    size_bytes: int = 0
-    is_sealed: bool = False
     duplicate_lines: frozenset[int] = frozenset()
     errors_by_line: dict[int, SendError] = field(default_factory=dict)
-    completion: threading.Event = field(default_factory=threading.Event)
+    is_complete: bool = False
+
+    def wait_for_completion(self) -> None:
+        with self.condition:
+            while not self.is_complete:
+                self.condition.wait(_RECHECK_INTERVAL)
+
+
+@dataclass
+class _Batch:
+    """One request."""
+
+    deadline: float
+    outcomes: _Outcomes
+    lines: list[bytes] = field(default_factory=list)
+    size_bytes: int = 0
+    # Set when the request is built. Later lines are not part of it.
+    sent_line_count: int | None = None
 
 
 @dataclass(slots=True, repr=False, eq=False)
 class Delivery:
     """The future outcome of one send."""
 
-    _batch: _Batch
+    _outcomes: _Outcomes
     _line_number: int
 
     def wait_for_result(self) -> Literal["APPENDED", "DUPLICATE"]:
         """Returns once the record is durable, or raises SendError."""
-        if not self._batch.completion.is_set():
-            _require_process(self._batch.process_key, "UNKNOWN")
-            self._batch.completion.wait()
-        if self._line_number in self._batch.errors_by_line:
-            raise self._batch.errors_by_line[self._line_number].with_traceback(None)
-        return "DUPLICATE" if self._line_number in self._batch.duplicate_lines else "APPENDED"
+        if not self._outcomes.is_complete:
+            _require_process(self._outcomes.process_key, "UNKNOWN")
+            self._outcomes.wait_for_completion()
+        if self._line_number in self._outcomes.errors_by_line:
+            raise self._outcomes.errors_by_line[self._line_number].with_traceback(None)
+        return "DUPLICATE" if self._line_number in self._outcomes.duplicate_lines else "APPENDED"
 
 
 class Producer:
@@ -79,22 +96,30 @@ class Producer:
     One request is in flight at a time, and the records that are sent meanwhile form the next.
     It sends only to the topic that has the name at its first send. It works only in the
     process that created it, because a copy would use the same sequences for other records.
+
+    A signal handler can call it in the middle of another call. Each wait therefore uses the
+    condition, which also releases the lock that the interrupted call holds.
     """
 
     def __init__(self, transport: Transport, topic: str, producer_id: str | None) -> None:
         self._process_key = get_process_key()
         self._transport = transport
+        self._topic = topic
         self._path = format_path("topics", topic, "records")
         self._has_own_sequences = producer_id is None
         self._producer_id = _create_producer_id() if producer_id is None else producer_id
         self._topic_id: str | None = None
-        self._next_sequence = 0
+        self._sequences = itertools.count()
+        self._throttled_duration = 0.0
+        self._open_batch: _Batch | None = None
+        self._has_sender_ended = False
         self._batches: deque[_Batch] = deque()
         self._unreported_error: SendError | None = None
         self._is_closed = False
         self._lock = threading.RLock()
         self._condition = threading.Condition(self._lock)
         threading.Thread(target=self._send_batches, name="rangelog-producer", daemon=True).start()
+        get_exit_callbacks().add(self._flush_at_exit)
 
     def send(
         self,
@@ -118,27 +143,35 @@ class Producer:
         )
         # Entering the condition would take two more Python calls per record.
         with self._lock:
-            batch = self._reserve_space(len(fields))
-            if sequence is None:
-                sequence = self._next_sequence
-                self._next_sequence += 1
-            line = b'{"sequence":%d,%b}\n' % (sequence, fields)
-            batch.size_bytes += len(line)
-            batch.lines.append(line)
-            return Delivery(batch, len(batch.lines))
+            while True:
+                batch = self._reserve_space(len(fields))
+                number = next(self._sequences) if sequence is None else sequence
+                line = b'{"sequence":%d,%b}\n' % (number, fields)
+                batch.size_bytes += len(line)
+                min_index = len(batch.lines)
+                batch.lines.append(line)
+                # A signal handler may have added lines, or waited until the batch was sent.
+                line_number = batch.lines.index(line, min_index) + 1
+                if batch.sent_line_count is None:
+                    if not self._has_sender_ended:
+                        return Delivery(batch.outcomes, line_number)
+                elif line_number <= batch.sent_line_count:
+                    return Delivery(batch.outcomes, line_number)
 
     def flush(self) -> None:
         """Waits for all earlier sends, and raises the first SendError since the last flush."""
         _require_process(self._process_key, "UNKNOWN")
         with self._condition:
-            batches = list(self._batches)
-        for batch in batches:
-            batch.completion.wait()
+            # The caller may have interrupted a send before its notification.
+            self._condition.notify_all()
+            pending = [] if self._has_sender_ended else [b.outcomes for b in list(self._batches)]
+        for outcomes in pending:
+            outcomes.wait_for_completion()
         with self._condition:
             error, self._unreported_error = self._unreported_error, None
         # A concurrent flush may have taken the error of a batch that this one has waited for.
-        for batch in batches:
-            error = error or next(iter(batch.errors_by_line.values()), None)
+        for outcomes in pending:
+            error = error or next(iter(outcomes.errors_by_line.values()), None)
         if error:
             raise error
 
@@ -152,8 +185,11 @@ class Producer:
             return
         with self._condition:
             self._is_closed = True
-            self._condition.notify_all()
-        self.flush()
+        try:
+            self.flush()
+        finally:
+            if not self._batches:
+                get_exit_callbacks().discard(self._flush_at_exit)
 
     def __enter__(self) -> Self:
         return self
@@ -161,16 +197,30 @@ class Producer:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _flush_at_exit(self) -> None:
+        try:
+            self.flush()
+        except (SendError, KeyboardInterrupt) as error:
+            LOGGER.error("Records for topic %r were not acknowledged: %r", self._topic, error)
+
+    def _read_timeout_clock(self) -> float:
+        return time.monotonic() - self._throttled_duration
+
     def _reserve_space(self, size_bytes: int) -> _Batch:
         while not self._is_closed:
-            last = self._batches[-1] if self._batches else None
-            if last and not last.is_sealed and last.size_bytes + size_bytes <= _MAX_BATCH_BYTES:
-                return last
+            last = self._open_batch
+            if last and last.sent_line_count is None and last is self._batches[-1]:
+                if last.size_bytes + size_bytes <= _MAX_BATCH_BYTES:
+                    return last
             if len(self._batches) < _MAX_BATCH_COUNT:
-                self._batches.append(_Batch(time.monotonic() + self._transport.retry_timeout))
+                deadline = self._read_timeout_clock() + self._transport.retry_timeout
+                batch = _Batch(deadline, _Outcomes(self._condition))
+                self._batches.append(batch)
                 self._condition.notify_all()
-                return self._batches[-1]
-            self._condition.wait()
+                # A signal handler must not wait for a batch of which the sender does not know.
+                self._open_batch = batch
+                return batch
+            self._condition.wait(_RECHECK_INTERVAL)
         raise SendError("CLOSED", "the producer is closed", {"outcome": "NOT_STORED"})
 
     def _send_batches(self) -> None:
@@ -178,47 +228,64 @@ class Producer:
             with self._condition:
                 self._condition.wait_for(lambda: self._batches or self._is_closed)
                 if not self._batches:
+                    self._has_sender_ended = True
                     return
                 batch = self._batches[0]
-                batch.is_sealed = True
-            self._send_batch(batch)
+                batch.sent_line_count = len(batch.lines)
+                lines = list(batch.lines)
+            self._send_batch(lines, batch.deadline, batch.outcomes)
             with self._condition:
-                first_error = next(iter(batch.errors_by_line.values()), None)
+                first_error = next(iter(batch.outcomes.errors_by_line.values()), None)
                 self._unreported_error = self._unreported_error or first_error
-                self._batches.popleft().lines.clear()
+                if self._batches.popleft() is self._open_batch:
+                    self._open_batch = None
+                batch.outcomes.is_complete = True
                 self._condition.notify_all()
-            batch.completion.set()
 
     def _post_lines(self, api_url: str, timeout: float, body: bytes) -> Any:
         query = {"producerId": self._producer_id, "topicId": self._topic_id}
         url = api_url + self._path
         return self._transport.send_request("POST", url, timeout, query=query, body=body)
 
-    def _send_batch(self, batch: _Batch) -> None:
+    def _send_batch(self, lines: list[bytes], deadline: float, outcomes: _Outcomes) -> None:
         may_be_stored = False
+        previous_end_time = time.monotonic()
+
+        def exclude_quota_delay(fields: Mapping[str, Any], max_silent_end_time: float) -> None:
+            """Only the keepalives of a throttled request let it last longer than its timeout."""
+            nonlocal previous_end_time
+            start_time = previous_end_time if fields.get("throttled") else max_silent_end_time
+            previous_end_time = time.monotonic()
+            self._throttled_duration += max(0, previous_end_time - start_time)
 
         def post_batch(api_url: str, timeout: float) -> Any:
             nonlocal may_be_stored
             if self._topic_id is None:
                 # No record is sent without the ID, so no late copy can reach a later topic.
                 self._topic_id = self._post_lines(api_url, timeout, b"").get("topicId")
+            max_silent_end_time = time.monotonic() + timeout
             try:
-                return self._post_lines(api_url, timeout, b"".join(batch.lines))
+                response = self._post_lines(api_url, timeout, b"".join(lines))
             except RangelogError as error:
+                exclude_quota_delay(error.fields, max_silent_end_time)
                 # A retry of a failed line could store it after a later line of its key.
                 if "failures" in error.fields:
                     return error.fields
                 may_be_stored |= error.code not in _NOT_STORED_CODES
                 raise
+            exclude_quota_delay(response, max_silent_end_time)
+            return response
 
-        def fail_lines(lines: Iterable[int], code: str, message: str, outcome: str) -> None:
+        def fail_lines(numbers: Iterable[int], code: str, message: str, outcome: str) -> None:
             error = SendError(code, message, {"outcome": "UNKNOWN" if may_be_stored else outcome})
-            batch.errors_by_line.update(dict.fromkeys(lines, error))
+            outcomes.errors_by_line.update(dict.fromkeys(numbers, error))
 
-        all_lines = range(1, len(batch.lines) + 1)
+        all_lines = range(1, len(lines) + 1)
         try:
-            response = self._transport.run_with_failover(post_batch, batch.deadline)
-            batch.duplicate_lines = frozenset(response["duplicateLines"])
+            response = self._transport.run_with_failover(
+                post_batch, deadline, self._read_timeout_clock
+            )
+            outcomes.duplicate_lines = frozenset(response["duplicateLines"])
             for entry in response["failures"]:
                 fail_lines(entry["lines"], entry["code"], entry["message"], entry["outcome"])
                 if entry["code"] == "STALE_SEQUENCE" and self._has_own_sequences:

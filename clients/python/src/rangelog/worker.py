@@ -1,8 +1,10 @@
 """The workers of a consumer group."""
 
 import inspect
+import queue
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic, Self, TypeVar
 
@@ -35,7 +37,9 @@ class _Session:
     """One membership in a group, through one broker. A thread sends its heartbeats."""
 
     def __init__(self, transport: Transport, worker_url: str, session_timeout: float) -> None:
-        self.ended = threading.Event()
+        self.has_ended = False
+        # Unlike an Event, it takes no lock that a signal handler could wait for.
+        self._end_signals: queue.SimpleQueue[None] = queue.SimpleQueue()
         # The batch ID of a DATA_LOST error that the application has seen.
         self.reported_loss_id: str | None = None
         self._transport = transport
@@ -56,22 +60,30 @@ class _Session:
             )
         except RangelogError as error:
             if error.code in _SESSION_END_CODES:
-                self.ended.set()
+                self._end_session()
                 # The failover would ascribe a refusal to its own URL, not to the session's.
                 code = "WORKER_NOT_FOUND" if error.code in BROKER_REFUSAL_CODES else error.code
                 raise UnavailableError(code, error.message) from error
             raise
 
     def leave_group(self) -> None:
-        self.ended.set()
+        self._end_session()
         self._heartbeats.join()
         try:
             self._transport.send_request("DELETE", self._worker_url, self._session_timeout)
         except RangelogError as error:
             LOGGER.info("The worker's keys move after its session timeout, because of %s", error)
 
+    def _end_session(self) -> None:
+        self.has_ended = True
+        self._end_signals.put(None)
+
     def _send_heartbeats(self) -> None:
-        while not self.ended.wait(self._session_timeout / 3):
+        while True:
+            with suppress(queue.Empty):
+                self._end_signals.get(timeout=self._session_timeout / 3)
+            if self.has_ended:
+                return
             try:
                 self.send_request("heartbeat", self._session_timeout)
             except RangelogError as error:
@@ -94,7 +106,8 @@ class GroupBatch:
         try:
             return self._session.send_request(operation, body=body)
         except RangelogError as error:
-            if error.code != "STALE_BATCH" and not isinstance(error, UnavailableError):
+            is_outdated = error.code in ("STALE_BATCH", "CLOSED")
+            if not is_outdated and not isinstance(error, UnavailableError):
                 raise
             LOGGER.warning("The %s request of a batch failed: %s", operation, error)
             return None
@@ -103,7 +116,7 @@ class GroupBatch:
 class _BaseWorker:
     """Joins the same group again, through any broker, whenever its session has ended.
 
-    Not thread-safe. It works only in the process that created it.
+    Only `close` is thread-safe. The worker works only in the process that created it.
     """
 
     def __init__(
@@ -131,13 +144,15 @@ class _BaseWorker:
         After DataLostError, the next poll continues after the loss.
         """
         self._require_process()
-        if self._is_closed:
-            raise RangelogError("CLOSED", "the worker is closed")
         query = {"timeout": format_duration(timeout), "maxRecords": max_records}
 
         def join_and_poll(api_url: str, response_timeout: float) -> GroupBatch:
-            if self._session.ended.is_set():
+            if self._session.has_ended and not self._is_closed:
                 self._session = self._join_group(api_url, response_timeout)
+                if self._is_closed:
+                    self._session.leave_group()
+            if self._is_closed:
+                raise RangelogError("CLOSED", "the worker is closed")
             return self._poll_session(timeout + FIRST_RESPONSE_TIMEOUT, query)
 
         return self._transport.run_with_failover(join_and_poll)
@@ -169,7 +184,11 @@ class _BaseWorker:
                     raise
                 _require_completion("on_data_lost", self._on_data_lost(error))
                 continue
-            if batch.records:
+            except RangelogError:
+                if self._is_closed:
+                    return
+                raise
+            if batch.records and not self._is_closed:
                 yield batch
 
     def __enter__(self) -> Self:

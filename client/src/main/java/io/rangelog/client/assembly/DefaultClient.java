@@ -157,6 +157,16 @@ public final class DefaultClient implements GatewayClient {
   }
 
   @Override
+  public boolean isThrottled() {
+    return sender.isThrottled();
+  }
+
+  @Override
+  public long getThrottledNanos() {
+    return sender.getThrottledNanos();
+  }
+
+  @Override
   public CompletableFuture<Consumer> createConsumerAsync(
       String topic, StartPosition start, ConsumerOptions options) {
     Instant until = options.until();

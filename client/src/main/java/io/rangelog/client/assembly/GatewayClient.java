@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What each client also implements for the HTTP gateway. It is no part of the public API. */
 public interface GatewayClient extends RangelogClient {
+  /** Returns whether a produce quota has delayed the client within the last second. */
+  boolean isThrottled();
+
+  /** Returns the total time for which the client was throttled, which no send timeout counts. */
+  long getThrottledNanos();
+
   /** Returns an admin for one change of a topic. */
   Admin createAdmin(CallGuard guard);
 

@@ -10,7 +10,7 @@ final class SendTimeoutClock {
 
   private long lastTickNanos;
   private long stopEndNanos;
-  private boolean stopped;
+  private volatile boolean stopped;
   private volatile long excludedNanos;
 
   long getNanos(long nowNanos) {
@@ -22,6 +22,7 @@ final class SendTimeoutClock {
     return excludedNanos;
   }
 
+  /** Thread-safe. */
   boolean isStopped() {
     return stopped;
   }

@@ -130,6 +130,16 @@ public final class Sender implements Ticker.Listener {
         });
   }
 
+  /** Returns whether a broker delays this client for its quota. Thread-safe. */
+  public boolean isThrottled() {
+    return timeoutClock.isStopped();
+  }
+
+  /** Returns the total time for which the client was throttled. Thread-safe. */
+  public long getThrottledNanos() {
+    return timeoutClock.getExcludedNanos();
+  }
+
   public BarrierRequester getBarrierRequester() {
     return barriers;
   }

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendException;
+import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.client.produce.BatchProducer;
 import io.rangelog.client.produce.SendBatch;
 import io.rangelog.gateway.api.ClientPool.Session;
@@ -63,16 +64,21 @@ final class ProduceEndpoint {
       throws IOException, InterruptedException {
     ProducerCache.Key key =
         new ProducerCache.Key(
-            session.getClient(),
+            session.getGatewayClient(),
             request.getPathParameter("topic"),
             ProduceInput.readProducerId(request));
     String topicIdText = request.findParameter("topicId");
     Long topicId = topicIdText == null ? null : InstanceIds.parseTopicId(topicIdText);
     ByteBuf body = request.takeBody();
     AtomicLong unacknowledgedBytes = new AtomicLong();
+    GatewayClient client = session.getGatewayClient();
+    long startThrottledNanos = client.getThrottledNanos();
+    request.startKeepalives(client::isThrottled);
+    Owner owner = new Owner(session, key.topic());
     ProduceOutcomes outcomes;
+    // Without tokens, all services share one session.
     try (ProduceBudget.Reservation reservation =
-        budget.reserveBytes(new Owner(session, key.topic()), estimateHeapBytes(body))) {
+        budget.reserveBytes(owner, session.hasToken() ? session : owner, estimateHeapBytes(body))) {
       outcomes =
           sendToCurrentTopic(
               request, key, topicId, ProduceInput.readLines(request, body), unacknowledgedBytes);
@@ -82,7 +88,8 @@ final class ProduceEndpoint {
         reservation.shrinkTo(OVERHEAD_BYTES_PER_REQUEST + unacknowledgedBytes.get());
       } while (!outcomes.waitForOutcomes(INPUT_RETENTION));
     } catch (ProduceBudget.ExhaustedException e) {
-      throw HttpException.createOverloaded(String.valueOf(e.getMessage()));
+      throw HttpException.createOverloaded(String.valueOf(e.getMessage()))
+          .withFlag(ProduceOutcomes.THROTTLED_FIELD, client.isThrottled());
     }
     for (ErrorCode code : outcomes.getFailureCodes()) {
       session.reportFailure(code);
@@ -98,7 +105,8 @@ final class ProduceEndpoint {
                 .formatted(key.topic()));
       }
     }
-    return outcomes.createResponse();
+    return outcomes.createResponse(
+        client.isThrottled() || client.getThrottledNanos() != startThrottledNanos);
   }
 
   /** The parsed lines exist first beside the body, and then beside the sent records. */
@@ -129,12 +137,12 @@ final class ProduceEndpoint {
     if (topicId != null && sender.getTopicId() != topicId) {
       sender = requireTopic(producers.refreshSender(key), key, topicId);
     }
-    ProduceOutcomes outcomes = sendLines(request, sender, lines, unacknowledgedBytes);
+    ProduceOutcomes outcomes = sendLines(request, key.client(), sender, lines, unacknowledgedBytes);
     if (outcomes.waitForOutcomes(INPUT_RETENTION)
         && outcomes.getFailureCodes().contains(ErrorCode.TOPIC_NOT_FOUND)) {
       // The producer's topic is gone with all of its records, and the name may have a new topic.
       sender = requireTopic(producers.replaceSender(key), key, topicId);
-      return sendLines(request, sender, lines, unacknowledgedBytes);
+      return sendLines(request, key.client(), sender, lines, unacknowledgedBytes);
     }
     return outcomes;
   }
@@ -152,6 +160,7 @@ final class ProduceEndpoint {
 
   private ProduceOutcomes sendLines(
       Request request,
+      GatewayClient client,
       BatchProducer sender,
       List<ProduceInput.Line> lines,
       AtomicLong unacknowledgedBytes) {
@@ -162,20 +171,16 @@ final class ProduceEndpoint {
     }
     ProduceOutcomes outcomes = new ProduceOutcomes(sender.getTopicId(), lines.size());
     SendBatch batch = new SendBatch();
-    long deadlineNanos = System.nanoTime() + limits.sendTimeout().toNanos();
-    SendException timeout = null;
+    long deadlineNanos = readTimeoutClock(client) + limits.sendTimeout().toNanos();
+    SendException refusal = null;
     for (ProduceInput.Line line : lines) {
       int lineNumber = line.number();
       int sizeBytes = line.sizeBytes() + OVERHEAD_BYTES_PER_RECORD;
-      if (timeout == null && System.nanoTime() - deadlineNanos >= 0) {
-        timeout =
-            new SendException(
-                ErrorCode.TIMEOUT,
-                SendException.Outcome.NOT_STORED,
-                "the send buffer stayed full for " + limits.sendTimeout().toMillis() + " ms");
+      if (refusal == null) {
+        refusal = findRefusal(request, client, deadlineNanos);
       }
-      if (timeout != null) {
-        outcomes.recordOutcome(lineNumber, null, timeout);
+      if (refusal != null) {
+        outcomes.recordOutcome(lineNumber, null, refusal);
         continue;
       }
       unacknowledgedBytes.addAndGet(sizeBytes);
@@ -195,5 +200,27 @@ final class ProduceEndpoint {
                   });
     }
     return outcomes;
+  }
+
+  /** Returns why the request's remaining lines are not sent, or null. */
+  private @Nullable SendException findRefusal(
+      Request request, GatewayClient client, long deadlineNanos) {
+    if (readTimeoutClock(client) - deadlineNanos >= 0) {
+      return new SendException(
+          ErrorCode.TIMEOUT,
+          SendException.Outcome.NOT_STORED,
+          "the send buffer stayed full for " + limits.sendTimeout().toMillis() + " ms");
+    }
+    // No timeout ends the request of a throttled client, so it would keep its memory and its quota.
+    return client.isThrottled() && !request.mayWait() && !request.checkConnection().join()
+        ? new SendException(
+            ErrorCode.CLOSED,
+            SendException.Outcome.NOT_STORED,
+            "the request's caller has disconnected")
+        : null;
+  }
+
+  private static long readTimeoutClock(GatewayClient client) {
+    return System.nanoTime() - client.getThrottledNanos();
   }
 }

@@ -21,6 +21,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The outcome of each line of one produce request. Thread-safe. */
 final class ProduceOutcomes {
+  /** Tells a caller that the request's duration, or its refusal, is due to the token's quota. */
+  static final String THROTTLED_FIELD = "throttled";
+
   private record Cause(ErrorCode code, SendException.Outcome outcome) {}
 
   private record Failure(SendException firstException, BitSet lineNumbers) {}
@@ -54,7 +57,7 @@ final class ProduceOutcomes {
   }
 
   /** The status is 200 only if every line is stored, and else that of the first failed line. */
-  synchronized Response createResponse() {
+  synchronized Response createResponse(boolean wasThrottled) {
     List<Failure> sortedFailures =
         failures.values().stream()
             .sorted(Comparator.comparingInt(failure -> failure.lineNumbers().nextSetBit(0)))
@@ -75,6 +78,9 @@ final class ProduceOutcomes {
         .put("duplicates", duplicateCount)
         .put("failed", failedCount)
         .putPOJO("duplicateLines", duplicateLineNumbers.stream().toArray());
+    if (wasThrottled) {
+      report.put(THROTTLED_FIELD, true);
+    }
     ArrayNode rows = report.putArray("failures");
     for (Failure failure : sortedFailures) {
       rows.add(

@@ -1,6 +1,7 @@
 package io.rangelog.gateway.api;
 
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.client.produce.BatchProducer;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ final class ProducerCache {
   private static final int MAX_PRODUCER_COUNT = 8192;
 
   /** {@code producerId} is null for the producer that all requests without an ID share. */
-  record Key(RangelogClient client, String topic, @Nullable String producerId) {}
+  record Key(GatewayClient client, String topic, @Nullable String producerId) {}
 
   private final LinkedHashMap<Key, BatchProducer> senders =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,6 +102,14 @@ final class Exchange implements Request.Source {
   @Override
   public CompletableFuture<Boolean> checkConnection() {
     return connection.submitPeerCheck();
+  }
+
+  @Override
+  public void startKeepalives(BooleanSupplier isDue) {
+    // HTTP/1.0 has no interim responses.
+    if (head.protocolVersion().equals(HttpVersion.HTTP_1_1)) {
+      connection.submitKeepalives(isDue);
+    }
   }
 
   /** Returns null if {@code response} is sent as it is. */

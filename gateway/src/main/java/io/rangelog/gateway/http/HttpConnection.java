@@ -22,8 +22,10 @@ import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +74,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final HeadMeter headMeter = new HeadMeter(this::reserveHeadBytes);
   private long pipelinedBytes;
+  private @Nullable Future<?> keepaliveTimer;
   private @Nullable HttpRequest head;
   private ByteBuf body = Unpooled.EMPTY_BUFFER;
   private boolean isExchangeRunning;
@@ -221,6 +224,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     submitTask(() -> finishExchange(/* keepAlive= */ false));
   }
 
+  /** Starts the interim responses of the running exchange. Its final response ends them. */
+  void submitKeepalives(BooleanSupplier isDue) {
+    Runnable sendKeepalive =
+        () -> {
+          if (isDue.getAsBoolean() && channel.isWritable()) {
+            sendInterimResponse(HttpResponseStatus.PROCESSING);
+          }
+        };
+    submitTask(
+        () -> {
+          stopKeepalives();
+          keepaliveTimer =
+              channel.eventLoop().scheduleWithFixedDelay(sendKeepalive, 1, 1, TimeUnit.SECONDS);
+        });
+  }
+
   void submitBodyRelease() {
     submitTask(requestShare::release);
   }
@@ -232,6 +251,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } catch (RejectedExecutionException e) {
       // The server is closed, and so is this connection.
       return false;
+    }
+  }
+
+  private void sendInterimResponse(HttpResponseStatus status) {
+    var _ = channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status));
+  }
+
+  private void stopKeepalives() {
+    if (keepaliveTimer != null) {
+      keepaliveTimer.cancel(false);
+      keepaliveTimer = null;
     }
   }
 
@@ -250,6 +280,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void writePart(HttpObject part, CompletableFuture<Boolean> written) {
+    stopKeepalives();
     if (part instanceof HttpResponse response) {
       exchanges.countResponse(response.status().code());
     }
@@ -269,6 +300,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void finishExchange(boolean keepAlive) {
+    stopKeepalives();
     isExchangeRunning = false;
     exchanges.finishExchange();
     if (isInactive) {
@@ -344,9 +376,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // Memory is reserved as bytes arrive, so announcing a large body costs the server nothing.
     body = Unpooled.buffer(0, (int) lengthBytes);
     if (HttpUtil.is100ContinueExpected(request)) {
-      var _ =
-          channel.writeAndFlush(
-              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      sendInterimResponse(HttpResponseStatus.CONTINUE);
     }
   }
 

@@ -53,4 +53,12 @@ public final class HttpException extends RuntimeException {
     fields.put(name, value);
     return this;
   }
+
+  /** Adds a field with the value true to the JSON form, if {@code isSet}. */
+  public HttpException withFlag(String name, boolean isSet) {
+    if (isSet) {
+      fields.put(name, true);
+    }
+    return this;
+  }
 }

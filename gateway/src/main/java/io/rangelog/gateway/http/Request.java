@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ public final class Request {
     boolean mayWait();
 
     CompletableFuture<Boolean> checkConnection();
+
+    void startKeepalives(BooleanSupplier isDue);
   }
 
   Request(HttpHeaders headers, Map<String, List<String>> parameters, Source source) {
@@ -123,5 +126,15 @@ public final class Request {
    */
   public CompletableFuture<Boolean> checkConnection() {
     return source.checkConnection();
+  }
+
+  /**
+   * If the request has the header "Prefer: processing", sends the interim response 102 in each
+   * second in which {@code isDue} is true, until the final response. {@code isDue} must not block.
+   */
+  public void startKeepalives(BooleanSupplier isDue) {
+    if (headers.containsValue("prefer", "processing", /* ignoreCase= */ true)) {
+      source.startKeepalives(isDue);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.client.produce.BatchProducer;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.HttpException;
@@ -62,7 +63,7 @@ class ClientPoolTest {
 
   @Test
   void closingAClientRemovesItsProducers() {
-    RangelogClient client = RangelogClient.connect("broker.invalid:7400");
+    GatewayClient client = (GatewayClient) RangelogClient.connect("broker.invalid:7400");
     ProducerCache.Key key = new ProducerCache.Key(client, "parcels", null);
     BatchProducer first = Fakes.createFake(BatchProducer.class, _ -> null);
     BatchProducer second = Fakes.createFake(BatchProducer.class, _ -> null);

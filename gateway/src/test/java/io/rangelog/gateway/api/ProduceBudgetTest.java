@@ -28,6 +28,22 @@ class ProduceBudgetTest {
     assertThat(heapBudget.getChargedBytes()).isLessThan(LIMITS.maxProduceBytes());
   }
 
+  @Test
+  void tenantWithManyStalledOwnersLeavesRoomForAnother() {
+    for (int topic = 0; topic < 200; topic++) {
+      for (long sizeBytes = MEBIBYTE; sizeBytes >= 4096; sizeBytes /= 2) {
+        while (tryReserve(topic, "bulk", sizeBytes)) {}
+      }
+    }
+    assertThat(tryReserve("invoices", 30 * MEBIBYTE)).isTrue();
+  }
+
+  @Test
+  void stalledOwnerLeavesRoomForAnotherOfItsTenant() {
+    while (tryReserve("scans", "depot", MEBIBYTE)) {}
+    assertThat(tryReserve("invoices", "depot", 30 * MEBIBYTE)).isTrue();
+  }
+
   /** The client sheds the records of unavailable keys only once its own buffer is full. */
   @Test
   void singleOwnerCanFillItsSendBufferWithTheShortestRecords() {
@@ -87,8 +103,12 @@ class ProduceBudgetTest {
   }
 
   private boolean tryReserve(Object owner, long sizeBytes) {
+    return tryReserve(owner, /* tenant= */ owner, sizeBytes);
+  }
+
+  private boolean tryReserve(Object owner, Object tenant, long sizeBytes) {
     try {
-      budget.reserveBytes(owner, sizeBytes);
+      budget.reserveBytes(owner, tenant, sizeBytes);
       return true;
     } catch (ProduceBudget.ExhaustedException e) {
       assertThat(e).hasMessageContaining("may now hold");

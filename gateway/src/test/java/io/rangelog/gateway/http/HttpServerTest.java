@@ -105,6 +105,21 @@ class HttpServerTest {
   }
 
   @Test
+  void sendsKeepalivesOnlyToCallersThatAskForThem() throws Exception {
+    startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
+    Socket plain = sendText("POST /block HTTP/1.1\r\n\r\n");
+    Socket outdated = sendText("POST /block HTTP/1.0\r\nPrefer: processing\r\n\r\n");
+    blockedHandlers.acquire(2);
+    Socket asking = sendText("POST /block HTTP/1.1\r\nPrefer: processing\r\n\r\n");
+    assertThat(readResponse(asking)).startsWith("HTTP/1.1 102");
+    assertThat(readResponse(asking)).startsWith("HTTP/1.1 102");
+
+    handlerRelease.countDown();
+    assertThat(readResponse(plain)).startsWith("HTTP/1.1 200");
+    assertThat(readResponse(outdated)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void acceptsChunkedBodyAfterContinue() throws Exception {
     startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
     Socket socket =
@@ -431,6 +446,7 @@ class HttpServerTest {
   }
 
   private Response blockHandler(Request request) throws InterruptedException {
+    request.startKeepalives(() -> true);
     blockedHandlers.release();
     handlerRelease.await();
     return Response.createText(200, "text/plain", "");

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Requests for the tests of handlers. */
 public final class TestRequests {
@@ -30,6 +31,9 @@ public final class TestRequests {
           public CompletableFuture<Boolean> checkConnection() {
             return CompletableFuture.completedFuture(true);
           }
+
+          @Override
+          public void startKeepalives(BooleanSupplier isDue) {}
         });
   }
 }

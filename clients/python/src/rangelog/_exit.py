@@ -1,0 +1,23 @@
+"""Runs callbacks at the normal end of a process, while its daemon threads still run."""
+
+import atexit
+import sys
+from collections.abc import Callable
+
+from rangelog._process import ProcessLocal
+
+
+def _create_callback_set() -> set[Callable[[], None]]:
+    # A child of multiprocessing ends with os._exit, which skips the functions of atexit.
+    if "multiprocessing.util" in sys.modules:
+        sys.modules["multiprocessing.util"].Finalize(None, _run_callbacks, exitpriority=0)
+    return set()
+
+
+def _run_callbacks() -> None:
+    for callback in list(get_exit_callbacks()):
+        callback()
+
+
+get_exit_callbacks = ProcessLocal(_create_callback_set).get_value
+atexit.register(_run_callbacks)
