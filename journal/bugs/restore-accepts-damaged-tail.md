@@ -10,7 +10,7 @@ An independent model tester found this (`trial/08`, Q42).
 
 The first version refused if no point was intact. An existing test showed the price: one bad object that all retained points share would have made the whole cluster unrestorable. Such a restore now uses the latest point whose newest parts are intact, as before, but records that fact, and the command fails with `ARCHIVE_DAMAGED`.
 
-The design also asks for a check of every archived stream's manifest. That is not done: such damage shows as `ARCHIVE_DAMAGED` only when it is read.
+The design also asks for a check of every archived stream's manifest. That [came later](restore-promises-unchecked-streams.md).
 
 **Test.** `BackupTest#lostBlocksInTheMiddleOfAStreamSelectThePointBeforeThem` and `#lostOlderBlocksGiveAnErrorUntilTheirLossIsAccepted`.
 

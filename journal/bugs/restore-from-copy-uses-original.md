@@ -9,6 +9,6 @@ An independent model tester found this (`operator/06` of the recheck).
 **Fix.** `SourceRelocation` replaces such a URI with that of `--from`, if that store has the earlier cluster's markers, every manifest that the point needs of it, and the point that holds its restored tails.
 Markers alone would also accept an outdated copy.
 
-**Tests.** `SourceRelocationTest` checks the decision. The simulator has one store for all sources, so only the tester's case shows the whole restore.
+**Tests.** `RestoreCheckTest#completeCopyNeedsNoOriginal`, and the tester's case.
 
-**Cost and limits.** Such a restore lists the earlier clusters' manifests. If the copy lacks one, the original URI stays, for reads and deletions, and the command does not check that it is readable.
+**Cost and limits.** This fix mishandled [incomplete copies](restore-from-incomplete-copy.md).

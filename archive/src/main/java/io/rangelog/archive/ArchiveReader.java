@@ -11,6 +11,7 @@ import io.rangelog.protocol.SortedLists;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Reads one archived stream, on the loop of its {@link StoreClient}. A future fails with {@code
@@ -126,6 +127,22 @@ public final class ArchiveReader {
     return lastIndex < 0
         ? result
         : result.thenCompose(_ -> readRecords(lastIndex, IntervalSet.ALL)).thenAccept(_ -> {});
+  }
+
+  /**
+   * Checks that each object exists, is readable and has its full size. The manifest has no sizes of
+   * a backup's objects, so it reads their blocks instead.
+   */
+  public CompletableFuture<?> checkObjectSizes() {
+    if (isInBackup()) {
+      return verifyObjects();
+    }
+    return CompletableFuture.allOf(
+        IntStream.range(0, manifest.getObjectsCount())
+            .mapToObj(
+                index ->
+                    openObject(index).readRange(manifest.getObjects(index).getSizeBytes() - 1L, 1))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private RawRowGroup openRawRowGroup(int index) {

@@ -35,6 +35,10 @@ import java.util.regex.Pattern;
  */
 public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int objectBytes) {
   private static final int FORMAT_VERSION = 1;
+
+  /** Release 0.3.0 would restore an incomplete topic, so it must refuse such a point. */
+  private static final int INCOMPLETE_FORMAT_VERSION = 2;
+
   private static final String CLUSTER_INDEX_PREFIX = "backups/";
   private static final Pattern ID_KEY = Pattern.compile(".*/([0-9a-f]{16})");
   private static final Pattern SERIES_KEY =
@@ -124,10 +128,12 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   /** {@code number} rises with each call for one series. */
   public CompletableFuture<?> writePoint(long series, int number, RestorePoint.Builder point) {
+    boolean isIncomplete =
+        point.getTopicsList().stream().anyMatch(RestorePoint.Topic::getIsIncomplete);
+    point.setFormatVersion(isIncomplete ? INCOMPLETE_FORMAT_VERSION : FORMAT_VERSION);
     return writeObject(
         "%spoints/%08x-%016x".formatted(getPrefix(series), number, point.getTimeNanos()),
-        PackedObject.encodeSingleFrame(
-            point.setFormatVersion(FORMAT_VERSION).build().toByteArray()));
+        PackedObject.encodeSingleFrame(point.build().toByteArray()));
   }
 
   public CompletableFuture<RestorePoint> readPoint(String key) {
@@ -135,11 +141,12 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
         .thenApply(
             bytes -> {
               RestorePoint point = Messages.parse(RestorePoint.parser(), bytes);
-              if (point.getFormatVersion() != FORMAT_VERSION) {
+              if (point.getFormatVersion() != FORMAT_VERSION
+                  && point.getFormatVersion() != INCOMPLETE_FORMAT_VERSION) {
                 // This is no damage, so a restore must not fall back to an earlier point.
                 throw new IllegalArgumentException(
-                    "restore point %s has format version %d, expected %d"
-                        .formatted(key, point.getFormatVersion(), FORMAT_VERSION));
+                    "restore point %s has format version %d, expected at most %d"
+                        .formatted(key, point.getFormatVersion(), INCOMPLETE_FORMAT_VERSION));
               }
               return point;
             });

@@ -116,9 +116,10 @@ public final class ClusterCommand {
       } else {
         RestoreProgress result = client.getAdmin().restoreFromArchive(source.createRequest());
         if (result.getHasDamagedRecords()) {
+          printRestoreDetails(result);
           throw new RangelogException(
               ErrorCode.ARCHIVE_DAMAGED,
-              "the cluster is restored to %s, but every restore point has a damaged object, so some earlier records are unreadable. Before producers resend, read every topic to its end, and accept the losses that 'rangelog cluster status' then names"
+              "the cluster is restored to %s, but some earlier records are unreadable, because objects of the archive are damaged, missing or unreachable. 'rangelog cluster status' names them. Before producers resend, put them back or accept their loss"
                   .formatted(Instant.EPOCH.plusNanos(result.getPointTimeNanos())));
         }
         streams
@@ -128,12 +129,37 @@ public final class ClusterCommand {
                 ClusterIds.formatId(result.getSourceClusterId()),
                 result.getTopicCount(),
                 Instant.EPOCH.plusNanos(result.getPointTimeNanos()));
+        printRestoreDetails(result);
       }
     }
     streams
         .error()
         .println(
             "The cluster is restored. Each consumer gets DATA_LOST once, and producers can resend the records that followed the backup. Check the topics' retention, reset the missing groups, and then run 'rangelog cluster acknowledge-loss'.");
+  }
+
+  private void printRestoreDetails(RestoreProgress result) {
+    for (RestoreProgress.EarlierTopic topic : result.getEarlierTopicsList()) {
+      streams
+          .error()
+          .printf(
+              "Topic '%s' was unavailable or is damaged in later restore points, so it returns to %s.%n",
+              topic.getName(), Instant.EPOCH.plusNanos(topic.getPointTimeNanos()));
+    }
+    if (result.getEarlierTopicsCount() > 0) {
+      streams
+          .error()
+          .printf(
+              "Any other topic returns to %s or later.%n",
+              Instant.EPOCH.plusNanos(result.getOtherTopicsTimeNanos()));
+    }
+    for (String uri : result.getOtherSourceUrisList()) {
+      streams
+          .error()
+          .printf(
+              "Some older records are read from '%s', which must stay valid until they expire.%n",
+              uri);
+    }
   }
 
   @Command(

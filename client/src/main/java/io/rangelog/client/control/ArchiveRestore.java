@@ -54,6 +54,28 @@ record ArchiveRestore(
     future.complete(
         oldest.toBuilder()
             .setHasDamagedRecords(results.stream().anyMatch(RestoreProgress::getHasDamagedRecords))
+            .clearEarlierTopics()
+            .addAllEarlierTopics(
+                results.stream()
+                    .flatMap(result -> result.getEarlierTopicsList().stream())
+                    .sorted(Comparator.comparing(RestoreProgress.EarlierTopic::getName))
+                    .toList())
+            .setOtherTopicsTimeNanos(
+                results.stream()
+                    .mapToLong(
+                        result ->
+                            result.getEarlierTopicsCount() == 0
+                                ? result.getPointTimeNanos()
+                                : result.getOtherTopicsTimeNanos())
+                    .min()
+                    .orElseThrow())
+            .clearOtherSourceUris()
+            .addAllOtherSourceUris(
+                results.stream()
+                    .flatMap(result -> result.getOtherSourceUrisList().stream())
+                    .distinct()
+                    .sorted()
+                    .toList())
             .setTopicCount(results.stream().mapToInt(RestoreProgress::getTopicCount).sum())
             .build());
   }

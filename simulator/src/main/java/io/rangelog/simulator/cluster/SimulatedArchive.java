@@ -27,6 +27,7 @@ public final class SimulatedArchive {
   private final SimulatedObjectStore store;
   private final Map<Integer, ObjectStore> viewsByBrokerId = new HashMap<>();
   private final Set<Integer> hungBrokerIds = new HashSet<>();
+  private final Map<String, ObjectStore> sourcesByUri = new HashMap<>();
   private boolean configured = true;
 
   SimulatedArchive(Scheduler scheduler, ArchivePlan plan) {
@@ -50,6 +51,11 @@ public final class SimulatedArchive {
   /** Shows {@code view} to one broker instead of the shared store, until {@link #endFaults}. */
   public void setView(int brokerId, ObjectStore view) {
     viewsByBrokerId.put(brokerId, view);
+  }
+
+  /** Lets a restore read {@code source} at {@code uri}. Every other URI names the shared store. */
+  public void addSource(String uri, ObjectStore source) {
+    sourcesByUri.put(uri, source);
   }
 
   /** The requests that one broker submits until {@link #endFaults} never end. */
@@ -101,7 +107,8 @@ public final class SimulatedArchive {
                         shared -> request.run(viewsByBrokerId.getOrDefault(brokerId, shared)));
           }
         };
-    ArchiveStore archiveStore = new ArchiveStore(queue, _ -> store);
+    ArchiveStore archiveStore =
+        new ArchiveStore(queue, uri -> sourcesByUri.getOrDefault(uri, store));
     return new ArchiveRuntime(
         archiveStore,
         process.createLoop("upload"),

@@ -25,6 +25,8 @@ import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedArchive;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers that see another store than the cluster's: an empty mount point or a copy. */
 class SharedStoreTest {
@@ -167,6 +169,29 @@ class SharedStoreTest {
     assertThat(topic.getArchivedSizeBytes()).isZero();
     assertThat(topic.getReleasedSizeBytes()).isZero();
     assertThat(listProblems(cluster)).anyMatch(row -> row.getError().contains("cannot read it"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void objectThatOnlyOneBrokerMissesIsNotDamaged(int brokerId) {
+    UncheckedCluster cluster = startCluster(1, 3);
+    archiveRecord(cluster, 0);
+    releaseAllStreams(cluster);
+    SimulatedObjectStore shared = cluster.getArchive().getStore();
+    SimulatedObjectStore empty = shared.createEmptyStore();
+
+    // Its probe passes, as on a copy until the next round of markers.
+    cluster
+        .getArchive()
+        .setView(
+            brokerId,
+            new RoutedObjectStore((_, key) -> SimulatedArchive.isStreamKey(key) ? empty : shared));
+
+    for (int readIndex = 0; readIndex < 10; readIndex++) {
+      assertThat(readRecords(cluster)).containsExactly("0");
+      assertThat(cluster.getHealth().getFindingsList())
+          .noneMatch(finding -> finding.getWait().getNeedsDataLoss());
+    }
   }
 
   @SeededTest

@@ -216,7 +216,13 @@ final class ArchiveVerifier {
     List<Integer> otherIds = brokers.listWorkingIdsExcept(brokerId);
     boolean isConfirmed =
         !brokers.hasOtherMember(brokerId)
-            || firstStatus.filter(first -> first.getState() == status.getState()).isPresent();
+            || firstStatus
+                .filter(
+                    first ->
+                        isFaultOfObject(first)
+                            ? isFaultOfObject(status)
+                            : first.getState() == status.getState())
+                .isPresent();
     boolean mayConfirm = firstStatus.isEmpty() && !otherIds.isEmpty();
     if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
       damageByArchive.remove(archive);
@@ -232,15 +238,21 @@ final class ArchiveVerifier {
       } else {
         addFailure(archive, brokerId, "no second broker can read it");
       }
-    } else if (status.getState() == ArchiveStatus.State.DAMAGED
-        || (status.getUnreadable() && (isConfirmed || isDamaged(stream)))) {
+    } else if (isFaultOfObject(status) && (isConfirmed || isDamaged(stream))) {
       recordDamage(archive, status);
-    } else if (status.getUnreadable() && mayConfirm) {
-      // The fault may be that broker's own, such as a missing permission.
+    } else if (isFaultOfObject(status) && mayConfirm) {
+      // The fault may be that broker's own, such as a missing permission, or a mount that has
+      // changed to a copy of the store since the last round of markers.
       startCheck(archive, otherIds, Optional.of(status));
+    } else if (status.getState() == ArchiveStatus.State.DAMAGED && firstStatus.isEmpty()) {
+      recordDamage(archive, status);
     } else {
       addFailure(archive, brokerId, "broker %d: %s".formatted(brokerId, status.getError()));
     }
+  }
+
+  private static boolean isFaultOfObject(ArchiveStatus status) {
+    return status.getState() == ArchiveStatus.State.DAMAGED || status.getUnreadable();
   }
 
   /** Reports the damage only once it is committed, if the feature version can record it. */

@@ -18,7 +18,9 @@ import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.BackupJob;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.broker.proto.RestorePointOrBuilder;
 import io.rangelog.broker.proto.SeriesHeader;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +65,7 @@ public final class BackupDriver {
   // Elapsed times.
   private long nextRoundNanos;
   private long lastWriteNanos;
+  private long nextIncompleteWriteNanos;
 
   /**
    * No point is written while {@code mayLackStreams}, which {@code onStoreReplaced} makes true
@@ -218,7 +221,9 @@ public final class BackupDriver {
     return services.getElapsedNanos() - ledger.getLiveSeries().lastEntry().getValue();
   }
 
-  /** With {@code mayRepeat}, a round that gives no point is followed by another at once. */
+  /**
+   * With {@code mayRepeat}, a round that gives an incomplete point is followed by another at once.
+   */
   private void startRound(boolean mayRepeat) {
     if (mayLackStreams.getAsBoolean()) {
       running = false;
@@ -235,10 +240,10 @@ public final class BackupDriver {
             () ->
                 runRound(
                     point -> {
-                      if (point.isPresent()) {
-                        base.completePoint(point.get(), tails);
-                        runUnlessStoreReplaced(
-                            () -> writePointIfIntact(point.get().build(), startTime));
+                      if (countIncompleteTopics(point) == 0
+                          || (!mayRepeat && isIncompletePointDue(point))) {
+                        base.completePoint(point, tails);
+                        runUnlessStoreReplaced(() -> writePointIfIntact(point.build(), startTime));
                       } else if (mayRepeat) {
                         startRound(/* mayRepeat= */ false);
                       } else {
@@ -247,7 +252,17 @@ public final class BackupDriver {
                     }));
   }
 
-  private void runRound(Consumer<Optional<RestorePoint.Builder>> onFinished) {
+  private static long countIncompleteTopics(RestorePointOrBuilder point) {
+    return point.getTopicsList().stream().filter(RestorePoint.Topic::getIsIncomplete).count();
+  }
+
+  private boolean isIncompletePointDue(RestorePointOrBuilder point) {
+    return context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
+        && countIncompleteTopics(point) < point.getTopicsCount()
+        && services.getElapsedNanos() >= nextIncompleteWriteNanos;
+  }
+
+  private void runRound(Consumer<RestorePoint.Builder> onFinished) {
     CompletableFuture<?> baseWrite = completedFuture(true);
     if (base.isOutgrown()) {
       base = new PointBase(services.metadata());
@@ -328,7 +343,10 @@ public final class BackupDriver {
   /** An idle shard skips every second point. {@code point} has no times yet, so it is unchanged. */
   private void writePoint(RestorePoint point, BackupTime startTime) {
     long startNanos = startTime.getElapsedNanos();
-    if (point.equals(lastPoint) && startNanos - lastWriteNanos < 2 * MIN_ROUND_INTERVAL_NANOS) {
+    boolean isComplete = countIncompleteTopics(point) == 0;
+    if (isComplete
+        && point.equals(lastPoint)
+        && startNanos - lastWriteNanos < 2 * MIN_ROUND_INTERVAL_NANOS) {
       finishRound(startTime);
       return;
     }
@@ -356,10 +374,16 @@ public final class BackupDriver {
         _ -> {
           publishedSeries = series;
           lastPoint = point;
-          lastWriteNanos = startNanos;
           base.onPointWritten(point);
-          retireUnusedSeries(point);
-          finishRound(startTime);
+          if (isComplete) {
+            lastWriteNanos = startNanos;
+            retireUnusedSeries(point);
+            finishRound(startTime);
+          } else {
+            // A restore needs earlier points too, so they stay pinned, and the age is theirs.
+            nextIncompleteWriteNanos = startNanos + MIN_ROUND_INTERVAL_NANOS;
+            running = false;
+          }
         });
   }
 

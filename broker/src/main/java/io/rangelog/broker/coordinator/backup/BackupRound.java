@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -41,7 +40,7 @@ final class BackupRound {
   private final List<ClosedStream> unarchivedStreams;
   private final Map<Integer, BackupJob.Builder> jobsByBrokerId = new TreeMap<>();
   private final Map<Long, BackupJob.Stream> reportsByStreamId = new HashMap<>();
-  private boolean hasProducerState = true;
+  private final Set<Long> incompleteTopicIds = new HashSet<>();
 
   /** The metadata must include every command that was committed before the last snapshot ended. */
   BackupRound(
@@ -77,27 +76,33 @@ final class BackupRound {
     }
   }
 
-  /** Returns the point without its times and its base, unless some part is missing. */
-  Optional<RestorePoint.Builder> finishPoint() {
-    if (!hasProducerState
-        || !unarchivedStreams.stream().allMatch(this::isBackedUp)
-        || !cuts.stream()
-            .allMatch(cut -> reportsByStreamId.keySet().containsAll(cut.listStreamIds()))) {
-      return Optional.empty();
-    }
+  /** Returns the point without its times and its base. A topic that lacks some part is marked. */
+  RestorePoint.Builder finishPoint() {
+    unarchivedStreams.stream()
+        .filter(stream -> !isBackedUp(stream))
+        .forEach(stream -> incompleteTopicIds.add(stream.topicId()));
     for (int index = 0; index < cuts.size(); index++) {
-      point
-          .getTopicsBuilder(index)
-          .addAllCut(
-              PositionMaps.encodePositions(cuts.get(index).computePositions(reportsByStreamId)))
-          .addAllChangedStreams(encodeStreams(cuts.get(index).closeStreams(tails)));
+      TopicCut cut = cuts.get(index);
+      RestorePoint.Topic.Builder topic = point.getTopicsBuilder(index);
+      if (incompleteTopicIds.contains(topic.getHeader().getTopicId())
+          || !reportsByStreamId.keySet().containsAll(cut.listStreamIds())) {
+        // A rebuild takes an unlisted stream for one that was given up.
+        cut.listStreamIds().forEach(id -> topic.addChangedStreamsBuilder().setStreamId(id));
+        topic.setIsIncomplete(true);
+      } else {
+        topic
+            .addAllCut(PositionMaps.encodePositions(cut.computePositions(reportsByStreamId)))
+            .addAllChangedStreams(encodeStreams(cut.closeStreams(tails)));
+      }
     }
-    return Optional.of(point);
+    return point;
   }
 
   private void addTopic(Topic topic, PointBase base, SnapshotIndex snapshots) {
     snapshots.dropIfScopesChanged();
-    hasProducerState &= snapshots.isSufficient();
+    if (!snapshots.isSufficient()) {
+      incompleteTopicIds.add(topic.getTopicId());
+    }
     point
         .addTopicsBuilder()
         .setHeader(SnapshotEncoder.exportHeader(topic))

@@ -60,7 +60,7 @@ final class ExtentAudit {
     return Stream.of(
             point.getBaseIndexesList().stream(),
             point.getTopicsList().stream().flatMap(topic -> topic.getBaseStreamsList().stream()),
-            PointLoader.listSnapshotExtents(point))
+            point.getTopicsList().stream().flatMap(PointLoader::listSnapshotExtents))
         .flatMap(Function.identity());
   }
 

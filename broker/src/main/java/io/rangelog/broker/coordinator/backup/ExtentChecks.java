@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -22,15 +23,29 @@ final class ExtentChecks {
 
   private final Map<BackupExtent, CompletableFuture<?>> checksByExtent = new HashMap<>();
 
-  /** Fails unless all {@code extents} are intact. */
-  CompletableFuture<?> checkExtents(BackupStore store, Stream<BackupExtent> extents) {
+  /** Returns the error of each of {@code extents} that is damaged or missing. */
+  CompletableFuture<Map<BackupExtent, String>> findDamage(
+      BackupStore store, Stream<BackupExtent> extents) {
+    Map<BackupExtent, String> errorsByExtent = new HashMap<>();
+    Function<BackupExtent, CompletableFuture<?>> check =
+        extent ->
+            checkExtent(store, extent)
+                .thenApply(_ -> true)
+                .exceptionallyCompose(
+                    failure -> {
+                      if (!ArchiveStore.isDamage(failure)) {
+                        return failedFuture(failure);
+                      }
+                      errorsByExtent.put(extent, ArchiveStore.describeFailure(failure));
+                      return completedFuture(false);
+                    });
     return AsyncSteps.runForEach(
-        ExtentAudit.groupByObject(extents).values(),
-        MAX_CONCURRENT_OBJECT_COUNT,
-        group ->
-            checkNewExtents(store, group)
-                .thenCompose(
-                    _ -> AsyncSteps.runForEach(group, 1, extent -> checkExtent(store, extent))));
+            ExtentAudit.groupByObject(extents).values(),
+            MAX_CONCURRENT_OBJECT_COUNT,
+            group ->
+                checkNewExtents(store, group)
+                    .thenCompose(_ -> AsyncSteps.runForEach(group, 1, check)))
+        .thenApply(_ -> errorsByExtent);
   }
 
   /** Reads the extents of one object together. If one is damaged, each is read alone later. */

@@ -6,18 +6,15 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.archive.AsyncSteps;
 import io.rangelog.broker.archive.BackupStore;
-import io.rangelog.broker.coordinator.backup.SeriesGraph.Chain;
 import io.rangelog.broker.metadata.proto.BackupExtent;
+import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.broker.proto.BackupIndex;
 import io.rangelog.broker.proto.BackupTail;
-import io.rangelog.broker.proto.ImportRecord;
 import io.rangelog.broker.proto.RestorePoint;
-import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
-import io.rangelog.protocol.proto.RestoreFromArchive;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,16 +33,8 @@ record PointLoader(BackupStore store) {
   private static final Logger LOG = LoggerFactory.getLogger(PointLoader.class);
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
 
-  /**
-   * The point from which a restore starts.
-   *
-   * @param latestTimeNanos of the latest point of any cluster with the source's ID
-   */
-  record Selection(LoadedPoint loaded, long latestTimeNanos, boolean hasDamagedRecords) {}
-
-  static Stream<BackupExtent> listSnapshotExtents(RestorePoint point) {
-    return point.getTopicsList().stream()
-        .flatMap(topic -> topic.getProducerSnapshotsList().stream())
+  static Stream<BackupExtent> listSnapshotExtents(RestorePoint.Topic topic) {
+    return topic.getProducerSnapshotsList().stream()
         .flatMap(snapshot -> snapshot.getExtentsList().stream());
   }
 
@@ -70,42 +60,6 @@ record PointLoader(BackupStore store) {
   }
 
   /**
-   * Returns the latest intact point up to {@code maxTimeNanos} whose objects are still pinned. If
-   * all share a damaged block, it returns the latest usable one, which saves the other streams.
-   */
-  CompletableFuture<Selection> loadLatestPoint(
-      RestoreFromArchive request, long maxTimeNanos, ExtentChecks checks) {
-    return SeriesGraph.loadGraph(store)
-        .thenCompose(
-            graph -> {
-              List<Chain> chains =
-                  graph.listChains(/* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE);
-              long latestTimeNanos = graph.getLatestTimeNanos(_ -> true);
-              Optional<Chain> chain = ChainSelection.selectChain(chains, request);
-              return findFirst(
-                      List.of(false, true).iterator(),
-                      allowsDamage ->
-                          loadPinnedPoint(
-                                  chain.orElseThrow(
-                                      () -> createMissingPointError(graph, maxTimeNanos)),
-                                  maxTimeNanos,
-                                  key ->
-                                      allowsDamage
-                                          ? loadUsablePoint(key, checks)
-                                          : loadIntactPoint(key, checks))
-                              .thenApply(
-                                  found ->
-                                      found.map(
-                                          loaded ->
-                                              new Selection(
-                                                  loaded, latestTimeNanos, allowsDamage))))
-                  .thenApply(
-                      found ->
-                          found.orElseThrow(() -> createMissingPointError(graph, maxTimeNanos)));
-            });
-  }
-
-  /**
    * Returns {@code committed_elapsed_nanos} of the last intact point of each of {@code nodes}, by
    * series. It omits a series whose point is unreadable.
    */
@@ -125,32 +79,20 @@ record PointLoader(BackupStore store) {
         .thenApply(_ -> nanosBySeries);
   }
 
-  /**
-   * Also checks the producer snapshots and the newest blocks, without which no key accepts records.
-   */
-  CompletableFuture<LoadedPoint> loadUsablePoint(String key, ExtentChecks checks) {
-    return loadStreams(key)
-        .thenCompose(
-            loaded ->
-                checkExtents(
-                    loaded,
-                    Stream.concat(
-                        listSnapshotExtents(loaded.point()),
-                        loaded.tails().listTails().stream()
-                            .flatMap(tail -> tail.getPartsList().reversed().stream().limit(1))
-                            .map(BackupTail.Part::getExtent)),
-                    checks));
-  }
-
-  private CompletableFuture<LoadedPoint> loadIntactPoint(String key, ExtentChecks checks) {
-    return loadUsablePoint(key, checks)
-        .thenCompose(
-            loaded -> checkExtents(loaded, listTailExtents(loaded.tails().listTails()), checks));
-  }
-
-  private CompletableFuture<LoadedPoint> checkExtents(
-      LoadedPoint loaded, Stream<BackupExtent> extents, ExtentChecks checks) {
-    return checks.checkExtents(store, extents).thenApply(_ -> loaded);
+  /** Returns what the restore from {@code source} imports. It reads no record. */
+  CompletableFuture<LoadedPoint> loadSourcePoint(RestoreSource source) {
+    CompletableFuture<LoadedPoint> result = loadStreams(source.getPointKey());
+    for (RestoreSource.EarlierPoint entry : source.getEarlierPointsList()) {
+      result =
+          result.thenCompose(
+              loaded ->
+                  loadStreams(entry.getKey())
+                      .thenApply(
+                          earlier ->
+                              loaded.replaceTopics(
+                                  new HashSet<>(entry.getTopicIdsList()), earlier)));
+    }
+    return result;
   }
 
   /** Returns the first of {@code keys} whose list of streams is intact. It reads no record. */
@@ -158,8 +100,25 @@ record PointLoader(BackupStore store) {
     return findIntact(keys, this::loadStreams);
   }
 
+  /** Returns no point if it is damaged, or if {@code filter} rejects it before its base is read. */
+  CompletableFuture<Optional<LoadedPoint>> loadStreamsIf(
+      BackupStore.PointKey key, Predicate<RestorePoint> filter) {
+    return store
+        .readPoint(key.key())
+        .thenCompose(
+            point ->
+                filter.test(point)
+                    ? loadStreams(key.key(), point).thenApply(Optional::of)
+                    : completedFuture(Optional.<LoadedPoint>empty()))
+        .exceptionallyCompose(failure -> skipIfDamaged(key, failure));
+  }
+
   private CompletableFuture<LoadedPoint> loadStreams(String key) {
-    return loadIndexes(key)
+    return store.readPoint(key).thenCompose(point -> loadStreams(key, point));
+  }
+
+  private CompletableFuture<LoadedPoint> loadStreams(String key, RestorePoint point) {
+    return loadIndexes(key, point)
         .thenCompose(
             loaded ->
                 AsyncSteps.runForEach(
@@ -174,65 +133,30 @@ record PointLoader(BackupStore store) {
                     .thenApply(_ -> loaded));
   }
 
-  private CompletableFuture<Optional<LoadedPoint>> loadPinnedPoint(
-      Chain chain, long maxTimeNanos, Function<String, CompletableFuture<LoadedPoint>> loader) {
-    return findIntact(TimeSelection.selectPoints(chain.listPoints().toList(), maxTimeNanos), loader)
-        .thenApply(
-            found ->
-                found.filter(
-                    loaded ->
-                        chain.getEnd().getLatestTimeNanos() - loaded.point().getTimeNanos()
-                            <= loaded.point().getPinNanos()));
-  }
-
-  private IllegalArgumentException createMissingPointError(SeriesGraph graph, long maxTimeNanos) {
-    return new IllegalArgumentException(
-        "cluster %s has no usable restore point of shard %d%s%s"
-            .formatted(
-                ClusterIds.formatId(store.archive().getClusterId()),
-                store.shard(),
-                maxTimeNanos == Long.MAX_VALUE
-                    ? ""
-                    : " at " + Instant.EPOCH.plusNanos(maxTimeNanos),
-                graph
-                    .findImportRecord()
-                    .map(ImportRecord::getRequest)
-                    .map(
-                        source ->
-                            "; the backup from before its own restore is at --from '%s' --source-cluster %s"
-                                .formatted(
-                                    source.getUri(),
-                                    ClusterIds.formatId(source.getSourceClusterId())))
-                    .orElse("")));
-  }
-
   private CompletableFuture<LoadedPoint> loadIndexes(String key) {
-    return store
-        .readPoint(key)
-        .thenCompose(
-            point -> {
-              LoadedPoint loaded =
-                  new LoadedPoint(key, point, new TailIndex(), new ArrayList<>(), new HashMap<>());
-              return AsyncSteps.runForEach(
-                      point.getBaseIndexesList(),
-                      1,
-                      extent ->
-                          store
-                              .readExtent(extent)
-                              .thenAccept(
-                                  bytes ->
-                                      addIndex(
-                                          loaded, Messages.parse(BackupIndex.parser(), bytes))))
-                  .thenApply(
-                      _ -> {
-                        addIndex(loaded, point.getChangedIndex());
-                        Set<Long> streamIds =
-                            point.getChangedIndex().getTailsList().stream()
-                                .map(BackupTail::getStreamId)
-                                .collect(Collectors.toSet());
-                        loaded.tails().removeTails(tail -> !streamIds.contains(tail.getStreamId()));
-                        return loaded;
-                      });
+    return store.readPoint(key).thenCompose(point -> loadIndexes(key, point));
+  }
+
+  private CompletableFuture<LoadedPoint> loadIndexes(String key, RestorePoint point) {
+    LoadedPoint loaded =
+        new LoadedPoint(key, point, new TailIndex(), new ArrayList<>(), new HashMap<>());
+    return AsyncSteps.runForEach(
+            point.getBaseIndexesList(),
+            1,
+            extent ->
+                store
+                    .readExtent(extent)
+                    .thenAccept(
+                        bytes -> addIndex(loaded, Messages.parse(BackupIndex.parser(), bytes))))
+        .thenApply(
+            _ -> {
+              addIndex(loaded, point.getChangedIndex());
+              Set<Long> streamIds =
+                  point.getChangedIndex().getTailsList().stream()
+                      .map(BackupTail::getStreamId)
+                      .collect(Collectors.toSet());
+              loaded.tails().removeTails(tail -> !streamIds.contains(tail.getStreamId()));
+              return loaded;
             });
   }
 

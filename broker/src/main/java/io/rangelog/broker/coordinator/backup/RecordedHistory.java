@@ -2,7 +2,9 @@ package io.rangelog.broker.coordinator.backup;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.coordinator.backup.SeriesGraph.Chain;
@@ -111,10 +113,14 @@ public final class RecordedHistory {
     if (source.isEmpty() || generations.getDirectoryRestoreId() != 0) {
       return completedFuture(Optional.empty());
     }
-    BackupStore.PointKey key =
-        new BackupStore.PointKey(source.get().getPointKey(), source.get().getPointTimeNanos());
     return new PointLoader(store.selectSource(source.get().getRequest()))
-        .loadStreamList(Stream.of(key))
+        .loadSourcePoint(source.get())
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                ArchiveStore.isDamage(failure)
+                    ? completedFuture(Optional.empty())
+                    : failedFuture(failure))
         .thenApply(
             found ->
                 found.map(

@@ -5,8 +5,11 @@ import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.Responses;
+import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveLedger;
+import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.RestoreSource;
@@ -23,8 +26,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the steps of {@code cluster restore --from} on one shard. Each may be repeated. */
@@ -37,8 +40,8 @@ public final class RestoreSteps {
 
   // The point that was last requested.
   private RestoreFromArchive loadedRequest = RestoreFromArchive.getDefaultInstance();
-  private @Nullable CompletableFuture<PointLoader.Selection> load;
-  private ExtentChecks extentChecks = new ExtentChecks();
+  private @Nullable CompletableFuture<RestorePlan> load;
+  private TopicChecks topicChecks = new TopicChecks();
   private long lastUseNanos;
 
   private @Nullable CompletableFuture<?> topicImport;
@@ -106,24 +109,37 @@ public final class RestoreSteps {
           "this cluster is restored from another source or with other options; start a new cluster",
           responder);
     } else if (metadata.getArchiveLedger().findRunningRestore().isEmpty()) {
-      responder.accept(
-          createResponse(createProgress(source).setTopicCount(metadata.getTopics().size())));
+      responder.accept(createResponse(describeResult(source)));
     } else {
       awaitLoad(
-          loadPoint(
-              request,
-              (loader, checks) ->
-                  loader
-                      .loadUsablePoint(source.getPointKey(), checks)
-                      .thenApply(
-                          loaded ->
-                              new PointLoader.Selection(
-                                  loaded,
-                                  source.getLatestPointTimeNanos(),
-                                  source.getHasDamagedRecords()))),
+          loadPoint(request, selector -> selector.checkSource(source)),
           responder,
-          selection -> continueRestore(source, selection.loaded(), step, responder));
+          plan -> continueRestore(plan, step, responder));
     }
+  }
+
+  private RestoreProgress.Builder describeResult(RestoreSource source) {
+    RestoreProgress.Builder result =
+        createProgress(source).setTopicCount(metadata.getTopics().size());
+    for (RestoreSource.EarlierPoint point : source.getEarlierPointsList()) {
+      for (long topicId : point.getTopicIdsList()) {
+        Topic topic = metadata.findTopic(topicId);
+        result
+            .addEarlierTopicsBuilder()
+            .setName(topic == null ? "%016x".formatted(topicId) : topic.getName())
+            .setPointTimeNanos(point.getTimeNanos());
+      }
+    }
+    ArchiveGenerations generations = metadata.getArchiveLedger().getGenerations();
+    return result.addAllOtherSourceUris(
+        metadata.getTopics().stream()
+            .flatMap(topic -> topic.getClosedStreams().stream())
+            .filter(ClosedStream::isArchived)
+            .flatMap(stream -> ArchiveChecks.listSources(generations, stream.getArchive()).stream())
+            .map(RestoreFromArchive::getUri)
+            .filter(uri -> !uri.equals(source.getRequest().getUri()))
+            .distinct()
+            .toList());
   }
 
   private void startRestore(
@@ -140,8 +156,6 @@ public final class RestoreSteps {
       responder.accept(
           Responses.createFailure(StatusCode.UNAVAILABLE, "the coordinator knows of no restore"));
     } else {
-      long maxTimeNanos =
-          request.getMaxTimeNanos() == 0 ? Long.MAX_VALUE : request.getMaxTimeNanos();
       if (step == RestoreFromArchive.Step.CHECK
           && services.getElapsedNanos() - lastUseNanos
               > services.config().seal().prepareTimeoutNanos()) {
@@ -149,30 +163,13 @@ public final class RestoreSteps {
         discardLoad();
       }
       awaitLoad(
-          loadPoint(
-              request, (loader, checks) -> loader.loadLatestPoint(request, maxTimeNanos, checks)),
+          loadPoint(request, PointSelector::selectPoints),
           responder,
-          selection -> {
-            LoadedPoint loaded = selection.loaded();
-            RestoreSource source =
-                RestoreSource.newBuilder()
-                    .setRequest(request)
-                    .setPointKey(loaded.key())
-                    .setHasDamagedRecords(selection.hasDamagedRecords())
-                    .setPointTimeNanos(loaded.point().getTimeNanos())
-                    .setLatestPointTimeNanos(
-                        context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
-                            ? selection.latestTimeNanos()
-                            : 0)
-                    .build();
-            Optional<String> mismatch = findMismatch(request, loaded.point());
+          plan -> {
+            RestoreSource source = plan.source();
+            Optional<String> mismatch = findMismatch(request, plan.loaded().point());
             if (mismatch.isPresent()) {
               refuseRequest(mismatch.get(), responder);
-            } else if (selection.hasDamagedRecords()
-                && !context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
-              refuseRequest(
-                  "every restore point is damaged; finalize this cluster's upgrade to restore the intact streams",
-                  responder);
             } else if (step == RestoreFromArchive.Step.CHECK) {
               responder.accept(createResponse(createProgress(source)));
             } else {
@@ -203,10 +200,8 @@ public final class RestoreSteps {
   }
 
   private void continueRestore(
-      RestoreSource source,
-      LoadedPoint loaded,
-      RestoreFromArchive.Step step,
-      Consumer<ControlResponse> responder) {
+      RestorePlan plan, RestoreFromArchive.Step step, Consumer<ControlResponse> responder) {
+    RestoreSource source = plan.source();
     RestoreProgress.Builder progress = createProgress(source);
     if (metadata.getArchiveLedger().findRunningRestore().isEmpty()) {
       runStep(source.getRequest(), step, responder);
@@ -224,7 +219,7 @@ public final class RestoreSteps {
                           + ArchiveStore.describeFailure(failure))));
     } else if (step == RestoreFromArchive.Step.IMPORT_GROUPS) {
       context.importGroups(
-          loaded.point().getGroups(), () -> responder.accept(createResponse(progress)));
+          plan.loaded().point().getGroups(), () -> responder.accept(createResponse(progress)));
     } else if (step != RestoreFromArchive.Step.IMPORT_TOPICS) {
       responder.accept(createResponse(progress));
     } else if (topicImport != null && topicImport.isCompletedExceptionally()) {
@@ -236,7 +231,7 @@ public final class RestoreSteps {
       topicImport = null;
     } else {
       if (topicImport == null) {
-        topicImport = new ShardImporter(services, backups, source, loaded).importTopics();
+        topicImport = new ShardImporter(services, backups, plan).importTopics();
         ArchiveStore.deliverOutcome(
             topicImport,
             services.loop(),
@@ -309,34 +304,50 @@ public final class RestoreSteps {
   }
 
   /** Repeated requests share one load, which may take longer than each of them. */
-  private CompletableFuture<PointLoader.Selection> loadPoint(
-      RestoreFromArchive request,
-      BiFunction<PointLoader, ExtentChecks, CompletableFuture<PointLoader.Selection>> task) {
+  private CompletableFuture<RestorePlan> loadPoint(
+      RestoreFromArchive request, Function<PointSelector, CompletableFuture<RestorePlan>> task) {
     if (!request.equals(loadedRequest)) {
       discardLoad();
       loadedRequest = request;
     }
     if (load == null) {
-      ExtentChecks checks = extentChecks;
+      TopicChecks checks = topicChecks;
+      boolean isFinalized = context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4);
       load =
-          backups.runTask(
-              metadata.getShard(),
-              store -> task.apply(new PointLoader(store.selectSource(request)), checks));
+          backups
+              .runTask(
+                  metadata.getShard(),
+                  store ->
+                      task.apply(new PointSelector(store.selectSource(request), request, checks)))
+              .thenApply(plan -> isFinalized ? plan : removeNewFields(plan));
     }
     lastUseNanos = services.getElapsedNanos();
     return load;
   }
 
+  /** Feature version 0.3 can record only one intact point. */
+  private static RestorePlan removeNewFields(RestorePlan plan) {
+    if (plan.source().getHasDamagedRecords() || plan.source().getEarlierPointsCount() > 0) {
+      throw new IllegalArgumentException(
+          "the latest restore point is damaged or incomplete; finalize this cluster's upgrade to restore the intact streams, or pass an earlier --at");
+    }
+    return new RestorePlan(
+        plan.source().toBuilder().clearLatestPointTimeNanos().build(),
+        plan.loaded(),
+        plan.generations(),
+        plan.errorsByStreamId());
+  }
+
   private void discardLoad() {
     load = null;
-    extentChecks = new ExtentChecks();
+    topicChecks = new TopicChecks();
   }
 
   /** Reading every tail can outlast the client's timeout, so the client polls meanwhile. */
   private void awaitLoad(
-      CompletableFuture<PointLoader.Selection> future,
+      CompletableFuture<RestorePlan> future,
       Consumer<ControlResponse> responder,
-      Consumer<PointLoader.Selection> onLoaded) {
+      Consumer<RestorePlan> onLoaded) {
     if (!future.isDone()) {
       responder.accept(createResponse(RestoreProgress.newBuilder().setPending(true)));
       return;
@@ -373,7 +384,8 @@ public final class RestoreSteps {
   private static RestoreProgress.Builder createProgress(RestoreSource source) {
     return RestoreProgress.newBuilder()
         .setSourceClusterId(source.getRequest().getSourceClusterId())
-        .setPointTimeNanos(source.getPointTimeNanos())
+        .setPointTimeNanos(RestorePlan.getOldestTimeNanos(source))
+        .setOtherTopicsTimeNanos(source.getPointTimeNanos())
         .setHasDamagedRecords(source.getHasDamagedRecords());
   }
 

@@ -1,6 +1,7 @@
 package io.rangelog.broker.coordinator.backup;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.MessageLite;
@@ -9,10 +10,10 @@ import io.rangelog.broker.archive.AsyncSteps;
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.placement.InitialPlacement;
-import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
-import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.BackupExtent;
 import io.rangelog.broker.metadata.proto.Change;
@@ -60,34 +61,33 @@ final class ShardImporter {
 
   private final CoordinatorContext services;
   private final Backups backups;
+  private final RestorePlan plan;
   private final RestoreSource source;
   private final LoadedPoint loaded;
   private final RestorePoint point;
   private final int generation;
   private final List<Change.CreateTopic> placements = new ArrayList<>();
 
-  ShardImporter(
-      CoordinatorContext services, Backups backups, RestoreSource source, LoadedPoint loaded) {
+  ShardImporter(CoordinatorContext services, Backups backups, RestorePlan plan) {
     this.services = services;
     this.backups = backups;
-    this.source = source;
-    this.loaded = loaded;
+    this.plan = plan;
+    this.source = plan.source();
+    this.loaded = plan.loaded();
     this.point = loaded.point();
     this.generation = services.loop().getRandom().nextInt() | 1;
   }
 
   /** Discards what an earlier attempt has imported. */
   CompletableFuture<?> importTopics() {
-    CompletableFuture<List<ArchiveGeneration>> preparation = new CompletableFuture<>();
+    CompletableFuture<Void> preparation = new CompletableFuture<>();
     ArchiveStore.deliverOutcome(
-        prepareImport(),
+        writeTailManifests(),
         services.loop(),
         preparation::complete,
         preparation::completeExceptionally);
     return preparation
-        .thenCompose(
-            generations ->
-                proposeChange(BackupChange.newBuilder().setImportShard(describeShard(generations))))
+        .thenCompose(_ -> proposeChange(BackupChange.newBuilder().setImportShard(describeShard())))
         .thenCompose(
             _ ->
                 AsyncSteps.runForEach(
@@ -101,39 +101,52 @@ final class ShardImporter {
                     point.getTopicsList(), MAX_CONCURRENT_WRITE_COUNT, this::importTopic))
         .thenCompose(
             _ ->
+                AsyncSteps.runForEach(
+                    plan.errorsByStreamId().entrySet(),
+                    PointBase.STREAMS_PER_EXTENT,
+                    entry -> recordDamage(entry.getKey(), entry.getValue())))
+        .thenCompose(
+            _ ->
                 proposeChange(
                     BackupChange.newBuilder()
                         .setFinishRestore(BackupChange.FinishRestore.getDefaultInstance())));
   }
 
-  /** Writes the manifests of the tails, and returns the earlier generations. */
-  private CompletableFuture<List<ArchiveGeneration>> prepareImport() {
+  private CompletableFuture<Void> writeTailManifests() {
     return backups.runTask(
         services.metadata().getShard(),
         store ->
             AsyncSteps.runForEach(
-                    loaded.tails().listTails(),
-                    MAX_CONCURRENT_WRITE_COUNT,
-                    tail ->
-                        store.writeTailManifest(
-                            ArchiveRef.createRestoredTail(tail.getStreamId(), generation),
-                            store.selectSource(source.getRequest()),
-                            tail))
-                .thenCompose(
-                    _ ->
-                        new SourceRelocation(store, loaded, source.getRequest().getUri())
-                            .relocateSources()));
+                loaded.tails().listTails(),
+                MAX_CONCURRENT_WRITE_COUNT,
+                tail ->
+                    store.writeTailManifest(
+                        ArchiveRef.createRestoredTail(tail.getStreamId(), generation),
+                        store.selectSource(source.getRequest()),
+                        tail)));
   }
 
-  private Snapshot describeShard(List<ArchiveGeneration> earlierGenerations) {
+  /** The health then names the stream as soon as the restore has ended. */
+  private CompletableFuture<?> recordDamage(long streamId, String error) {
+    ClosedStream stream = services.metadata().findClosedStream(streamId);
+    if (stream == null) {
+      return completedFuture(false);
+    }
+    ArchiveChange.Builder change =
+        ArchiveChange.newBuilder().setStreamId(streamId).setArchiveId(stream.archiveId());
+    change.getSetDamageBuilder().setError(error);
+    return proposeChange(Change.newBuilder().setArchive(change));
+  }
+
+  private Snapshot describeShard() {
     Snapshot.Builder shard = point.getShard().toBuilder();
     shard
         .getArchiveBuilder()
         .clearLaterGenerations()
-        .addAllLaterGenerations(earlierGenerations)
+        .addAllLaterGenerations(plan.generations().laterGenerations())
         .addLaterGenerationsBuilder()
         .setId(generation)
-        .setRestorePosition(point.getTimeNanos() - CLOCK_MARGIN_NANOS)
+        .setRestorePosition(RestorePlan.getOldestTimeNanos(source) - CLOCK_MARGIN_NANOS)
         .setSource(
             source.toBuilder()
                 .setLastStreamId(
@@ -147,20 +160,26 @@ final class ShardImporter {
     if (!source.getRequest().getTakeOwnership()) {
       return List.of();
     }
-    int sourceGeneration =
-        new ArchiveGenerations(point.getShard().getArchive().getLaterGenerationsList())
-            .getPresentId();
+    int sourceGeneration = plan.generations().getPresentId();
     ArchiveRef backup =
         ArchiveRef.fromParts(
             ShardIds.createId(services.metadata().getShard(), 0), sourceGeneration, 1);
     return Stream.concat(
-            loaded.deletions().stream(),
+            loaded.deletions().stream()
+                .filter(
+                    deletion ->
+                        isOwned(new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId()))),
             Stream.of(
                 ArchiveDeletion.newBuilder()
                     .setStreamId(backup.streamId())
                     .setArchiveId(backup.archiveId())
                     .build()))
         .toList();
+  }
+
+  private boolean isOwned(ArchiveRef archive) {
+    return plan.generations().listSuccessors(archive.getGeneration()).stream()
+        .allMatch(each -> each.getSource().getRequest().getTakeOwnership());
   }
 
   private CompletableFuture<?> importTopic(RestorePoint.Topic topic) {
@@ -306,12 +325,14 @@ final class ShardImporter {
   }
 
   private CompletableFuture<Boolean> proposeChange(BackupChange.Builder change) {
+    return proposeChange(Change.newBuilder().setBackup(change));
+  }
+
+  private CompletableFuture<Boolean> proposeChange(Change.Builder change) {
     CompletableFuture<Boolean> applied = new CompletableFuture<>();
     services
         .proposer()
-        .propose(
-            Change.newBuilder().setBackup(change),
-            () -> services.loop().execute(() -> applied.complete(true)));
+        .propose(change, () -> services.loop().execute(() -> applied.complete(true)));
     return applied;
   }
 }

@@ -1,103 +1,107 @@
 package io.rangelog.broker.coordinator.backup;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangelog.broker.archive.AsyncSteps;
 import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.metadata.ArchiveGenerations;
-import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
-import io.rangelog.broker.metadata.proto.RestoreSource;
-import io.rangelog.broker.metadata.proto.Snapshot;
-import io.rangelog.broker.proto.RestorePoint;
-import io.rangelog.protocol.Messages;
-import java.util.HashSet;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
- * A point names the URIs of its cluster's own restores. If the store at {@code uri} is a copy that
- * has what the point needs of such a source, the restored cluster uses the copy instead.
+ * A point names the URIs of its cluster's own restores. If {@code store}, which is at {@code uri},
+ * is a copy that has what the point needs of such a source, the restored cluster uses the copy
+ * instead. It never deletes in the original of a copy.
  */
-record SourceRelocation(BackupStore store, LoadedPoint loaded, String uri) {
+record SourceRelocation(BackupStore store, ArchiveChecks checks, LoadedPoint loaded, String uri) {
   /** Returns the generations of the point, with the URIs that the restored cluster will use. */
-  CompletableFuture<List<ArchiveGeneration>> relocateSources() {
-    return AsyncSteps.mapEach(getGenerations().laterGenerations(), 1, this::relocateSource);
+  CompletableFuture<ArchiveGenerations> relocateSources() {
+    List<ArchiveGeneration> originals = loaded.getGenerations().laterGenerations();
+    return AsyncSteps.mapEach(originals, 1, this::relocateIfCopied)
+        .thenCompose(
+            relocated -> {
+              List<ArchiveGeneration> result = new ArrayList<>(relocated);
+              return AsyncSteps.runForEach(
+                      IntStream.range(0, result.size())
+                          .filter(index -> !result.get(index).equals(originals.get(index)))
+                          .boxed()
+                          .toList(),
+                      1,
+                      index ->
+                          selectStore(result, index, removeOwnership(originals.get(index)))
+                              .thenAccept(selected -> result.set(index, selected)))
+                  .thenApply(_ -> new ArchiveGenerations(List.copyOf(result)));
+            });
   }
 
-  private ArchiveGenerations getGenerations() {
-    return new ArchiveGenerations(loaded.point().getShard().getArchive().getLaterGenerationsList());
-  }
-
-  private CompletableFuture<ArchiveGeneration> relocateSource(ArchiveGeneration generation) {
-    RestoreSource source = generation.getSource();
-    if (!generation.hasSource() || source.getRequest().getUri().equals(uri)) {
+  private CompletableFuture<ArchiveGeneration> relocateIfCopied(ArchiveGeneration generation) {
+    RestoreFromArchive request = generation.getSource().getRequest();
+    if (!generation.hasSource() || request.getUri().equals(uri)) {
       return completedFuture(generation);
     }
     ArchiveGeneration.Builder relocated = generation.toBuilder();
     relocated.getSourceBuilder().getRequestBuilder().setUri(uri);
-    BackupStore copy = store.selectSource(relocated.getSource().getRequest());
-    return copy.hasAnyMarker()
-        .thenCompose(hasMarker -> hasMarker ? hasManifests(copy, source) : completedFuture(false))
-        .thenCompose(hasManifests -> hasManifests ? hasTails(copy, source) : completedFuture(false))
-        .thenApply(isComplete -> isComplete ? relocated.build() : generation);
+    return store
+        .selectSource(relocated.getSource().getRequest())
+        .hasAnyMarker()
+        .thenCompose(
+            isCopied ->
+                isCopied
+                    ? completedFuture(relocated.build())
+                    : isSeparateStore(request)
+                        .thenApply(
+                            isSeparate -> isSeparate ? generation : removeOwnership(generation)));
   }
 
-  private CompletableFuture<Boolean> hasManifests(BackupStore copy, RestoreSource source) {
-    ArchiveGenerations generations = getGenerations();
-    Set<ArchiveRef> missingArchives =
-        listArchives(
-            archive -> generations.findWriter(archive.getGeneration()).equals(Optional.of(source)));
-    return AsyncSteps.runForEach(
-            missingArchives.stream().map(ArchiveRef::getGeneration).distinct().sorted().toList(),
-            1,
-            generation ->
-                copy.archive()
-                    .listArchives(copy.loop(), copy.shard(), generation)
-                    .thenAccept(listed -> listed.forEach(missingArchives::remove)))
-        .thenApply(_ -> missingArchives.isEmpty());
+  /**
+   * The store of {@code earlier} is the original of {@code store} if the point's writer has used
+   * it.
+   */
+  private CompletableFuture<Boolean> isSeparateStore(RestoreFromArchive earlier) {
+    RestoreFromArchive writer =
+        earlier.toBuilder().setSourceClusterId(store.archive().getClusterId()).build();
+    return store
+        .selectSource(earlier)
+        .hasAnyMarker()
+        .thenCombine(
+            store.selectSource(writer).hasAnyMarker(),
+            (hasEarlier, hasWriter) -> hasEarlier && !hasWriter)
+        .exceptionally(_ -> false);
   }
 
-  /** The blocks of restored tails stay in the source's backup, and precede its point. */
-  private CompletableFuture<Boolean> hasTails(BackupStore copy, RestoreSource source) {
-    ArchiveGenerations generations = getGenerations();
-    Set<ArchiveRef> tails =
-        listArchives(
-            archive ->
-                archive.isRestoredTail()
-                    && generations.findSource(archive.getGeneration()).equals(Optional.of(source)));
-    return tails.isEmpty()
-        ? completedFuture(true)
-        : new PointLoader(copy)
-            .loadStreamList(
-                Stream.of(
-                    new BackupStore.PointKey(source.getPointKey(), source.getPointTimeNanos())))
-            .thenApply(Optional::isPresent);
+  /** Returns {@code original} if fewer streams are damaged with it than with the present entry. */
+  private CompletableFuture<ArchiveGeneration> selectStore(
+      List<ArchiveGeneration> generations, int index, ArchiveGeneration original) {
+    ArchiveGeneration present = generations.get(index);
+    List<ArchiveGeneration> alternative = new ArrayList<>(generations);
+    alternative.set(index, original);
+    return countDamagedStreams(generations)
+        .thenCompose(
+            count ->
+                count == 0
+                    ? completedFuture(present)
+                    : countDamagedStreams(alternative)
+                        .thenApply(other -> other < count ? original : present));
   }
 
-  /** Parses one extent at a time, because a topic may have millions of streams. */
-  private Set<ArchiveRef> listArchives(Predicate<ArchiveRef> filter) {
-    Set<ArchiveRef> archives = new HashSet<>();
-    for (RestorePoint.Topic topic : loaded.point().getTopicsList()) {
-      Set<Long> outdatedIds = new HashSet<>(topic.getDeletedStreamIdsList());
-      topic.getChangedStreamsList().forEach(stream -> outdatedIds.add(stream.getStreamId()));
-      Stream<Snapshot.ClosedStream> baseStreams =
-          topic.getBaseStreamsList().stream()
-              .map(extent -> requireNonNull(loaded.streamsByExtent().get(extent)))
-              .map(bytes -> Messages.parse(Snapshot.Topic.parser(), bytes))
-              .flatMap(part -> part.getClosedStreamsList().stream())
-              .filter(stream -> !outdatedIds.contains(stream.getStreamId()));
-      Stream.concat(baseStreams, topic.getChangedStreamsList().stream())
-          .filter(stream -> stream.getArchiveId() != 0)
-          .map(stream -> new ArchiveRef(stream.getStreamId(), stream.getArchiveId()))
-          .filter(filter)
-          .forEach(archives::add);
-    }
-    return archives;
+  private CompletableFuture<Integer> countDamagedStreams(List<ArchiveGeneration> generations) {
+    return checks
+        .findDamage(
+            store,
+            new ArchiveGenerations(List.copyOf(generations)),
+            ArchiveChecks.listArchives(
+                loaded.point().getTopicsList().stream().flatMap(loaded::listStreams)))
+        .thenApply(Map::size);
+  }
+
+  private static ArchiveGeneration removeOwnership(ArchiveGeneration generation) {
+    ArchiveGeneration.Builder result = generation.toBuilder();
+    result.getSourceBuilder().getRequestBuilder().clearTakeOwnership();
+    return result.build();
   }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -48,8 +49,8 @@ class ExtentChecksTest {
     long earlierRequestCount = objects.getRequestCount();
     ExtentChecks checks = new ExtentChecks();
 
-    assertThat(runTask(() -> checks.checkExtents(store, extents.stream()))).isCompleted();
-    assertThat(runTask(() -> checks.checkExtents(store, extents.stream()))).isCompleted();
+    assertThat(runTask(() -> checks.findDamage(store, extents.stream())).resultNow()).isEmpty();
+    assertThat(runTask(() -> checks.findDamage(store, extents.stream())).resultNow()).isEmpty();
 
     assertThat(objects.getRequestCount() - earlierRequestCount).isEqualTo(5);
   }
@@ -60,11 +61,14 @@ class ExtentChecksTest {
     damageExtent(extents.getLast());
     ExtentChecks checks = new ExtentChecks();
 
-    assertThat(runTask(() -> checks.checkExtents(store, extents.stream())).exceptionNow())
-        .hasMessageContaining("checksum mismatch");
+    Map<BackupExtent, String> errors =
+        runTask(() -> checks.findDamage(store, extents.stream())).resultNow();
+    assertThat(errors).containsOnlyKeys(extents.getLast());
+    assertThat(errors.get(extents.getLast())).contains("checksum mismatch");
     assertThat(
-            runTask(() -> checks.checkExtents(store, extents.stream().limit(extents.size() - 1))))
-        .isCompleted();
+            runTask(() -> checks.findDamage(store, extents.stream().limit(extents.size() - 1)))
+                .resultNow())
+        .isEmpty();
   }
 
   @Test

@@ -1,0 +1,258 @@
+package io.rangelog.broker.coordinator.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.rangelog.broker.archive.AsyncSteps;
+import io.rangelog.broker.archive.BackupStore;
+import io.rangelog.broker.archive.BackupStore.PointKey;
+import io.rangelog.broker.coordinator.backup.SeriesGraph.Chain;
+import io.rangelog.broker.coordinator.backup.TopicChecks.State;
+import io.rangelog.broker.metadata.ArchiveGenerations;
+import io.rangelog.broker.metadata.proto.RestoreSource;
+import io.rangelog.broker.proto.ImportRecord;
+import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the latest point of one shard, and for each topic that is incomplete or damaged there,
+ * the latest earlier point in which it is intact. If none is, the topic's latest usable state saves
+ * its other streams. It runs on the loop of {@code store}, which is the restore's source.
+ */
+record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks checks) {
+  CompletableFuture<RestorePlan> selectPoints() {
+    long maxTimeNanos = request.getMaxTimeNanos() == 0 ? Long.MAX_VALUE : request.getMaxTimeNanos();
+    return SeriesGraph.loadGraph(store)
+        .thenCompose(
+            graph -> {
+              Chain chain =
+                  ChainSelection.selectChain(
+                          graph.listChains(
+                              /* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE),
+                          request)
+                      .orElseThrow(() -> createMissingPointError(graph));
+              Search search = new Search(chain.getEnd().getLatestTimeNanos());
+              return AsyncSteps.runForEach(
+                      TimeSelection.selectPoints(chain.listPoints().toList(), maxTimeNanos)
+                          .toList(),
+                      1,
+                      search::visitPoint)
+                  .thenCompose(
+                      _ ->
+                          checkSource(
+                              search
+                                  .createSource()
+                                  .orElseThrow(() -> createMissingPointError(graph))
+                                  .setLatestPointTimeNanos(graph.getLatestTimeNanos(_ -> true))
+                                  .build()));
+            });
+  }
+
+  /** Loads and checks the points that {@code source} names, as each later coordinator does. */
+  CompletableFuture<RestorePlan> checkSource(RestoreSource source) {
+    return new PointLoader(store)
+        .loadSourcePoint(source)
+        .thenCompose(
+            loaded ->
+                checks
+                    .relocateSources(store, loaded, request.getUri())
+                    .thenCompose(
+                        generations ->
+                            checks
+                                .checkTopics(
+                                    store, generations, loaded, loaded.point().getTopicsList())
+                                .thenApply(
+                                    results ->
+                                        createPlan(
+                                            source, loaded, generations, results.values()))));
+  }
+
+  private static RestorePlan createPlan(
+      RestoreSource source,
+      LoadedPoint loaded,
+      ArchiveGenerations generations,
+      Collection<TopicChecks.Result> results) {
+    if (results.stream().anyMatch(result -> result.state() == State.UNUSABLE)) {
+      throw new IllegalArgumentException(
+          "the objects of restore point %s have been damaged since the restore started"
+              .formatted(loaded.key()));
+    }
+    Map<Long, String> errorsByStreamId = new LinkedHashMap<>();
+    results.forEach(result -> errorsByStreamId.putAll(result.errorsByStreamId()));
+    boolean isDamaged = results.stream().anyMatch(result -> result.state() != State.INTACT);
+    return new RestorePlan(
+        source.toBuilder().setHasDamagedRecords(isDamaged).build(),
+        loaded,
+        generations,
+        errorsByStreamId);
+  }
+
+  private IllegalArgumentException createMissingPointError(SeriesGraph graph) {
+    return new IllegalArgumentException(
+        "cluster %s has no usable restore point of shard %d%s%s"
+            .formatted(
+                ClusterIds.formatId(store.archive().getClusterId()),
+                store.shard(),
+                request.getMaxTimeNanos() == 0
+                    ? ""
+                    : " at " + Instant.EPOCH.plusNanos(request.getMaxTimeNanos()),
+                graph
+                    .findImportRecord()
+                    .map(ImportRecord::getRequest)
+                    .map(
+                        source ->
+                            "; the backup from before its own restore is at --from '%s' --source-cluster %s"
+                                .formatted(
+                                    source.getUri(),
+                                    ClusterIds.formatId(source.getSourceClusterId())))
+                    .orElse("")));
+  }
+
+  /** Visits the points from the latest to the earliest. */
+  private final class Search {
+    private final long endTimeNanos;
+
+    /** The topics of the main point that an earlier point may have in a better state. */
+    private final Set<Long> pendingIds = new LinkedHashSet<>();
+
+    /** Lacks the topics that have been unusable in all points so far. */
+    private final Map<Long, PointKey> pointsByTopicId = new LinkedHashMap<>();
+
+    private @Nullable PointKey mainKey;
+    private RestorePoint mainPoint = RestorePoint.getDefaultInstance();
+    private ArchiveGenerations generations = new ArchiveGenerations(List.of());
+    private boolean isAborted;
+
+    Search(long endTimeNanos) {
+      this.endTimeNanos = endTimeNanos;
+    }
+
+    CompletableFuture<?> visitPoint(PointKey key) {
+      if (isAborted || (mainKey != null && pendingIds.isEmpty())) {
+        return completedFuture(true);
+      }
+      return new PointLoader(store)
+          .loadStreamsIf(key, this::isCandidate)
+          .thenCompose(
+              found ->
+                  found
+                      .map(
+                          loaded ->
+                              mainKey == null
+                                  ? startAtPoint(key, loaded)
+                                  : checkPendingTopics(key, loaded))
+                      .orElseGet(() -> completedFuture(null)));
+    }
+
+    Optional<RestoreSource.Builder> createSource() {
+      PointKey key = mainKey;
+      if (key == null || !pointsByTopicId.keySet().containsAll(pendingIds)) {
+        return Optional.empty();
+      }
+      RestoreSource.Builder source =
+          RestoreSource.newBuilder()
+              .setRequest(request)
+              .setPointKey(key.key())
+              .setPointTimeNanos(key.timeNanos());
+      Map<PointKey, RestoreSource.EarlierPoint.Builder> entriesByKey = new HashMap<>();
+      pointsByTopicId.forEach(
+          (topicId, topicKey) -> {
+            if (!topicKey.equals(key)) {
+              entriesByKey
+                  .computeIfAbsent(
+                      topicKey,
+                      _ ->
+                          source
+                              .addEarlierPointsBuilder()
+                              .setKey(topicKey.key())
+                              .setTimeNanos(topicKey.timeNanos()))
+                  .addTopicIds(topicId);
+            }
+          });
+      return Optional.of(source);
+    }
+
+    /** Also ends the search for the topics that {@code point} cannot supply. */
+    private boolean isCandidate(RestorePoint point) {
+      boolean isPinned = endTimeNanos - point.getTimeNanos() <= point.getPinNanos();
+      if (mainKey != null && (!isPinned || !sharesHistory(point))) {
+        // An incomplete point pins the objects of its predecessors for longer.
+        pendingIds.removeIf(pointsByTopicId::containsKey);
+        if (!pendingIds.isEmpty() && !sharesHistory(point)) {
+          // All topics return to the time before the shard's loss or restore.
+          mainKey = null;
+        }
+      }
+      if (mainKey == null) {
+        isAborted = !isPinned && mainPoint.getTopicsCount() == 0;
+        return !isAborted;
+      }
+      return pendingIds.size()
+          > point.getTopicsList().stream()
+              .filter(
+                  topic ->
+                      topic.getIsIncomplete()
+                          && pendingIds.contains(topic.getHeader().getTopicId()))
+              .count();
+    }
+
+    private boolean sharesHistory(RestorePoint point) {
+      return point.getShard().getTimeline().equals(mainPoint.getShard().getTimeline())
+          && point
+              .getShard()
+              .getArchive()
+              .getLaterGenerationsList()
+              .equals(mainPoint.getShard().getArchive().getLaterGenerationsList());
+    }
+
+    private CompletableFuture<Void> startAtPoint(PointKey key, LoadedPoint loaded) {
+      mainKey = key;
+      mainPoint = loaded.point();
+      pointsByTopicId.clear();
+      pendingIds.clear();
+      mainPoint.getTopicsList().forEach(topic -> pendingIds.add(topic.getHeader().getTopicId()));
+      return checks
+          .relocateSources(store, loaded, request.getUri())
+          .thenCompose(
+              relocated -> {
+                generations = relocated;
+                return checkPendingTopics(key, loaded);
+              });
+    }
+
+    private CompletableFuture<Void> checkPendingTopics(PointKey key, LoadedPoint loaded) {
+      return checks
+          .checkTopics(store, generations, loaded, loaded.listTopics(pendingIds))
+          .thenAccept(
+              results -> {
+                for (long topicId : List.copyOf(pendingIds)) {
+                  TopicChecks.Result result = results.get(topicId);
+                  // A topic that did not exist yet lacks no record of that time.
+                  addState(topicId, key, result == null ? State.INTACT : result.state());
+                }
+              });
+    }
+
+    private void addState(long topicId, PointKey key, State state) {
+      if (state == State.INTACT) {
+        pointsByTopicId.put(topicId, key);
+      } else if (state != State.UNUSABLE) {
+        pointsByTopicId.putIfAbsent(topicId, key);
+      }
+      if (state == State.INTACT || state == State.DAMAGED) {
+        pendingIds.remove(topicId);
+      }
+    }
+  }
+}

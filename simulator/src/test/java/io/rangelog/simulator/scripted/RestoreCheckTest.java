@@ -1,0 +1,274 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
+import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
+import static io.rangelog.simulator.scripted.BackupSteps.releaseStreams;
+import static io.rangelog.simulator.scripted.BackupSteps.restoreCluster;
+import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.RestoreProgress;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.simulator.cluster.BrokerHost;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a restore concludes from the objects that its points name. */
+class RestoreCheckTest {
+  private static final String COPY_URI = "copy";
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/manifests/", "/topics/", "truncated", "unreadable"})
+  void damagedArchivedStreamIsReportedAndNamedByTheHealth(String fault) throws IOException {
+    UncheckedCluster cluster = startClusterWithOldHistory();
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    for (String key : listKeys(cluster, fault.startsWith("/") ? fault : "/topics/")) {
+      byte[] content = store.getObject(key);
+      switch (fault) {
+        case "truncated" -> store.putObject(key, Arrays.copyOf(content, content.length - 1));
+        case "unreadable" -> store.setUnreadable(key, true);
+        default -> store.deleteObject(key);
+      }
+    }
+
+    assertThat(runRestore(cluster, request).getHasDamagedRecords()).isTrue();
+
+    assertThat(cluster.getHealth().getFindingsList())
+        .anyMatch(finding -> finding.getWait().getNeedsDataLoss());
+  }
+
+  @SeededTest
+  void lostUploadSelectsThePointBeforeIt(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.await(cluster.getAdmin().forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 2));
+    cluster.runForSeconds(8);
+    backUpRecord(cluster, 1);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
+
+    RestoreProgress result = runRestore(cluster, request);
+
+    assertThat(result.getHasDamagedRecords()).isFalse();
+    assertThat(result.getPointTimeNanos()).isLessThan(result.getOtherTopicsTimeNanos());
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST, "1");
+  }
+
+  @SeededTest
+  void damagedExtentTakesOnlyItsTopicBack(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    String otherTopic = createTopicInSameShard(cluster);
+    backUpRecord(cluster, 0);
+    List<String> earlierKeys = listKeys(cluster, "/data/");
+    backUpRecord(cluster, 1);
+    List<String> lostKeys =
+        listKeys(cluster, "/data/").stream().filter(key -> !earlierKeys.contains(key)).toList();
+    sendRecord(cluster, otherTopic, 0);
+    cluster.runForSeconds(5);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    lostKeys.forEach(cluster.getArchive().getStore()::deleteObject);
+
+    RestoreProgress result = runRestore(cluster, request);
+
+    assertThat(result.getHasDamagedRecords()).isFalse();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+    assertThat(readTopic(cluster, otherTopic)).containsExactly("0", DATA_LOST);
+    assertThat(result.getEarlierTopicsList())
+        .map(RestoreProgress.EarlierTopic::getName)
+        .containsExactly(TOPIC);
+  }
+
+  /** The outage outlasts the retention of the backup. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unavailableTopicDoesNotStopTheBackupOfTheOthers(boolean restartsCoordinator) {
+    UncheckedCluster cluster = startCluster(1, 8);
+    List<Integer> stoppedIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, stoppedIds);
+    backUpRecord(cluster, 0);
+    long stopNanos = cluster.getWallClockNanos();
+    cluster.getBrokers(stoppedIds).forEach(BrokerHost::crash);
+    cluster.runForSeconds(10);
+    if (restartsCoordinator) {
+      cluster
+          .getBrokers(cluster.listShardMemberIds())
+          .forEach(
+              broker -> {
+                broker.crash();
+                broker.start();
+                cluster.runForSeconds(5);
+              });
+    }
+    String otherTopic = createTopicInSameShard(cluster);
+    sendRecord(cluster, otherTopic, 0);
+    cluster.runForSeconds(90);
+    sendRecord(cluster, otherTopic, 1);
+    cluster.runForSeconds(8);
+    assertThat(cluster.getHealth().getShardsList())
+        .anyMatch(shard -> shard.getRestorePointAgeMillis() > 100_000);
+
+    RestoreProgress result = runRestore(cluster, cluster.replaceCluster(3));
+
+    assertThat(result.getTopicCount()).isEqualTo(2);
+    assertThat(readTopic(cluster, otherTopic)).containsExactly("0", "1", DATA_LOST);
+    assertThat(result.getPointTimeNanos()).isLessThan(stopNanos + Duration.ofSeconds(1).toNanos());
+    assertThat(result.getEarlierTopicsList())
+        .map(RestoreProgress.EarlierTopic::getName)
+        .containsExactly(TOPIC);
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST, "1");
+  }
+
+  /** The parameter selects the objects of the earlier source that the copy lacks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/topics/", "/manifests/", "/brokers/", "/"})
+  void incompleteCopyReadsTheOriginalAndDeletesNothingThere(String keyPart) {
+    UncheckedCluster cluster = startClusterWithOldHistory();
+    String firstPrefix = restoreAsOwner(cluster);
+    RestoreFromArchive.Builder request =
+        cluster.replaceCluster(3).setUri(COPY_URI).setTakeOwnership(true);
+    SimulatedObjectStore copy = copyArchive(cluster);
+    List<String> originalKeys = listKeys(cluster, firstPrefix);
+    originalKeys.stream().filter(key -> key.contains(keyPart)).forEach(copy::deleteObject);
+
+    RestoreProgress result = runRestore(cluster, request);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .containsExactly("0", DATA_LOST, DATA_LOST);
+    deleteTopic(cluster);
+    assertThat(listKeys(cluster, firstPrefix)).isEqualTo(originalKeys);
+    assertThat(result.getHasDamagedRecords()).isFalse();
+    assertThat(result.getOtherSourceUrisList()).containsExactly("simulated");
+  }
+
+  @Test
+  void completeCopyNeedsNoOriginal() {
+    UncheckedCluster cluster = startClusterWithOldHistory();
+    String firstPrefix = restoreAsOwner(cluster);
+    RestoreFromArchive.Builder request =
+        cluster.replaceCluster(3).setUri(COPY_URI).setTakeOwnership(true);
+    SimulatedObjectStore copy = copyArchive(cluster);
+    listKeys(cluster, firstPrefix).forEach(cluster.getArchive().getStore()::deleteObject);
+
+    assertThat(runRestore(cluster, request).getOtherSourceUrisList()).isEmpty();
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).startsWith("0");
+    deleteTopic(cluster);
+    assertThat(copy.listKeys(firstPrefix)).noneMatch(key -> key.contains("/topics/"));
+  }
+
+  @Test
+  void copyWithoutTheBlocksOfARestoredTailReadsTheOriginal() {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    RestoreFromArchive.Builder first = cluster.replaceCluster(3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    // No upload of the restored tail succeeds.
+    store.setPutListener(key -> store.setUnreadable(key, key.endsWith(".parquet")));
+    restoreCluster(cluster, first);
+    cluster.runForSeconds(10);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setUri(COPY_URI);
+    SimulatedObjectStore copy = copyArchive(cluster);
+    copy.listKeys(ClusterIds.formatId(first.getSourceClusterId())).stream()
+        .filter(key -> key.contains("/data/"))
+        .forEach(copy::deleteObject);
+
+    RestoreProgress result = runRestore(cluster, request);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).startsWith("0");
+    assertThat(result.getOtherSourceUrisList()).containsExactly("simulated");
+  }
+
+  @Test
+  void incompleteCopyOfALostOriginalIsReportedAsDamaged() {
+    UncheckedCluster cluster = startClusterWithOldHistory();
+    String firstPrefix = restoreAsOwner(cluster);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setUri(COPY_URI);
+    SimulatedObjectStore copy = copyArchive(cluster);
+    listKeys(cluster, firstPrefix).forEach(cluster.getArchive().getStore()::deleteObject);
+    copy.listKeys(firstPrefix).stream()
+        .filter(key -> key.contains("/topics/"))
+        .forEach(copy::deleteObject);
+
+    assertThat(runRestore(cluster, request).getHasDamagedRecords()).isTrue();
+  }
+
+  /** Returns a cluster whose record 0 is archived in every pinned point. */
+  private static UncheckedCluster startClusterWithOldHistory() {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    cluster.runForSeconds(30);
+    return cluster;
+  }
+
+  /** Replaces the cluster with a restored one, and returns the key prefix of the source. */
+  private static String restoreAsOwner(UncheckedCluster cluster) {
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setTakeOwnership(true);
+    restoreCluster(cluster, request);
+    cluster.runForSeconds(20);
+    return ClusterIds.formatId(request.getSourceClusterId()) + "/";
+  }
+
+  private static SimulatedObjectStore copyArchive(UncheckedCluster cluster) {
+    SimulatedObjectStore copy = cluster.getArchive().getStore().createCopy();
+    cluster.getArchive().addSource(COPY_URI, copy);
+    return copy;
+  }
+
+  private static void deleteTopic(UncheckedCluster cluster) {
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.runForSeconds(60);
+  }
+
+  private static RestoreProgress runRestore(
+      UncheckedCluster cluster, RestoreFromArchive.Builder request) {
+    return cluster.await(cluster.getAdmin().restoreFromArchiveAsync(request.build()));
+  }
+
+  private static String createTopicInSameShard(UncheckedCluster cluster) {
+    int shardCount = cluster.await(cluster.getAdmin().getClusterStatusAsync()).getShardsCount();
+    String name =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "other" + index)
+            .filter(
+                each ->
+                    ShardIds.getShardOfTopic(each, shardCount)
+                        == ShardIds.getShardOfTopic(TOPIC, shardCount))
+            .findFirst()
+            .orElseThrow();
+    cluster.await(cluster.getAdmin().createTopicAsync(name, 1, TopicSettings.getDefaultInstance()));
+    return name;
+  }
+
+  private static void sendRecord(UncheckedCluster cluster, String topic, int sequence) {
+    SequencedProducer producer =
+        cluster.await(cluster.createClient().createProducerAsync(topic, "producer"));
+    assertThat(cluster.await(UncheckedCluster.startSend(producer, sequence, Keys.LOWER)))
+        .isEqualTo(SendResult.APPENDED);
+  }
+
+  private static List<String> readTopic(UncheckedCluster cluster, String topic) {
+    return ResumingConsumer.readToEnd(cluster.createHost(), topic, StartPosition.earliest());
+  }
+}
