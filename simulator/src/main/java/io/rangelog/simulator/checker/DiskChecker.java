@@ -87,6 +87,18 @@ final class DiskChecker implements ClusterListener {
                 .anyMatch(destruction -> destruction.hosts().contains(host)));
   }
 
+  private boolean isRebuilding(StreamModel stream) {
+    return model.getHistory().isLossAccepted()
+        && model.isReconciling(ShardIds.getShard(stream.getStreamId()));
+  }
+
+  /** Returns whether the closure of {@code stream} reports a possible loss above its end. */
+  private boolean isRecoveredWithLoss(StreamModel stream) {
+    return model.getHistory().isLossAccepted()
+        && stream.getMetadata().tiles().stream()
+            .anyMatch(tile -> tile.lost() && tile.endPosition() > stream.getEndPosition());
+  }
+
   private void checkClosedStream(StreamModel stream) {
     if (!stream.isClosed() || stream.isRemoved()) {
       return;
@@ -110,11 +122,9 @@ final class DiskChecker implements ClusterListener {
       singleCopyStreams.remove(stream);
     } else if (undeclaredCount < stream.getMajoritySize()) {
       singleCopyStreams.add(stream);
-    } else if (model.getHistory().isLossAccepted()
-        && model.isReconciling(ShardIds.getShard(stream.getStreamId()))
+    } else if ((isRebuilding(stream) || isRecoveredWithLoss(stream))
         && stream.isCopyingBlockedByDamage()) {
-      // A rebuild keeps the blocks behind the damaged one, since a lost disk may have held them
-      // too.
+      // Both keep the blocks behind the damaged one, since a lost disk may have held them too.
       singleCopyStreams.add(stream);
     }
     if (holderCount < (singleCopyStreams.contains(stream) ? 1 : stream.getMajoritySize())) {

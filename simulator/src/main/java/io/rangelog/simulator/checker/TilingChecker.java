@@ -7,6 +7,7 @@ import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener;
 import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.observation.Occurrence;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.Tile;
 import io.rangelog.simulator.observation.TopicView;
@@ -26,8 +27,14 @@ final class TilingChecker implements ClusterListener {
   public void onTopicChange(TopicView topic) {
     checkRanges(topic);
     List<Tile> tiles = new ArrayList<>();
-    for (StreamModel stream : model.findStreams(topic.topicId())) {
-      for (Tile tile : stream.getMetadata().tiles()) {
+    List<StreamModel> streams = model.findStreams(topic.topicId());
+    List<Tile> lostTiles =
+        streams.stream()
+            .flatMap(stream -> stream.getMetadata().tiles().stream())
+            .filter(Tile::lost)
+            .toList();
+    for (StreamModel stream : streams) {
+      for (Tile tile : listRetainedTiles(stream, lostTiles)) {
         if (tile.endPosition() < tile.startPosition()
             || (!tile.isSealed() && (stream.isClosed() || stream.isRemoved()))) {
           throw new Violation(Property.I1, "%s has the invalid tile %s", stream, tile);
@@ -53,6 +60,55 @@ final class TilingChecker implements ClusterListener {
     if (!unowned.isEmpty()) {
       throw new Violation(Property.I1, "%s of %s has no active segment", unowned, topic.name());
     }
+  }
+
+  /**
+   * A rebuild replaces the last streams of a topic with lost tiles if they have no record. The
+   * model keeps the tiles of a removed stream, so this omits their parts from such a lost tile on.
+   */
+  private static List<Tile> listRetainedTiles(StreamModel stream, List<Tile> lostTiles) {
+    if (!stream.isRemoved() || lostTiles.isEmpty()) {
+      return stream.getMetadata().tiles();
+    }
+    List<Tile> retained = new ArrayList<>();
+    for (Tile tile : stream.getMetadata().tiles()) {
+      IntervalMap<Long> lossStarts = new IntervalMap<>();
+      lossStarts.put(tile.interval(), Tile.OPEN_END);
+      for (Tile lost : lostTiles) {
+        if (isReplacement(lost, tile, stream)) {
+          lossStarts.update(
+              lost.interval().intersect(tile.interval()),
+              Tile.OPEN_END,
+              start -> Math.min(start, lost.startPosition()));
+        }
+      }
+      for (IntervalMap.Entry<Long> part : lossStarts.getEntries()) {
+        if (part.value() > tile.startPosition()) {
+          retained.add(
+              new Tile(
+                  tile.streamId(),
+                  part.interval(),
+                  tile.startPosition(),
+                  Math.min(tile.endPosition(), part.value()),
+                  tile.lost()));
+        }
+      }
+    }
+    return retained;
+  }
+
+  private static boolean isReplacement(Tile lost, Tile tile, StreamModel stream) {
+    return lost.streamId() > tile.streamId()
+        && lost.interval().overlaps(tile.interval())
+        && lost.startPosition() < tile.endPosition()
+        && tile.startPosition() < lost.endPosition()
+        && stream
+            .findOccurrences(
+                lost.interval().intersect(tile.interval()),
+                Math.max(lost.startPosition(), tile.startPosition()),
+                tile.endPosition())
+            .stream()
+            .noneMatch(Occurrence::isValid);
   }
 
   private static void checkRanges(TopicView topic) {

@@ -4,6 +4,7 @@ import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StoredStream;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
@@ -17,9 +18,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 
 /** Where each record was appended, and how much of each stream each broker holds. */
 final class DiskLedger implements StorageObserver {
+  /** A lost run of a closure, which a disk first stored at {@code firstNanos}. */
+  private record LostRun(SealedRun run, long firstNanos) {
+    boolean hasGivenUp(StoredRecord stored) {
+      return stored.appendNanos() < firstNanos
+          && stored.position() > run.getStartPosition()
+          && stored.position() <= run.getEndPosition()
+          && HashInterval.fromProto(run.getInterval()).contains(stored.record().getKeyHash());
+    }
+  }
+
   private final History history;
   private final LongSupplier clock;
   private final LongPredicate isArchived;
@@ -27,6 +39,8 @@ final class DiskLedger implements StorageObserver {
   private final Map<Integer, Map<Long, Long>> heldPositionsByBrokerId = new HashMap<>();
   private final Map<Integer, Map<Long, StoredStream>> metadataByBrokerId = new HashMap<>();
   private final Map<Long, Long> deletedEndsByStreamId = new HashMap<>();
+  private final Map<Long, Long> topicIdsByStreamId = new HashMap<>();
+  private final Map<Long, Map<SealedRun, LostRun>> lostRunsByTopicId = new HashMap<>();
   private long latestStreamId;
 
   DiskLedger(History history, LongSupplier clock) {
@@ -68,6 +82,16 @@ final class DiskLedger implements StorageObserver {
     return endsByStreamId;
   }
 
+  /** Returns the times at which a new lost run covered {@code stored}. */
+  LongStream listGiveUpNanos(StoredRecord stored) {
+    return lostRunsByTopicId
+        .getOrDefault(topicIdsByStreamId.get(stored.streamId()), Map.of())
+        .values()
+        .stream()
+        .filter(lost -> lost.hasGivenUp(stored))
+        .mapToLong(LostRun::firstNanos);
+  }
+
   /** Returns whether the broker has a copy of the stream that got the latest record. */
   boolean holdsLatestStream(int brokerId) {
     return getHeldPositions(brokerId).containsKey(latestStreamId);
@@ -95,7 +119,19 @@ final class DiskLedger implements StorageObserver {
 
   @Override
   public void recordMetadata(int brokerId, long streamId, byte[] metadata) {
-    getMetadata(brokerId).put(streamId, Messages.parse(StoredStream.parser(), metadata));
+    StoredStream stored = Messages.parse(StoredStream.parser(), metadata);
+    getMetadata(brokerId).put(streamId, stored);
+    long topicId = stored.getStream().getTopicId();
+    if (topicId != 0) {
+      topicIdsByStreamId.put(streamId, topicId);
+    }
+    for (SealedRun run : stored.getClosure().getRunsList()) {
+      if (run.getLost()) {
+        lostRunsByTopicId
+            .computeIfAbsent(topicId, _ -> new HashMap<>())
+            .putIfAbsent(run, new LostRun(run, clock.getAsLong()));
+      }
+    }
   }
 
   @Override

@@ -27,7 +27,6 @@ sealed interface Incident {
    * Every disk returns to the backup that was taken at {@code backupNanos}.
    *
    * @param graceful whether every broker had stopped gracefully for its backup
-   * @param archivedEnds of the streams that the rebuild can adopt from the archive, by stream ID
    * @param wasReadAfterwards a restore point may also have records from after {@code backupNanos}
    */
   record ClusterRestore(
@@ -35,12 +34,11 @@ sealed interface Incident {
       long restoreNanos,
       boolean graceful,
       Map<Long, Long> erasedEnds,
-      Map<Long, Long> archivedEnds,
       Predicate<StoredRecord> wasReadAfterwards)
       implements Incident {
     ClusterRestore(
         long backupNanos, long restoreNanos, boolean graceful, Map<Long, Long> erasedEnds) {
-      this(backupNanos, restoreNanos, graceful, erasedEnds, Map.of(), _ -> false);
+      this(backupNanos, restoreNanos, graceful, erasedEnds, _ -> false);
     }
 
     @Override
@@ -58,14 +56,9 @@ sealed interface Incident {
       return restoreNanos;
     }
 
-    /** Returns whether the rebuild can take {@code stored} from the archive. */
-    boolean mayAdopt(StoredRecord stored) {
-      return stored.position() <= archivedEnds.getOrDefault(stored.streamId(), 0L);
-    }
-
-    /** Returns whether neither the backup nor the archive can have supplied {@code stored}. */
+    /** Returns whether the backup cannot have supplied {@code stored}. */
     boolean hasDropped(StoredRecord stored) {
-      return mayDrop(stored) && stored.appendNanos() > backupNanos && !mayAdopt(stored);
+      return mayDrop(stored) && stored.appendNanos() > backupNanos;
     }
 
     /** Returns whether the backup may lack {@code stored}. */
@@ -87,6 +80,7 @@ sealed interface Incident {
     private final Map<Long, Long> survivingPositionsByStreamId = new HashMap<>();
     private final Map<Long, Long> erasedEnds;
     private Map<Long, Long> archivedEnds = Map.of();
+    private long acknowledgedNanos = Long.MAX_VALUE;
     private boolean accepted;
     private long recoveredNanos;
 
@@ -149,6 +143,18 @@ sealed interface Incident {
     /** Returns whether the operator has used {@code --accept-data-loss} for this loss. */
     boolean isAccepted() {
       return accepted;
+    }
+
+    void markAcknowledged(long nowNanos) {
+      acknowledgedNanos = Math.min(acknowledgedNanos, nowNanos);
+    }
+
+    /**
+     * Returns whether {@code cluster acknowledge-loss} started after this loss, before {@code
+     * nanos}.
+     */
+    boolean isAcknowledgedBefore(long nanos) {
+      return acknowledgedNanos < nanos;
     }
 
     /** Returns whether {@code stored} preceded this loss, and no disk held it afterwards. */

@@ -56,16 +56,11 @@ record IncidentInjector(
     listener.accept("BACKUP: all brokers, %s".formatted(graceful ? "stopped" : "killed"));
     startBrokers(brokers);
     List<Incident> restores = new ArrayList<>();
-    Map<Long, Long> archivedEnds = Map.of();
     for (int count = options.repeatsRestores() ? 2 : 1; count > 0; count--) {
       runWorkload();
       pauseClients();
       stopBrokers(brokers);
       Map<Long, Long> erasedEnds = getClosedEnds(brokers);
-      if (restores.isEmpty()) {
-        // The backup does not name the prefix under which a restored cluster archives.
-        archivedEnds = ledger.collectArchivedEnds(erasedEnds);
-      }
       savedEnds.forEach(erasedEnds::remove);
       backups.forEach(BrokerHost::restoreDisk);
       boolean movesDisks = Draws.drawChance(random, 0.2);
@@ -78,14 +73,7 @@ record IncidentInjector(
       startBrokers(brokers);
       startPartition();
       operator.declareRestore();
-      restores.add(
-          new Incident.ClusterRestore(
-              backupNanos,
-              restoreNanos,
-              graceful,
-              erasedEnds,
-              movesDisks ? Map.of() : archivedEnds,
-              _ -> false));
+      restores.add(new Incident.ClusterRestore(backupNanos, restoreNanos, graceful, erasedEnds));
     }
     return restores;
   }

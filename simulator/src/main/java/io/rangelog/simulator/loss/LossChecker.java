@@ -28,8 +28,8 @@ record LossChecker(
             .allMatch(
                 read -> finalRead.getDeliveries().stream().noneMatch(each -> isSkipped(read, each)))
         && records.stream()
-            .filter(SentRecord::isAcknowledged)
             .flatMap(record -> ledger.getAppearances(record).stream())
+            .filter(stored -> stored.record().isAcknowledged() || wasDelivered(stored))
             .filter(
                 stored ->
                     !finalRead.hasReceived(stored)
@@ -131,30 +131,7 @@ record LossChecker(
                 read.hasReceived(stored)
                     || read.hasEndedBefore(stored)
                     || hasReceivedDroppedRetry(read, stored)
-                    || (wasAdoptedAgain(stored, checkNanos)
-                        && read.hasDiverged()
-                        && read.isInReportedSpan(stored))
                     || (mayHavePassed(read, stored) && read.isReportedBehindCursor(stored)));
-  }
-
-  /**
-   * Returns whether one restore dropped {@code stored}, and a later one of the same backup could
-   * adopt it from the archive before {@code nanos}.
-   */
-  private boolean wasAdoptedAgain(StoredRecord stored, long nanos) {
-    Incident previous = null;
-    for (Incident incident : incidents) {
-      if (previous instanceof Incident.ClusterRestore first
-          && incident instanceof Incident.ClusterRestore second
-          && first.backupNanos() == second.backupNanos()
-          && second.restoreNanos() < nanos
-          && first.hasDropped(stored)
-          && second.mayAdopt(stored)) {
-        return true;
-      }
-      previous = incident;
-    }
-    return false;
   }
 
   private List<StoredRecord> listAppearances(ReadLog.Delivery delivery) {
@@ -236,7 +213,18 @@ record LossChecker(
         incidents.stream().filter(incident -> incident.getEndNanos() >= storedNanos).toList();
     String reason = "no restore dropped it, and each later loss left it on a disk";
     for (StoredRecord stored : candidates) {
-      if (mayHaveExpired(stored, checkNanos) && !wasRemovedBefore(stored, storedNanos)) {
+      if (wasRemovedBefore(stored, storedNanos)) {
+        reason = "an earlier incident had removed it";
+        continue;
+      }
+      // No later event explains the lack of a record that a lost run has covered already.
+      long goneNanos =
+          ledger
+              .listGiveUpNanos(stored)
+              .filter(nanos -> nanos > storedNanos)
+              .min()
+              .orElse(Long.MAX_VALUE);
+      if (mayHaveExpired(stored, Math.min(goneNanos, checkNanos))) {
         if (listUninformedReads(stored).isEmpty()) {
           return;
         }
@@ -252,6 +240,7 @@ record LossChecker(
           reason = "no DATA_LOST covered it after a restore for " + uninformedReads;
         }
         if (incident instanceof Incident.DiskLoss loss
+            && loss.getStartNanos() <= goneNanos
             && loss.hasDestroyed(stored)
             && !loss.wasArchived(stored)) {
           // An application that has received the record would get its resend without a warning.
@@ -285,8 +274,7 @@ record LossChecker(
         .anyMatch(
             incident ->
                 switch (incident) {
-                  case Incident.ClusterRestore restore ->
-                      restore.hasDropped(stored) && !wasAdoptedAgain(stored, nanos);
+                  case Incident.ClusterRestore restore -> restore.hasDropped(stored);
                   case Incident.DiskLoss loss ->
                       loss.hasDestroyed(stored)
                           && !loss.wasArchived(stored)

@@ -58,7 +58,7 @@ record RefusalChecker(
         if (send.outcome() == SentRecord.Outcome.APPENDED
             && acknowledged != null
             && acknowledged.endNanos() < send.startNanos()) {
-          checkSecondCopy(record, acknowledged);
+          checkSecondCopy(record, acknowledged, send.endNanos());
         }
         if (send.outcome().isAcknowledgement()) {
           acknowledged = send;
@@ -67,21 +67,32 @@ record RefusalChecker(
     }
   }
 
-  private void checkSecondCopy(SentRecord record, SentRecord.Send acknowledged) {
+  private void checkSecondCopy(SentRecord record, SentRecord.Send acknowledged, long secondNanos) {
     for (StoredRecord stored : ledger.getAppearances(record)) {
       if (stored.appendNanos() <= acknowledged.endNanos()
           && incidents.stream()
+              .filter(incident -> incident.getStartNanos() < secondNanos)
               .anyMatch(
                   incident ->
                       switch (incident) {
                         case Incident.ClusterRestore restore -> restore.mayDrop(stored);
-                        case Incident.DiskLoss loss -> loss.hasDestroyed(stored);
+                        case Incident.DiskLoss loss -> mayHaveErased(loss, stored, secondNanos);
                       })) {
         return;
       }
     }
     throw new Violation(
         Property.P4, "%s was stored again, although no incident removed it", record);
+  }
+
+  /**
+   * Returns whether {@code loss} destroyed the only copies of {@code stored}, or else the producer
+   * state of that expired record, whose retries an acknowledgement admits.
+   */
+  private boolean mayHaveErased(Incident.DiskLoss loss, StoredRecord stored, long retryNanos) {
+    boolean mayHaveExpired = loss.getEndNanos() - stored.appendNanos() > topic.retentionNanos();
+    return (loss.hasDestroyed(stored) && (mayHaveExpired || !loss.wasArchived(stored)))
+        || (mayHaveExpired && loss.isAccepted() && loss.isAcknowledgedBefore(retryNanos));
   }
 
   private boolean hasLostDataBefore(long nanos) {

@@ -90,7 +90,6 @@ record SiteLoss(
         restoreNanos,
         /* graceful= */ true,
         /* erasedEnds= */ Map.of(),
-        /* archivedEnds= */ Map.of(),
         restored::contains);
   }
 

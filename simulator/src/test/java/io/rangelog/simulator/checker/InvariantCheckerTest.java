@@ -452,6 +452,43 @@ class InvariantCheckerTest {
   }
 
   @Test
+  void acceptsADamagedSingleCopyOfARecoveryThatReportsALoss() {
+    storeRecord(sendRecord(), 1, 10, 2);
+    storeRecord(sendRecord(), 1, 20, 1);
+    history.addDeclarationRequest("broker3", /* acceptDataLoss= */ true);
+    model.recordDamagedBlock(0, 1, 10);
+    TopicView.Stream successor = createStream(2, 30, OPEN, OPEN);
+    List<Tile> tiles =
+        List.of(
+            new Tile(1, HashInterval.ALL, 0, 20),
+            new Tile(1, HashInterval.ALL, 20, 30, /* lost= */ true));
+
+    commitStreams(new TopicView.Stream(1, successor.replicas(), List.of(), 20, tiles), successor);
+
+    assertThat(model.getStream(1).countCompleteReplicas()).isOne();
+  }
+
+  @Test
+  void acceptsALostTileInPlaceOfARemovedStreamWithoutRecords() {
+    replaceOpenStreamWithLoss(/* lossStart= */ 0);
+    assertThat(model.getStream(1).isRemoved()).isTrue();
+  }
+
+  @Test
+  void detectsALostTileInPlaceOfARemovedStreamWithAnExpiredRecord() {
+    storeRecord(sendRecord(), 1, 10, 3);
+    nowNanos = TOPIC.retentionNanos() + 1;
+    assertViolation(Property.I1, () -> replaceOpenStreamWithLoss(/* lossStart= */ 5));
+  }
+
+  private void replaceOpenStreamWithLoss(long lossStart) {
+    history.addDeclarationRequest("broker3", /* acceptDataLoss= */ true);
+    TopicView.Stream successor = createStream(3, 30, OPEN, OPEN);
+    List<Tile> tiles = List.of(new Tile(2, HashInterval.ALL, lossStart, 30, /* lost= */ true));
+    commitStreams(new TopicView.Stream(2, successor.replicas(), List.of(), 0, tiles), successor);
+  }
+
+  @Test
   void detectsADividedTileWithoutALostPart() {
     closeAboveMajority(20, /* reconciling= */ true);
     assertViolation(Property.I4, () -> divideClosedTile(20, 30, /* lost= */ false));

@@ -3,6 +3,7 @@ package io.rangelog.simulator.loss;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.broker.proto.StoredStream;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.HashInterval;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** Each test starts with one record, acknowledged at time 10 at position 100 of stream 1. */
 class LossCheckerTest {
-  private static final HistoryTopic TOPIC = new HistoryTopic("topic", Long.MAX_VALUE);
+  private static final HistoryTopic TOPIC = new HistoryTopic("topic", /* retentionNanos= */ 1_000);
   private static final String OPEN_BUG_PATH = "journal/bugs/discarded-records-return.md";
 
   private final History history = new History();
@@ -236,22 +237,46 @@ class LossCheckerTest {
   }
 
   @Test
-  void acceptsASkipOfAReadoptedRecordOnlyWithAReportAndADivergedCursor() {
-    nowNanos = 40;
-    finalRead.addDelivery(new ReadLog.Delivery(record, 100));
-    SentRecord later = history.createRecord(TOPIC, "producer", "key", 4);
-    runningRead.addDelivery(new ReadLog.Delivery(later, 300));
+  void detectsADuplicateOfALostRecordBeforeASecondLoss() {
+    addLoss(/* survivingPosition= */ 99).markAccepted();
+    nowNanos = 30;
+    addSend(Outcome.DUPLICATE);
+    addSecondLoss();
+    reportLoss(99, 100, finalRead, runningRead);
+    assertViolation("an earlier incident had removed it");
+  }
+
+  @Test
+  void detectsADuplicateOfADroppedRecordThatExpires() {
     incidents.add(new Incident.ClusterRestore(9, 20, /* graceful= */ true, Map.of()));
-    incidents.add(
-        new Incident.ClusterRestore(
-            9, 30, /* graceful= */ true, Map.of(), Map.of(1L, 100L), _ -> false));
-    assertUnexplainedSkip();
+    reportLoss(99, 100, finalRead, runningRead);
+    nowNanos = 30;
+    addSend(Outcome.DUPLICATE);
+    nowNanos = 2 * TOPIC.retentionNanos();
+    assertViolation("an earlier incident had removed it");
+  }
 
-    runningRead.addFinalError(new RangelogException(ErrorCode.CURSOR_DIVERGED, "unknown ID"));
-    assertUnexplainedSkip();
+  @Test
+  void acceptsASecondLossOnlyAsTheCauseOfARecordThatWasNotGivenUpBefore() {
+    addLoss(/* survivingPosition= */ 100).markAccepted();
+    addSecondLoss();
+    reportLoss(99, 100, finalRead, runningRead);
+    assertThat(checkRecords()).isOne();
 
-    reportLoss(99, 200, runningRead);
-    assertThat(checkRecords()).isZero();
+    giveUpRecord(/* nanos= */ 30);
+    assertViolation("left it on a disk");
+  }
+
+  @Test
+  void acceptsAnExpiryOnlyOfARecordThatWasNotGivenUpBefore() {
+    addLoss(/* survivingPosition= */ 100).markAccepted();
+    reportLoss(99, 100, finalRead, runningRead);
+    nowNanos = 2 * TOPIC.retentionNanos();
+    assertThat(checkRecords()).isOne();
+
+    giveUpRecord(/* nanos= */ 30);
+    nowNanos = 2 * TOPIC.retentionNanos();
+    assertViolation("left it on a disk");
   }
 
   @Test
@@ -292,6 +317,27 @@ class LossCheckerTest {
     loss.addSurvivingCopies(Map.of(1L, survivingPosition));
     incidents.add(loss);
     return loss;
+  }
+
+  /** Adds an accepted loss at time 40, which leaves no copy. */
+  private void addSecondLoss() {
+    Incident.DiskLoss loss = new Incident.DiskLoss(40, Map.of());
+    loss.markAccepted();
+    incidents.add(loss);
+  }
+
+  private void giveUpRecord(long nanos) {
+    nowNanos = nanos;
+    StoredStream.Builder metadata = StoredStream.newBuilder();
+    metadata.getStreamBuilder().setTopicId(7);
+    metadata
+        .getClosureBuilder()
+        .addRunsBuilder()
+        .setInterval(HashInterval.ALL.toProto())
+        .setStartPosition(99)
+        .setEndPosition(100)
+        .setLost(true);
+    ledger.recordMetadata(0, 1, metadata.build().toByteArray());
   }
 
   private static void reportLoss(long startPosition, long endPosition, ReadLog... reads) {
