@@ -21,4 +21,4 @@ The variants with memory of `LossReportTest#restoreOfMachinesLosesTheTimeBeforeT
 
 ## What remains
 
-By reading, brokers that resume from a snapshot of their running processes continue their streams. No successor exists then, and the span still omits the lost period.
+Nothing known. [A later fix](machine-restore-of-running-brokers.md) covers brokers that resume from a snapshot of their running processes.

@@ -128,6 +128,7 @@ final class RebuildChanges {
     }
     if (reportsAllLosses()) {
       losses.removeStreamsOfIdleEpochs(knownEnds);
+      losses.trimRunsAfterLastRecord(knownEnds);
     }
     List<Run> gaps = listGaps(topic.getSealedRuns(), knownEnds, startPosition);
     groupRanges(topic, change.getSuccessorsList())

@@ -7,6 +7,7 @@ import io.rangelog.protocol.ShardIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Makes the last lost runs of a rebuild stand for every record that it may have lost. */
 final class RebuildLosses {
@@ -66,6 +67,38 @@ final class RebuildLosses {
         }
       }
     }
+  }
+
+  /**
+   * Ends the runs at the topic's last record after an undetected restore, and lowers {@code
+   * knownEnds} to it. Brokers that resume from a snapshot of their processes continue their
+   * streams, so a marker may have extended any run across the lost period.
+   */
+  void trimRunsAfterLastRecord(IntervalMap<Long> knownEnds) {
+    if (!metadata.restoreUndetected) {
+      return;
+    }
+    long lastRecordPosition =
+        Stream.concat(
+                topic.floors.getEntries().stream().map(IntervalMap.Entry::value),
+                topic.getSealedRuns().stream()
+                    .map(run -> Math.min(run.endPosition(), run.lastRecordPosition())))
+            .reduce(0L, Math::max);
+    for (ClosedStream stream : List.copyOf(topic.getClosedStreams())) {
+      List<Run> runs =
+          stream.runs().stream()
+              .filter(run -> run.startPosition() < lastRecordPosition)
+              .map(run -> run.limitEnd(lastRecordPosition))
+              .toList();
+      if (!runs.equals(stream.runs())) {
+        stream.runs().forEach(topic.runIndex::remove);
+        runs.forEach(topic.runIndex::add);
+        editor.updateStream(
+            stream.withClosure(
+                stream.endPosition(), runs, topic.lossEpoch, stream.replicaListVersion() + 1));
+      }
+    }
+    lowerPositions(knownEnds, HashInterval.ALL, lastRecordPosition);
   }
 
   /**

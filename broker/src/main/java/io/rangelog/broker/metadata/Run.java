@@ -37,6 +37,16 @@ public record Run(
         lost);
   }
 
+  Run limitEnd(long maxPosition) {
+    return new Run(
+        streamId,
+        interval,
+        startPosition,
+        Math.min(endPosition, maxPosition),
+        lastRecordPosition,
+        lost);
+  }
+
   public boolean isEmpty() {
     return startPosition == endPosition;
   }

@@ -35,9 +35,7 @@ public record ResolvedStart(
     return new ResolvedStart(
         topicName,
         cursor.rebaseOnto(timeline),
-        endPositions == null
-            ? null
-            : cursor.withPositions(endPositions).rebaseOnto(timeline).positions(),
+        endPositions == null ? null : cursor.withPositions(endPositions).rebaseEndOnto(timeline),
         positionsOnly,
         stopsAtFork);
   }

@@ -336,8 +336,7 @@ public final class StartResolver {
       capPositions(positionMap, createFlatPositions(getPositionBefore(options.until())));
     }
     if (options.end() != null) {
-      capPositions(
-          positionMap, decodeCursor(options.end()).rebaseOnto(cursor.timeline()).positions());
+      capPositions(positionMap, decodeCursor(options.end()).rebaseEndOnto(cursor.timeline()));
     }
     return cursor.merge(cursor.withPositions(positionMap)).positions();
   }

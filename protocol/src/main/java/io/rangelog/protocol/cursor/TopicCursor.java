@@ -89,6 +89,24 @@ public record TopicCursor(
     return timeline.divergesFrom(target) ? this : forceRebaseOnto(target);
   }
 
+  /**
+   * As {@link #rebaseOnto}, for the end of a read. A position that falls into a lost run stays
+   * above that of a cursor, so the read reaches the loss even if its cursor has fallen too.
+   */
+  public IntervalMap<Long> rebaseEndOnto(Timeline target) {
+    IntervalMap<Long> rebased = rebaseOnto(target).positions;
+    if (!target.hasHistoryId()) {
+      return rebased;
+    }
+    IntervalMap<Long> ends = new IntervalMap<>(rebased);
+    for (IntervalMap.Entry<Long> end : rebased.getEntries()) {
+      positions.getEntries(end.interval()).stream()
+          .filter(original -> original.value() > end.value())
+          .forEach(original -> ends.put(original.interval(), end.value() + 1));
+    }
+    return ends;
+  }
+
   /** As {@link #rebaseOnto}, but also if a restore has erased a fork, as in release 0.2.0. */
   public TopicCursor forceRebaseOnto(Timeline target) {
     if (!target.hasHistoryId() && target.isPrefixOf(timeline)) {

@@ -6,19 +6,24 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.loss.ReportedLosses;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each cursor that has read a lost record gets an error whose span includes that record. */
 class LossReportTest {
@@ -137,6 +142,65 @@ class LossReportTest {
     assertThat(consumer.pollValues()).containsExactly("0", DATA_LOST);
     assertThat(getLastSpanStart(consumer)).isBefore(lostTime);
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+  }
+
+  /** Brokers that resume from a snapshot of their processes continue their streams. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreOfRunningBrokersLosesTheTimeSinceTheLastRecord(boolean handsOff) {
+    cluster = new UncheckedCluster(1, 3);
+    sendRecord(0);
+    Instant lostTime = getTime();
+    cluster.runForSeconds(20);
+    // A lag probe or a restore point appends such a barrier.
+    cluster.resolveEndCursor();
+    if (handsOff) {
+      cluster.handOff(Keys.LOWER, List.of(2, 1, 0));
+    }
+
+    cluster.declareRestore();
+
+    ResumingConsumer window =
+        new ResumingConsumer(
+            cluster.createHost(),
+            TOPIC,
+            StartPosition.at(lostTime),
+            ConsumerOptions.createDefault().withUntil(lostTime.plusSeconds(1)));
+    assertThat(window.pollValues()).containsExactly(DATA_LOST);
+    ResumingConsumer consumer = startConsumer(Keys.LOWER);
+    assertThat(consumer.pollValues()).containsExactly("0", DATA_LOST);
+    assertThat(getLastSpanStart(consumer)).isBefore(lostTime);
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(cluster.getHealth().getFindingsList()).isEmpty();
+  }
+
+  @Test
+  void boundedReadAboveTheEndOfALostRunIsTold() {
+    cluster = new UncheckedCluster(1, 3);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    long stepNanos = Duration.ofHours(6).toNanos();
+    cluster.getBrokers().forEach(broker -> broker.stepClock(stepNanos));
+    cluster.runForSeconds(5);
+    sendRecord(0);
+    Cursor start = cluster.resolveEndCursor();
+    sendRecord(1);
+    Cursor end = cluster.resolveEndCursor();
+    cluster.getBrokers().forEach(broker -> broker.stepClock(-stepNanos));
+    UncheckedCluster.startOnNewMachines(snapshots);
+    cluster.declareRestore();
+    sendRecord(2);
+
+    ResumingConsumer consumer =
+        new ResumingConsumer(
+            cluster.createHost(),
+            TOPIC,
+            StartPosition.after(start),
+            ConsumerOptions.createDefault().withEnd(end));
+
+    assertThat(consumer.pollValues()).containsExactly(DATA_LOST);
+    assertThat(consumer.isAtEnd()).isTrue();
   }
 
   private void startCluster(FeatureVersion version) {
