@@ -12,6 +12,6 @@ An independent model tester found these (`recheck-http/02`, `03` and `04`). They
 
 **Cost.** One more field in group format 4, of at most 32 KiB per shard.
 
-**Undone.** The immediate `TIMEOUT` for any other `UNAVAILABLE` is removed. Another model tester found that it failed 9 of 10 keyed deletions in a healthy cluster, with the advice to declare its brokers lost. `GatewayCallTest.keyedChangeReportsWhyItsCoordinatorCannotApplyIt` is expected to fail again.
+**Undone.** The immediate `TIMEOUT` for any other `UNAVAILABLE` is removed. Another model tester found that it failed 9 of 10 keyed deletions in a healthy cluster, with the advice to declare its brokers lost. [A later fix](late-http-repeat-applied-again.md) keeps the ticket valid instead.
 
-**Open.** A key is still forgotten after 4,096 later administrative changes of its shard, or 1,024 deletions of topics. A repeated reset to a cursor that has expired meanwhile is refused. The count and cursors of a skip's lost response cannot be recovered.
+**Open.** A repeated reset to a cursor that has expired meanwhile is refused. The count and cursors of a skip's lost response cannot be recovered.

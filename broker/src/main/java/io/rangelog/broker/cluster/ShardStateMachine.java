@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import io.rangelog.consensus.proto.Watermarks;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.version.FeatureVersion;
 
 /**
@@ -41,6 +42,11 @@ public interface ShardStateMachine<R> {
   /** Returns the newest version of any command so far. */
   default FeatureVersion getFeatureVersion() {
     return FeatureVersion.OLDEST;
+  }
+
+  /** Returns the changes among which a repeat of {@code request} is recognized. */
+  default KeyHistory getKeyHistory(ControlRequest request) {
+    return KeyHistory.UNBOUNDED;
   }
 
   byte[] createSnapshot();

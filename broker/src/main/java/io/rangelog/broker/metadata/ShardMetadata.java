@@ -28,6 +28,9 @@ public final class ShardMetadata {
 
   private static final int MIN_FORMAT_VERSION = 1;
 
+  public static final int MAX_DELETED_TOPIC_COUNT = TopicChanges.MAX_DELETED_TOPIC_COUNT;
+  public static final int MAX_APPLIED_CALL_COUNT = TopicChanges.MAX_APPLIED_CALL_COUNT;
+
   private static final int MAX_SKIPPED_RANGE_COUNT = 1024;
 
   /** Exceeds the streams that the uncommitted commands of one coordinator create. */
@@ -316,6 +319,11 @@ public final class ShardMetadata {
   /** Returns the latest deleted topics, the oldest first. */
   public List<DeletedTopic> getDeletedTopics() {
     return List.copyOf(deletedTopics);
+  }
+
+  /** Returns the keys of the recent alterations and forced requests, oldest first. */
+  public List<Long> listAppliedCallKeys() {
+    return List.copyOf(appliedCallKeys);
   }
 
   /** Returns whether a recent alteration or forced request had {@code idempotencyKey}. */

@@ -15,7 +15,7 @@ import java.util.List;
 final class TopicChanges {
   static final int MAX_DELETED_TOPIC_COUNT = 1024;
   static final int MAX_FORCED_REQUEST_COUNT = 256;
-  private static final int MAX_APPLIED_CALL_COUNT = 4096;
+  static final int MAX_APPLIED_CALL_COUNT = 4096;
 
   private final ShardMetadata metadata;
   private final StreamEditor editor;

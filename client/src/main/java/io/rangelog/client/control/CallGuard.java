@@ -1,5 +1,6 @@
 package io.rangelog.client.control;
 
+import io.rangelog.protocol.proto.CallerKey;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -13,6 +14,14 @@ public interface CallGuard {
 
   /** Returns the ticket that an earlier copy has received, or 0. */
   long getTicket();
+
+  /** Returns what an earlier copy has received in {@link #setCallerKey}. */
+  default CallerKey getCallerKey() {
+    return CallerKey.getDefaultInstance();
+  }
+
+  /** Precedes each {@link #checkTicket} of a call with an idempotency key. */
+  default void setCallerKey(CallerKey callerKey) {}
 
   /**
    * Completes, on any thread and never exceptionally, with whether the call may use the new {@code

@@ -9,6 +9,7 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.CallerKey;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -110,6 +111,9 @@ public final class ControlClient {
     request.setRequestId(nextRequestId++);
     if (guard != null) {
       request.setIdempotencyKey(guard.getIdempotencyKey()).setTicket(guard.getTicket());
+      if (guard.getIdempotencyKey() != 0) {
+        request.setCallerKey(guard.getCallerKey());
+      }
     }
     if (request.getIdempotencyKey() == 0) {
       request.setIdempotencyKey(loop.getRandom().nextLong());
@@ -247,6 +251,14 @@ public final class ControlClient {
     void recordResponseTime(Link source) {
       if (!request.getGroupRequest().hasWatch()) {
         slowBrokers.addResponse(source.address, link == source ? attemptStartNanos : startNanos);
+      }
+    }
+
+    void setKeyAnchor(long anchor) {
+      if (guard != null) {
+        CallerKey callerKey = CallerKey.newBuilder().setAnchor(anchor).build();
+        request = request.toBuilder().setCallerKey(callerKey).build();
+        guard.setCallerKey(callerKey);
       }
     }
 
@@ -578,6 +590,9 @@ public final class ControlClient {
       }
       if (!response.hasFailure()) {
         call.recordResponseTime(this);
+      }
+      if (response.hasKeyAnchor()) {
+        call.setKeyAnchor(response.getKeyAnchor());
       }
       if (response.hasNewTicket()) {
         call.useTicket(this, response.getNewTicket());

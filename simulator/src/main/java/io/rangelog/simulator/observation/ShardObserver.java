@@ -1,5 +1,6 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.broker.cluster.KeyHistory;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
@@ -7,6 +8,7 @@ import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
@@ -108,6 +110,11 @@ public final class ShardObserver {
     @Override
     public FeatureVersion getFeatureVersion() {
       return delegate.getFeatureVersion();
+    }
+
+    @Override
+    public KeyHistory getKeyHistory(ControlRequest request) {
+      return delegate.getKeyHistory(request);
     }
 
     @Override

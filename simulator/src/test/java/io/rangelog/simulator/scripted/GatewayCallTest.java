@@ -12,6 +12,7 @@ import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.group.GroupMembership;
 import io.rangelog.client.group.JoinedWorker;
+import io.rangelog.protocol.proto.CallerKey;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -25,7 +26,6 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The calls that an HTTP gateway makes for a caller, who may repeat them through another. */
 class GatewayCallTest {
@@ -69,9 +69,20 @@ class GatewayCallTest {
   private static final class KeyedGuard implements CallGuard {
     final long idempotencyKey;
     int checkCount;
+    CallerKey callerKey = CallerKey.getDefaultInstance();
 
     KeyedGuard(long idempotencyKey) {
       this.idempotencyKey = idempotencyKey;
+    }
+
+    @Override
+    public CallerKey getCallerKey() {
+      return callerKey;
+    }
+
+    @Override
+    public void setCallerKey(CallerKey newCallerKey) {
+      callerKey = newCallerKey;
     }
 
     @Override
@@ -108,7 +119,6 @@ class GatewayCallTest {
   }
 
   @Test
-  @ExpectedToFail("repeated-http-change-gets-wrong-answer.md")
   void keyedChangeReportsWhyItsCoordinatorCannotApplyIt() {
     ScriptedRun largeRun = new RunBuilder(1).start();
     largeRun.pollUntil("five shard members", () -> largeRun.getShardMemberIds().size() == 5);

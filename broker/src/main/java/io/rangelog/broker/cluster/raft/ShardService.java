@@ -161,7 +161,10 @@ final class ShardService<R> implements GroupService<R> {
       this.coordinator = coordinator;
       this.gate =
           new IdempotencyTickets(
-              context.getLoop().getRandom(), context::confirmLeadership, coordinator::onRequest);
+              context.getLoop().getRandom(),
+              context::confirmLeadership,
+              stateMachine::getKeyHistory,
+              coordinator::onRequest);
     }
 
     @Override

@@ -1,8 +1,11 @@
 package io.rangelog.broker.cluster.routing;
 
+import io.rangelog.broker.cluster.KeyHistory;
+import io.rangelog.protocol.proto.CallerKey;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.StatusCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -11,6 +14,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,6 +28,10 @@ import java.util.random.RandomGenerator;
  *
  * <p>An HTTP caller repeats a request under another key. A change therefore also revokes the unused
  * tickets of its {@link Subject}, which a paused gateway may hold for the first copy.
+ *
+ * <p>An HTTP caller with a key of its own may repeat a call after any delay. Its call runs only
+ * while the {@link KeyHistory} would show an earlier copy. It needs a round trip to that caller for
+ * each ticket, so a retryable failure, with which no call returns, leaves its ticket valid.
  */
 public final class IdempotencyTickets {
   static final int MAX_UNUSED_TICKET_COUNT = 8192;
@@ -42,9 +50,18 @@ public final class IdempotencyTickets {
 
   private final RandomGenerator random;
   private final Consumer<Runnable> confirmLeadership;
+  private final Function<ControlRequest, KeyHistory> getKeyHistory;
   private final BiConsumer<ControlRequest, Consumer<ControlResponse>> handler;
   private final SequencedMap<Long, UnusedTicket> unusedTicketsByKey = new LinkedHashMap<>();
   private final Map<Long, RunningCall> runningCallsByKey = new HashMap<>();
+
+  /** Creates a gate for requests that no HTTP caller makes. */
+  public IdempotencyTickets(
+      RandomGenerator random,
+      Consumer<Runnable> confirmLeadership,
+      BiConsumer<ControlRequest, Consumer<ControlResponse>> handler) {
+    this(random, confirmLeadership, _ -> KeyHistory.UNBOUNDED, handler);
+  }
 
   /**
    * Creates a gate in front of {@code handler}.
@@ -54,8 +71,10 @@ public final class IdempotencyTickets {
   public IdempotencyTickets(
       RandomGenerator random,
       Consumer<Runnable> confirmLeadership,
+      Function<ControlRequest, KeyHistory> getKeyHistory,
       BiConsumer<ControlRequest, Consumer<ControlResponse>> handler) {
     this.random = random;
+    this.getKeyHistory = getKeyHistory;
     this.confirmLeadership = confirmLeadership;
     this.handler = handler;
   }
@@ -73,14 +92,34 @@ public final class IdempotencyTickets {
         && unusedTicketsByKey.remove(key, new UnusedTicket(ticket, Subject.fromRequest(request)))) {
       runCall(request, responder);
     } else {
-      confirmLeadership.accept(
-          () ->
-              responder.accept(
-                  ControlResponse.newBuilder().setNewTicket(issueTicket(request)).build()));
+      confirmLeadership.accept(() -> responder.accept(createTicketResponse(request)));
     }
   }
 
+  private ControlResponse createTicketResponse(ControlRequest request) {
+    ControlResponse.Builder response =
+        ControlResponse.newBuilder().setNewTicket(issueTicket(request));
+    if (request.hasCallerKey()) {
+      CallerKey key = request.getCallerKey();
+      response.setKeyAnchor(
+          key.hasAnchor() ? key.getAnchor() : getKeyHistory.apply(request).getAnchor());
+    }
+    return response.build();
+  }
+
   private void runCall(ControlRequest request, Consumer<ControlResponse> responder) {
+    if (request.getCallerKey().hasAnchor()
+        && !getKeyHistory.apply(request).coversChangesAfter(request.getCallerKey().getAnchor())) {
+      responder.accept(
+          Failures.createResponse(
+                  StatusCode.INVALID_ARGUMENT,
+                  "the change has expired: the cluster no longer knows whether an earlier request"
+                      + " with this idempotencyKey was applied; check the state, and use a new key")
+              .toBuilder()
+              .setTicketConsumed(true)
+              .build());
+      return;
+    }
     // Concurrent joins must not delay each other, and a late one only adds a worker that expires.
     if (request.hasTopicName() && !request.getGroupRequest().hasJoin()) {
       Subject subject = Subject.fromRequest(request);
@@ -92,7 +131,12 @@ public final class IdempotencyTickets {
         request,
         response -> {
           runningCallsByKey.remove(request.getIdempotencyKey());
-          ControlResponse outcome = response.toBuilder().setTicketConsumed(true).build();
+          boolean keepsTicket =
+              request.hasCallerKey() && response.getFailure().getCode() == StatusCode.UNAVAILABLE;
+          if (keepsTicket) {
+            addUnusedTicket(request, call.ticket());
+          }
+          ControlResponse outcome = response.toBuilder().setTicketConsumed(!keepsTicket).build();
           call.responders().forEach(each -> each.accept(outcome));
         });
   }
@@ -104,16 +148,21 @@ public final class IdempotencyTickets {
     if (running != null) {
       return running.ticket();
     }
-    Subject subject = Subject.fromRequest(request);
     UnusedTicket unused = unusedTicketsByKey.get(key);
-    if (unused == null || !unused.subject().equals(subject)) {
-      unused = new UnusedTicket(random.nextLong(1, Long.MAX_VALUE), subject);
-      unusedTicketsByKey.put(key, unused);
+    if (unused != null && unused.subject().equals(Subject.fromRequest(request))) {
+      return unused.ticket();
     }
+    long ticket = random.nextLong(1, Long.MAX_VALUE);
+    addUnusedTicket(request, ticket);
+    return ticket;
+  }
+
+  private void addUnusedTicket(ControlRequest request, long ticket) {
+    unusedTicketsByKey.put(
+        request.getIdempotencyKey(), new UnusedTicket(ticket, Subject.fromRequest(request)));
     if (unusedTicketsByKey.size() > MAX_UNUSED_TICKET_COUNT) {
       unusedTicketsByKey.pollFirstEntry();
     }
-    return unused.ticket();
   }
 
   private static boolean needsTicket(ControlRequest request) {

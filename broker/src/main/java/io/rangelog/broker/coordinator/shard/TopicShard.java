@@ -1,6 +1,7 @@
 package io.rangelog.broker.coordinator.shard;
 
 import io.rangelog.broker.archive.Backups;
+import io.rangelog.broker.cluster.KeyHistory;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
@@ -13,9 +14,11 @@ import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.SnapshotDecoder;
 import io.rangelog.broker.metadata.SnapshotEncoder;
 import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.broker.metadata.proto.DeletedTopic;
 import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -83,6 +86,17 @@ public final class TopicShard implements ShardStateMachine<Effects> {
       advanceRestore();
     }
     return metadata;
+  }
+
+  @Override
+  public KeyHistory getKeyHistory(ControlRequest request) {
+    ShardMetadata state = getMetadata();
+    // A deleted topic's entry also has the key of its creation.
+    return request.hasCreateTopic() || request.hasDeleteTopic()
+        ? new KeyHistory(
+            state.getDeletedTopics().stream().map(DeletedTopic::getTopicId).toList(),
+            ShardMetadata.MAX_DELETED_TOPIC_COUNT)
+        : new KeyHistory(state.listAppliedCallKeys(), ShardMetadata.MAX_APPLIED_CALL_COUNT);
   }
 
   @Override
