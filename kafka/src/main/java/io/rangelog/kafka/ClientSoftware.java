@@ -21,6 +21,11 @@ enum ClientSoftware {
         : OTHER;
   }
 
+  /** KafkaJS does not name itself, and requests Metadata in version 6 since its release 1.12. */
+  boolean mayBeKafkaJs(short metadataVersion) {
+    return this == OTHER && metadataVersion == 6;
+  }
+
   /** See {@link ProducerIds#hasExactRetries}. */
   boolean hasExactRetries() {
     return this != OTHER;

@@ -190,7 +190,7 @@ final class KafkaConnection {
         MetadataResponseData response =
             getOrOpenSession()
                 .metadata()
-                .describeCluster(new MetadataRequest(metadata, header.apiVersion()));
+                .describeCluster(new MetadataRequest(metadata, header.apiVersion()), software);
         Reservation responseMemory =
             reserveBytes(
                 memory.payloads,

@@ -10,6 +10,7 @@ import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntUnaryOperator;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -24,10 +25,15 @@ import org.apache.kafka.common.requests.MetadataRequest;
  *
  * <p>All topics of a response have the same leader. KafkaJS remembers across retries which brokers,
  * not which partitions, have succeeded. If two topics swapped leaders, it would skip one's batch.
+ * It can also combine two responses in one attempt, so for KafkaJS the leader always has the ID
+ * {@link #LEADER_NODE_ID}, and only its address changes. Each of its requests then has either all
+ * batches of a send, or none, which {@link ProduceHandler} refuses.
  */
 record MetadataHandler(ListenerContext context, MetadataCache cache) {
   /** Keeps a response below 32 MiB. */
   static final int MAX_PARTITION_COUNT = 900_000;
+
+  static final int LEADER_NODE_ID = Integer.MAX_VALUE;
 
   private static final Duration REDIRECT_PERIOD = Duration.ofSeconds(30);
 
@@ -56,32 +62,36 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
     }
   }
 
-  MetadataResponseData describeCluster(MetadataRequest request) {
+  MetadataResponseData describeCluster(MetadataRequest request, ClientSoftware software) {
     KafkaServerConfig config = context.config();
     ClusterStatus status = cache.readStatus(Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT));
-    MetadataResponseData response =
-        new MetadataResponseData()
-            .setClusterId(ClusterIds.formatId(status.getClusterId()))
-            .setControllerId(config.brokerId());
-    response.brokers().add(describeBroker(config.brokerId(), config.brokerAddress()));
     // A client keeps this list for minutes, during which a stopped broker can return.
     List<ClusterStatus.Broker> peers =
         status.getBrokersList().stream()
             .filter(broker -> broker.getEndpoint().getBrokerId() != config.brokerId())
             .filter(broker -> broker.getMode() == BrokerMode.ACTIVE)
             .toList();
+    Deadline refreshDeadline = Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT);
+    List<String> names =
+        request.isAllTopics() ? cache.readTopicNames(refreshDeadline) : request.topics();
+    int leaderBrokerId = selectLeader(names, peers);
+    int leaderId = software.mayBeKafkaJs(request.version()) ? LEADER_NODE_ID : leaderBrokerId;
+    IntUnaryOperator toNodeId = brokerId -> brokerId == leaderBrokerId ? leaderId : brokerId;
+    MetadataResponseData response =
+        new MetadataResponseData()
+            .setClusterId(ClusterIds.formatId(status.getClusterId()))
+            .setControllerId(toNodeId.applyAsInt(config.brokerId()));
+    response
+        .brokers()
+        .add(describeBroker(toNodeId.applyAsInt(config.brokerId()), config.brokerAddress()));
     for (ClusterStatus.Broker peer : peers) {
       response
           .brokers()
           .add(
               describeBroker(
-                  peer.getEndpoint().getBrokerId(),
+                  toNodeId.applyAsInt(peer.getEndpoint().getBrokerId()),
                   HostAndPort.parse(peer.getEndpoint().getAddress())));
     }
-    Deadline refreshDeadline = Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT);
-    List<String> names =
-        request.isAllTopics() ? cache.readTopicNames(refreshDeadline) : request.topics();
-    int leaderId = selectLeader(names, peers);
     int partitionCount = 0;
     for (String name : names.stream().distinct().toList()) {
       MetadataResponseTopic topic = describeTopic(name, leaderId, refreshDeadline);
@@ -94,9 +104,9 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
     return response;
   }
 
-  private MetadataResponseBroker describeBroker(int brokerId, HostAndPort nativeAddress) {
+  private MetadataResponseBroker describeBroker(int nodeId, HostAndPort nativeAddress) {
     return new MetadataResponseBroker()
-        .setNodeId(brokerId)
+        .setNodeId(nodeId)
         .setHost(nativeAddress.host())
         .setPort(nativeAddress.port() + context.config().portOffset());
   }

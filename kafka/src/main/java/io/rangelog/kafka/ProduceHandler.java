@@ -109,6 +109,14 @@ final class ProduceHandler implements AutoCloseable {
         Deadline.createAfter(
             Duration.ofMillis(Math.clamp(timeoutMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)));
     ProduceOutcomes outcomes = new ProduceOutcomes(context, software, deadline);
+    if (request.topicData().isEmpty()) {
+      // KafkaJS would count an empty response as the success of its send. See MetadataHandler.
+      outcomes.addRefusal(
+          /* topic= */ "",
+          /* partition= */ 0,
+          CompletableFuture.failedFuture(
+              new NotEnoughReplicasException("the request has no batch")));
+    }
     List<ValidBatch> batches = new ArrayList<>();
     try {
       validateBatches(request, batches, outcomes);

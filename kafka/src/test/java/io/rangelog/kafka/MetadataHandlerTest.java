@@ -38,6 +38,7 @@ class MetadataHandlerTest {
           .addBrokers(createBroker(2).setAlive(true))
           .build();
 
+  private short version = VERSION;
   private Function<Object, CompletableFuture<?>> answerCall = CompletableFuture::completedFuture;
   private final ListenerContext listener = ProduceFixture.createListener();
   private final MetadataHandler handler =
@@ -93,6 +94,24 @@ class MetadataHandlerTest {
   }
 
   @Test
+  void leaderOfKafkaJsKeepsItsNodeIdAndChangesItsAddress() {
+    version = 6;
+    listener.unavailableBatches().addEvent("parcels");
+
+    MetadataResponseData local = describeTopics(List.of("invoices"));
+    MetadataResponseData redirect = describeTopics(List.of("parcels"));
+
+    int leaderId = local.topics().find("invoices").partitions().getFirst().leaderId();
+    assertThat(redirect.topics().find("parcels").partitions().getFirst().leaderId())
+        .isEqualTo(leaderId);
+    assertThat(local.brokers().find(leaderId).port()).isEqualTo(9400);
+    assertThat(redirect.brokers().find(leaderId).port()).isEqualTo(9402);
+    assertThat(redirect.brokers())
+        .extracting(broker -> broker.port())
+        .containsExactly(9400, 9401, 9402);
+  }
+
+  @Test
   void topicsBeyondTheSizeLimitGetAnError() {
     MetadataResponseData response =
         describeTopics(IntStream.range(0, 2340).mapToObj(index -> "topic-" + index).toList());
@@ -116,7 +135,8 @@ class MetadataHandlerTest {
   }
 
   private MetadataResponseData describeTopics(List<String> names) {
-    return handler.describeCluster(new MetadataRequest.Builder(names, false).build(VERSION));
+    return handler.describeCluster(
+        new MetadataRequest.Builder(names, false).build(version), ClientSoftware.OTHER);
   }
 
   private static ClusterStatus.Broker.Builder createBroker(int brokerId) {

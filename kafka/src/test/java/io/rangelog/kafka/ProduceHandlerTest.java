@@ -1,6 +1,7 @@
 package io.rangelog.kafka;
 
 import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.apache.kafka.common.protocol.Errors.NOT_ENOUGH_REPLICAS;
 import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,11 @@ class ProduceHandlerTest extends ProduceFixture {
     assertThat(errors.join()).isEqualTo(Collections.nCopies(batches.length, NONE));
     connection.close();
     assertThat(getChargedBytes()).isZero();
+  }
+
+  @Test
+  void requestWithoutBatchesGetsARetriableError() {
+    assertThat(listErrors(startRequest(openConnection()))).containsExactly(NOT_ENOUGH_REPLICAS);
   }
 
   @Test
