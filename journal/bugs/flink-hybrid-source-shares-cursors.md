@@ -16,9 +16,4 @@ Each built source has a random ID, which is part of that key.
 
 ## Tests
 
-`RangelogSourceIT.eachPartOfAHybridSourceHasItsOwnStart`.
-
-## Cost
-
-A bounded source reports itself as unbounded, so that Flink refuses its `BATCH` mode. A `HybridSource` therefore needs the form of `addSource` with an explicit boundedness.
-A factory that builds a new source at each call gets a new start after a global restart before the first checkpoint.
+A test of two parts showed it. A `HybridSource` is [now refused](flink-hybrid-source-skips-records.md), so the test of that refusal has replaced it.

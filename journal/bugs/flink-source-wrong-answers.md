@@ -9,10 +9,7 @@ Found by an independent model tester: `connectors/04`, `connectors/11`, `connect
 | A savepoint overrode `setBounded`. | The reader took its end from its splits. | The job fails without restarts if the two differ. Following the setting is impossible, because finished subtasks leave no splits. | `CursorReaderTest.refusesTheStateOfABoundedJob` |
 | A global restart before the first checkpoint moved the start `latest`, and the end. | Flink creates a new enumerator without state. | The JobManager's process keeps both cursors by job and operator (`InitialCursors`). | `RangelogSourceIT.globalRestartBeforeFirstCheckpointKeepsTheCursors` |
 
-## What remains
-
-If the JobManager's process is replaced before the first checkpoint, the cursors still move. Flink stores nothing for a source until then but the job graph.
-Resolving them while the graph is built would be exact, but the submitting process need not reach the cluster or have the token, and the end would precede the job's start.
+A replaced JobManager needed [a further fix](flink-jobmanager-moves-start.md).
 
 ## Cost
 

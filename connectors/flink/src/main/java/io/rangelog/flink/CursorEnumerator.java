@@ -1,8 +1,12 @@
 package io.rangelog.flink;
 
+import static org.apache.flink.util.Preconditions.checkState;
+
 import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +14,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.flink.api.connector.source.SourceEvent;
 import org.apache.flink.api.connector.source.SplitEnumerator;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.api.connector.source.SplitsAssignment;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.metrics.scope.ScopeFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<CursorSplit>> {
   private static final long PROGRESS_INTERVAL_MILLIS = 1000;
+  private static final String HYBRID_SOURCE_PACKAGE =
+      "org.apache.flink.connector.base.source.hybrid.";
 
   private final SplitEnumeratorContext<CursorSplit> context;
   private final SourceSettings settings;
@@ -30,23 +38,32 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
   private final Map<Integer, List<CursorSplit>> unassignedBySubtask = new TreeMap<>();
   private CompletableFuture<?> progressRequest = CompletableFuture.completedFuture(null);
 
+  /** Is set from the start of a job without state until the first reader's event. */
+  private @Nullable InitialCursors undividedCursors;
+
   CursorEnumerator(
       SplitEnumeratorContext<CursorSplit> context,
       SourceSettings settings,
       @Nullable List<CursorSplit> restoredSplits) {
+    if (context.getClass().getName().startsWith(HYBRID_SOURCE_PACKAGE)) {
+      throw new SuppressRestartsException(
+          new UnsupportedOperationException(
+              "the source of topic "
+                  + settings.topic()
+                  + " cannot be part of a HybridSource, which skips records after task failures"));
+    }
     this.context = context;
     this.settings = settings;
     this.restoredSplits = restoredSplits;
     client = RangelogClient.connect(settings.clientConfig().get());
   }
 
-  /** Blocks the coordinator's thread, so that no checkpoint precedes the start cursor. */
   @Override
   public void start() {
-    List<CursorSplit> splits = restoredSplits == null ? createSplits() : restoredSplits;
-    for (int i = 0; i < splits.size(); i++) {
-      addSplitsBack(
-          List.of(splits.get(i)), (int) ((long) i * context.currentParallelism() / splits.size()));
+    if (restoredSplits == null) {
+      undividedCursors = InitialCursors.getOrResolve(getSourceId(), this::resolveCursors);
+    } else {
+      distributeSplits(restoredSplits);
     }
     if (settings.watermarkDelay() != null && !settings.isBounded()) {
       context.callAsync(
@@ -54,8 +71,16 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
     }
   }
 
+  /** A reader gets its splits after its {@link ReaderStartEvent}. */
   @Override
-  public void addReader(int subtaskId) {
+  public void addReader(int subtaskId) {}
+
+  @Override
+  public void handleSourceEvent(int subtaskId, SourceEvent event) {
+    if (undividedCursors != null) {
+      distributeSplits(createSplits(undividedCursors, (ReaderStartEvent) event));
+      undividedCursors = null;
+    }
     List<CursorSplit> splits = unassignedBySubtask.remove(subtaskId);
     if (splits != null) {
       context.assignSplits(new SplitsAssignment<>(Map.of(subtaskId, splits)));
@@ -77,6 +102,7 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
 
   @Override
   public List<CursorSplit> snapshotState(long checkpointId) {
+    checkState(undividedCursors == null, "checkpoint %s precedes the first reader", checkpointId);
     return unassignedBySubtask.values().stream().flatMap(List::stream).toList();
   }
 
@@ -85,15 +111,32 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
     client.close();
   }
 
-  private List<CursorSplit> createSplits() {
+  private void distributeSplits(List<CursorSplit> splits) {
+    for (int i = 0; i < splits.size(); i++) {
+      addSplitsBack(
+          List.of(splits.get(i)), (int) ((long) i * context.currentParallelism() / splits.size()));
+    }
+  }
+
+  private InitialCursors.SourceId getSourceId() {
     Map<String, String> variables = context.metricGroup().getAllVariables();
-    InitialCursors initial =
-        InitialCursors.getOrResolve(
-            new InitialCursors.SourceId(
-                Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_JOB_ID)),
-                Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_OPERATOR_ID)),
-                settings.instanceId()),
-            this::resolveCursors);
+    return new InitialCursors.SourceId(
+        Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_JOB_ID)),
+        Objects.requireNonNull(variables.get(ScopeFormat.SCOPE_OPERATOR_ID)),
+        settings.instanceId());
+  }
+
+  private List<CursorSplit> createSplits(InitialCursors resolved, ReaderStartEvent event) {
+    InitialCursors initial;
+    try {
+      initial =
+          event.storageDirectory() == null
+              ? resolved
+              : resolved.readOrWriteFile(getSourceId(), event.storageDirectory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot keep the source's start in " + event.storageDirectory(), e);
+    }
     List<Cursor> cursors = initial.start().split(settings.splitCount());
     return IntStream.range(0, cursors.size())
         .mapToObj(i -> new CursorSplit(Integer.toString(i), cursors.get(i), initial.end()))

@@ -52,6 +52,7 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
   private final SourceSettings settings;
   private final RecordDeserializer<T> deserializer;
   private final Counter recordCounter;
+  private final Runnable requestSplits;
   private final List<CursorSplit> splits = new ArrayList<>();
   private @Nullable Cursor startCursor;
   private CompletableFuture<Consumer> consumer = new CompletableFuture<>();
@@ -63,15 +64,19 @@ final class CursorReader<T> implements SourceReader<T, CursorSplit> {
       RangelogClient client,
       SourceSettings settings,
       RecordDeserializer<T> deserializer,
-      Counter recordCounter) {
+      Counter recordCounter,
+      Runnable requestSplits) {
     this.client = client;
     this.settings = settings;
     this.deserializer = deserializer;
     this.recordCounter = recordCounter;
+    this.requestSplits = requestSplits;
   }
 
   @Override
-  public void start() {}
+  public void start() {
+    requestSplits.run();
+  }
 
   @Override
   public void addSplits(List<CursorSplit> newSplits) {

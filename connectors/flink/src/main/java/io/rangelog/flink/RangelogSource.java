@@ -70,7 +70,10 @@ public final class RangelogSource<T>
         RangelogClient.connect(settings.clientConfig().get()),
         settings,
         deserializer,
-        context.metricGroup().getIOMetricGroup().getNumRecordsInCounter());
+        context.metricGroup().getIOMetricGroup().getNumRecordsInCounter(),
+        () ->
+            context.sendSourceEventToCoordinator(
+                ReaderStartEvent.fromConfiguration(context.getConfiguration())));
   }
 
   @Override

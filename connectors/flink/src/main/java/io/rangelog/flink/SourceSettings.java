@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@link RangelogSource.Builder} collects, and documents.
  *
- * @param instanceId distinguishes the sources of one operator, as in a {@code HybridSource}
+ * @param instanceId distinguishes the submissions of a job whose ID is fixed
  */
 record SourceSettings(
     UUID instanceId,

@@ -45,7 +45,8 @@ class CursorReaderTest {
             new SourceSettings(
                 null, null, "parcels", null, null, /* isBounded= */ false, 1, null, false),
             (_, _) -> {},
-            new SimpleCounter());
+            new SimpleCounter(),
+            () -> {});
 
     assertThatThrownBy(() -> reader.addSplits(List.of(new CursorSplit("0", START, AFTER_LOSS))))
         .hasStackTraceContaining("was taken with setBounded(true)");
@@ -89,7 +90,8 @@ class CursorReaderTest {
                 null,
                 continuesAfterDataLoss),
             (_, _) -> {},
-            new SimpleCounter());
+            new SimpleCounter(),
+            () -> {});
     reader.addSplits(List.of(new CursorSplit("0", START, null)));
     reader.notifyNoMoreSplits();
     return reader;

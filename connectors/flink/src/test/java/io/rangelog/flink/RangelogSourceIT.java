@@ -14,6 +14,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.examples.testing.ExampleFixture;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -39,6 +41,9 @@ import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.connector.base.source.hybrid.HybridSource;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.highavailability.HighAvailabilityServices;
+import org.apache.flink.runtime.highavailability.HighAvailabilityServicesFactory;
+import org.apache.flink.runtime.highavailability.nonha.embedded.EmbeddedHaServices;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
@@ -162,24 +167,20 @@ class RangelogSourceIT {
   }
 
   @Test
-  void eachPartOfAHybridSourceHasItsOwnStart() throws Exception {
-    produceRecords(KEY_COUNT);
-    RangelogSource<String> first = createBuilder().setBounded(true).build();
-    RangelogSource<String> second =
-        createBuilder().setStart(StartPosition::latest).setBounded(true).build();
+  void hybridSourceIsRefused() {
+    RangelogSource<String> part = createBuilder().setBounded(true).build();
     HybridSource<String> source =
         new HybridSource.HybridSourceBuilder<String, CursorEnumerator>()
-            .addSource(context -> first, Boundedness.BOUNDED)
-            .addSource(context -> second, Boundedness.BOUNDED)
+            .addSource(context -> part, Boundedness.BOUNDED)
             .build();
     StreamExecutionEnvironment environment = StreamExecutionEnvironment.createLocalEnvironment(1);
 
-    assertThat(
-            environment
-                .fromSource(source, WatermarkStrategy.noWatermarks(), "hybrid", Types.STRING)
-                .executeAndCollect(2 * KEY_COUNT))
-        .hasSize(KEY_COUNT)
-        .doesNotHaveDuplicates();
+    assertThatThrownBy(
+            () ->
+                environment
+                    .fromSource(source, WatermarkStrategy.noWatermarks(), "hybrid", Types.STRING)
+                    .executeAndCollect(1))
+        .hasStackTraceContaining("cannot be part of a HybridSource");
   }
 
   @Test
@@ -237,6 +238,22 @@ class RangelogSourceIT {
   /** The adaptive scheduler creates a new enumerator at each restart. */
   @Test
   void globalRestartBeforeFirstCheckpointKeepsTheCursors() throws Exception {
+    checkRestartKeepsTheCursors(/* replacesJobManager= */ false, Map.of());
+  }
+
+  @Test
+  void newJobManagerBeforeFirstCheckpointKeepsTheCursors() throws Exception {
+    checkRestartKeepsTheCursors(
+        /* replacesJobManager= */ true,
+        Map.of(
+            "high-availability.type", EmbeddedServicesFactory.class.getName(),
+            "high-availability.storageDir", directory.resolve("flink").toUri().toString()));
+
+    assertThat(startCount).hasValue(2);
+  }
+
+  private void checkRestartKeepsTheCursors(boolean replacesJobManager, Map<String, String> settings)
+      throws Exception {
     produceRecords(10);
     startCount.set(0);
     isFailureRequested.set(true);
@@ -249,7 +266,17 @@ class RangelogSourceIT {
                         ? StartPosition.earliest()
                         : StartPosition.latest())
             .build();
-    StreamExecutionEnvironment environment = countByKey(createStream(source, 1, null));
+    StreamExecutionEnvironment environment =
+        countByKey(
+            createStream(source, 1, null)
+                .filter(
+                    _ -> {
+                      if (replacesJobManager) {
+                        clearJobManagerMemory();
+                      }
+                      return true;
+                    }));
+    environment.configure(Configuration.fromMap(settings));
     environment.configure(Configuration.fromMap(Map.of("jobmanager.scheduler", "Adaptive")));
     environment.getCheckpointConfig().disableCheckpointing();
     environment.execute();
@@ -307,6 +334,12 @@ class RangelogSourceIT {
         "checkpoint " + expectedId + " is complete", () -> lastCheckpointId.get() >= expectedId);
   }
 
+  private static void clearJobManagerMemory() throws ReflectiveOperationException {
+    Field field = InitialCursors.class.getDeclaredField("CURSORS_BY_SOURCE");
+    field.setAccessible(true);
+    ((Map<?, ?>) field.get(null)).clear();
+  }
+
   private static byte[] encodeNumber(int number) {
     return Integer.toString(number).getBytes(UTF_8);
   }
@@ -340,6 +373,14 @@ class RangelogSourceIT {
     return StreamExecutionEnvironment.createLocalEnvironment(parallelism, config)
         .fromSource(source, WatermarkStrategy.noWatermarks(), "parcels")
         .uid("source");
+  }
+
+  /** Turns on high availability without ZooKeeper. */
+  public static final class EmbeddedServicesFactory implements HighAvailabilityServicesFactory {
+    @Override
+    public HighAvailabilityServices createHAServices(Configuration config, Executor executor) {
+      return new EmbeddedHaServices(executor);
+    }
   }
 
   /** Counts each key's records in Flink's state, which a gap or a repeat would contradict. */

@@ -1,0 +1,26 @@
+# A new JobManager moved a Flink job's start
+
+Found by an independent model tester, as the remainder of `connectors/06`.
+
+## How it showed
+
+By reading: a job that starts at `latest` skips records if its JobManager is replaced before the first checkpoint. The end of a bounded job moves in the same way.
+
+## Cause
+
+Only the JobManager's memory had the first cursors, and Flink stores no state of a source before a checkpoint.
+
+## Fix
+
+A job outlives its JobManager only with high availability, which requires a durable `high-availability.storageDir`. The enumerator stores both cursors there before it assigns a split, and a later one reads them.
+Flink hides its configuration from enumerators, so each reader sends that directory when it starts. The file is among the job's blobs, which Flink deletes when the job ends.
+
+Resolving the cursors at submission was rejected, because the submitting process need not reach the cluster or have the token. A start at the submission's time would depend on that machine's clock.
+
+## Tests
+
+`RangelogSourceIT.newJobManagerBeforeFirstCheckpointKeepsTheCursors` clears the JobManager's memory at a restart.
+
+## Cost
+
+One small file per source and job. A job fails if it cannot write that file. A JobManager that is replaced before any task has started leaves no file, so the job starts when the next one does.
