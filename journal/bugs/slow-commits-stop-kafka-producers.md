@@ -21,4 +21,4 @@ Only the first lookup ends after a second, in case some leaders suffice. After a
 ## Cost and limits
 
 While a leader is missing, a batch that waits for its predecessor is refused at the deadline instead of being checked each second.
-The admission of a client with exact retries still ends after 5 s, so commits of over 4 s stop it on a new connection.
+Commits of over 4 s needed [a further fix](kafka-listener-refuses-available-producers.md).

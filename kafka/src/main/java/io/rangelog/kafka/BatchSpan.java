@@ -76,6 +76,22 @@ record BatchSpan(long slot, long firstSequence, int recordCount) {
     return !isRetired(spans) && spans.findNextAbsent(firstSequence) >= firstSequence + recordCount;
   }
 
+  boolean overlapsSpans(SpanSet spans) {
+    return !spans.copyRange(firstSequence, getEndSequence(), 1).isEmpty();
+  }
+
+  boolean overlapsBatch(BatchSpan other) {
+    return firstSequence < other.getEndSequence() && other.firstSequence < getEndSequence();
+  }
+
+  boolean containsSequence(long sequence) {
+    return sequence >= firstSequence && sequence < getEndSequence();
+  }
+
+  private long getEndSequence() {
+    return firstSequence + recordCount;
+  }
+
   /** Returns whether the batch would have {@code sequence} if it were in that earlier slot. */
   boolean matchesInEarlierSlot(long sequence) {
     long otherSlot = sequence >>> SLOT_BITS;
@@ -97,8 +113,13 @@ record BatchSpan(long slot, long firstSequence, int recordCount) {
       return Status.UNDECIDED;
     }
     // If a delayed request has added a second batch, refusing both would stop the producer.
-    if (spans.copyRange(firstSequence, firstSequence + recordCount, 1).isEmpty()
+    if (!overlapsSpans(spans)
         && !spans.copyRange(getSlotStart(slot), getSlotStart(getNextSlot()), 1).isEmpty()) {
+      return Status.CONFLICTING;
+    }
+    // A span that crosses either end belongs to a batch with a nearby offset.
+    if ((spans.contains(firstSequence - 1) && spans.contains(firstSequence))
+        || (spans.contains(getEndSequence() - 1) && spans.contains(getEndSequence()))) {
       return Status.CONFLICTING;
     }
     return firstSequence < stored.staleFloor() && !isStored(spans)

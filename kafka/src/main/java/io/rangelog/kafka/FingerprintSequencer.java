@@ -34,6 +34,10 @@ final class FingerprintSequencer implements Sequencer {
    */
   static final Duration RECHECK_TIMEOUT = Duration.ofMillis(200);
 
+  /** The default request timeout of Kafka's clients. */
+  private static final Duration LATE_LOOKUP_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long NO_SLOT = -1;
   private static final long MIN_RETRY_DELAY_MILLIS = 2;
   private static final long MAX_RETRY_DELAY_MILLIS = 100;
 
@@ -91,7 +95,8 @@ final class FingerprintSequencer implements Sequencer {
   }
 
   @Override
-  public void admitRun(Batch batch, RecordSender producer, Deadline deadline) {
+  public void admitRun(
+      Batch batch, RecordSender producer, boolean isLastSender, Deadline deadline) {
     Run previous = run;
     run = null;
     if (epochError != null) {
@@ -106,12 +111,20 @@ final class FingerprintSequencer implements Sequencer {
       throw new UnavailableTopicException("earlier batches of this producer have no outcome");
     }
     SequenceAccess sequences = ((RecordSender.Sequenced) producer).getSequences();
-    long slot = waitForSlot(batch, sequences, deadline);
-    boolean resumesRun =
-        previous != null
-            && previous.nextSlot == slot
-            && previous.unretiredBatches.stream().allMatch(SentBatch::hasSucceeded);
-    run = resumesRun ? Objects.requireNonNull(previous) : new Run(sequences, slot);
+    long resumableSlot =
+        previous != null && previous.unretiredBatches.stream().allMatch(SentBatch::hasSucceeded)
+            ? previous.nextSlot
+            : NO_SLOT;
+    long slot;
+    try {
+      slot = waitForSlot(batch, sequences, isLastSender ? resumableSlot : NO_SLOT, deadline);
+    } catch (UnavailableTopicException e) {
+      if (hasExactRetries) {
+        startLateLookup(sequences);
+      }
+      throw e;
+    }
+    run = slot == resumableSlot ? Objects.requireNonNull(previous) : new Run(sequences, slot);
     run.sequences = sequences;
   }
 
@@ -134,6 +147,9 @@ final class FingerprintSequencer implements Sequencer {
     }
     BatchSpan span = BatchSpan.createInSlot(batch, current.nextSlot);
     batches.add(new SentBatch(span, outcome));
+    if (!ProducerIds.hasExactRetries(batch.producerId())) {
+      context.conflicts().recordSend(key, span, batch.fingerprint());
+    }
     current.lastSpan = span;
     current.recheckDeadline = Deadline.createAfter(RECHECK_TIMEOUT);
     current.nextSlot = span.getNextSlot();
@@ -169,7 +185,24 @@ final class FingerprintSequencer implements Sequencer {
     sequenceCheck.recordRefusal(batch.baseSequence());
   }
 
-  private long waitForSlot(Batch batch, SequenceAccess sequences, Deadline deadline) {
+  /** Finds out whether the topic's leaders are only slow, so that the next admission waits. */
+  private void startLateLookup(SequenceAccess sequences) {
+    var _ =
+        sequences
+            .lookUpSequences(SpanSet.MAX_VALUE, LATE_LOOKUP_TIMEOUT)
+            .thenAccept(
+                stored -> {
+                  if (stored.isComplete()) {
+                    context.lateLookups().addEvent(key.topic());
+                  }
+                });
+  }
+
+  /**
+   * @param expectedSlot follows the batches that this connection has stored, or is {@link #NO_SLOT}
+   */
+  private long waitForSlot(
+      Batch batch, SequenceAccess sequences, long expectedSlot, Deadline deadline) {
     boolean hasExactRetries = ProducerIds.hasExactRetries(batch.producerId());
     Deadline gapDeadline = deadline.limitTo(GAP_TIMEOUT);
     boolean needsAllLeaders = false;
@@ -183,16 +216,23 @@ final class FingerprintSequencer implements Sequencer {
         context.conflicts().removeConflict(key);
         throw new UnknownServerException("this batch may be stored with an earlier sequence");
       }
-      switch (lookup.status()) {
+      // KafkaJS closes its connection when it changes the leader. See MetadataHandler.
+      boolean isExpected = lookup.span().slot() == expectedSlot;
+      boolean overlapsOtherBatch =
+          context
+              .conflicts()
+              .mayOverlapOtherBatch(
+                  key, lookup.span(), batch.fingerprint(), lookup.stored().spans());
+      switch (overlapsOtherBatch ? BatchSpan.Status.CONFLICTING : lookup.status()) {
         case IN_ORDER -> {
           // A leader that has not answered may hold a part of another batch with these sequences.
-          if (lookup.isComplete() || hasExactRetries) {
+          if (lookup.isComplete() || hasExactRetries || isExpected) {
             return lookup.span().slot();
           }
         }
         case AFTER_GAP -> {
           // A gap is permanent if the brokers have forgotten an idle producer, or have lost data.
-          if (lookup.isComplete() && sequenceCheck.isRepetition(batch.baseSequence())) {
+          if (lookup.isComplete() ? sequenceCheck.isRepetition(batch.baseSequence()) : isExpected) {
             return lookup.span().slot();
           }
           if ((hasExactRetries && sequenceCheck.followsRefusedBatch(batch.baseSequence()))
@@ -203,6 +243,8 @@ final class FingerprintSequencer implements Sequencer {
         case CONFLICTING -> {
           SpanSet spans = lookup.stored().spans();
           if (!hasExactRetries
+              && !overlapsOtherBatch
+              && !lookup.span().overlapsSpans(spans)
               && !lookup.span().isRetired(spans)
               && context
                   .conflicts()

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -33,6 +34,7 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,6 +136,13 @@ final class KafkaConnection {
               .formatted(sizeBytes, maxBytes));
     }
     try (Reservation _ = reserveBytes(memory.frames, sizeBytes)) {
+      if (sasl.expectsRawCredentials()) {
+        sasl.handleRawCredentials(Utils.toArray(input.readBytes(sizeBytes, TRANSFER_TIMEOUT)));
+        // The answer is an empty frame.
+        output.writeInOrder(
+            CompletableFuture.completedFuture(Unpooled.copyInt(0)), requestSlots::release);
+        return;
+      }
       ReservedRequest reserved = parseRequest(input.readBytes(sizeBytes, TRANSFER_TIMEOUT));
       try {
         if (isDraining) {
@@ -243,7 +252,7 @@ final class KafkaConnection {
         software = ClientSoftware.fromRequest(request);
         yield RequestParser.createVersionsResponse();
       }
-      case SaslHandshakeRequestData request -> sasl.handleHandshake(request);
+      case SaslHandshakeRequestData request -> sasl.handleHandshake(request, version);
       case SaslAuthenticateRequestData request -> sasl.handleCredentials(request);
       default -> handleAuthenticatedRequest(body, version, getOrOpenSession());
     };
@@ -253,6 +262,7 @@ final class KafkaConnection {
       ApiMessage body, short version, Session openSession) {
     return switch (body) {
       case CreateTopicsRequestData request -> openSession.topics().createTopics(request);
+      case CreatePartitionsRequestData request -> openSession.topics().createPartitions(request);
       case DescribeConfigsRequestData request -> openSession.topics().describeConfigs(request);
       case InitProducerIdRequestData request -> createProducerId(request);
       case FindCoordinatorRequestData request -> KafkaErrors.refuseCoordinator(request);

@@ -7,6 +7,7 @@ import org.apache.kafka.common.protocol.Errors;
  * What the connections of one listener share. Thread-safe.
  *
  * @param unavailableBatches have failed with {@link UnavailableTopicException}
+ * @param lateLookups were answered by all leaders after an admission had timed out
  * @param batchListener receives the error code of each answered batch
  */
 record ListenerContext(
@@ -14,6 +15,7 @@ record ListenerContext(
     ListenerMemory memory,
     TopicEvents storedBatches,
     TopicEvents unavailableBatches,
+    TopicEvents lateLookups,
     ActiveProducers activeProducers,
     SequenceConflicts conflicts,
     Consumer<Errors> batchListener) {
@@ -22,6 +24,7 @@ record ListenerContext(
     this(
         config,
         new ListenerMemory(config.memory().getKafkaRequestBytes(), config.memory().sharedHeap()),
+        new TopicEvents(),
         new TopicEvents(),
         new TopicEvents(),
         new ActiveProducers(),

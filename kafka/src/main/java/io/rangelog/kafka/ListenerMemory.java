@@ -22,7 +22,7 @@ final class ListenerMemory {
   final MemoryPool payloads;
 
   /** What connections keep about their producers. No request waits for it. */
-  final MemoryPool producers;
+  final ProducerCache producers;
 
   private final Semaphore workspaceBytes;
 
@@ -35,7 +35,7 @@ final class ListenerMemory {
     frames = new MemoryPool(new ProduceBudget(poolBytes / 2, heap));
     requests = new MemoryPool(new ProduceBudget(poolBytes, heap));
     payloads = new MemoryPool(new ProduceBudget(poolBytes, heap));
-    producers = new MemoryPool(new ProduceBudget(poolBytes, heap));
+    producers = new ProducerCache(new MemoryPool(new ProduceBudget(poolBytes, heap)));
     workspaceBytes =
         new Semaphore(
             Math.clamp(poolBytes / 2, BatchDecoder.MAX_WORKSPACE_BYTES, Integer.MAX_VALUE),

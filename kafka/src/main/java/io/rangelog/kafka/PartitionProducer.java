@@ -94,7 +94,7 @@ final class PartitionProducer {
     }
     RecordSender newSender = Futures.awaitResult(creation);
     if (sequencer != null) {
-      sequencer.admitRun(batch, newSender, deadline);
+      sequencer.admitRun(batch, newSender, activeProducers.isLastSender(key, this), deadline);
     }
     sender = newSender;
     if (lastOutcome.isCompletedExceptionally()) {

@@ -21,7 +21,8 @@ final class PlainSequencer implements Sequencer {
   }
 
   @Override
-  public void admitRun(Batch batch, RecordSender producer, Deadline deadline) {
+  public void admitRun(
+      Batch batch, RecordSender producer, boolean isLastSender, Deadline deadline) {
     int baseSequence = batch.baseSequence();
     if (baseSequence > (lastOutcome.isCompletedExceptionally() ? 0 : nextSequence)
         && !sequenceCheck.isRepetition(baseSequence)) {

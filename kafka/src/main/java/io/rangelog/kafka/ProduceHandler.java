@@ -6,7 +6,6 @@ import io.rangelog.kafka.MemoryPool.Reservation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * admits them, and only then sends any.
  */
 final class ProduceHandler implements AutoCloseable {
-  private static final int MAX_PRODUCER_COUNT = 16_384;
-  private static final int PRODUCER_HEAP_BYTES = 1536;
   private static final int MAX_CONCURRENT_ADMISSION_COUNT = 32;
   private static final long MIN_TIMEOUT_MILLIS = 1000;
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
@@ -36,15 +33,11 @@ final class ProduceHandler implements AutoCloseable {
   /** An admission blocks the connection, so it is short for a client that handles refusals well. */
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(5);
 
+  /** After a late lookup, a topic counts as slow rather than unavailable for this long. */
+  private static final Duration SLOW_TOPIC_PERIOD = Duration.ofMinutes(5);
+
   /** An unavailable topic takes only its own share of the memory for records. */
   private record Owner(String token, String topic) {}
-
-  private record CachedProducer(PartitionProducer producer, Reservation memory) {
-    void close() {
-      producer.close();
-      memory.close();
-    }
-  }
 
   /** A valid batch on its way through one request. */
   private static final class ValidBatch {
@@ -86,8 +79,6 @@ final class ProduceHandler implements AutoCloseable {
   private final String token;
   private final MemoryPool payloads;
   private final BatchDecoder decoder;
-  private final LinkedHashMap<PartitionProducer.Key, CachedProducer> producers =
-      new LinkedHashMap<>();
 
   ProduceHandler(ListenerContext context, RangelogClient client, String token) {
     this.context = context;
@@ -118,9 +109,10 @@ final class ProduceHandler implements AutoCloseable {
               new NotEnoughReplicasException("the request has no batch")));
     }
     List<ValidBatch> batches = new ArrayList<>();
+    CompletableFuture<Void> requestEnd = new CompletableFuture<>();
     try {
       validateBatches(request, batches, outcomes);
-      admitBatches(batches, deadline);
+      admitBatches(batches, requestEnd, deadline);
       if (outcomes.getBatchCount() > 0 || batches.stream().anyMatch(b -> b.refusal != null)) {
         refuseRenumberedBatches(batches);
       }
@@ -128,13 +120,13 @@ final class ProduceHandler implements AutoCloseable {
     } finally {
       batches.forEach(ValidBatch::releaseRecords);
     }
-    return outcomes.createResponse();
+    return outcomes.createResponse().whenComplete((_, _) -> requestEnd.complete(null));
   }
 
   /** Releases the connection's memory. Records that were sent still complete. */
   @Override
   public void close() {
-    producers.values().forEach(CachedProducer::close);
+    context.memory().producers.removeProducers(this, token);
   }
 
   /**
@@ -171,11 +163,12 @@ final class ProduceHandler implements AutoCloseable {
     }
   }
 
-  private void admitBatches(List<ValidBatch> batches, Deadline deadline) {
+  private void admitBatches(
+      List<ValidBatch> batches, CompletableFuture<?> requestEnd, Deadline deadline) {
     List<ValidBatch> firstBatches = new ArrayList<>();
     for (ValidBatch valid : batches) {
       try {
-        valid.producer = getOrCreateProducer(valid);
+        valid.producer = getOrCreateProducer(valid, requestEnd);
         if (!valid.producer.continuesRun(valid.batch)) {
           firstBatches.add(valid);
         }
@@ -191,9 +184,14 @@ final class ProduceHandler implements AutoCloseable {
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_ADMISSION_COUNT,
-                valid -> startRun(valid, valid.mayBeRenumbered() ? deadline : shortDeadline)))
+                valid -> startRun(valid, needsFullTimeout(valid) ? deadline : shortDeadline)))
         .filter(valid -> valid.refusal != null)
         .forEach(ValidBatch::releaseRecords);
+  }
+
+  private boolean needsFullTimeout(ValidBatch valid) {
+    return valid.mayBeRenumbered()
+        || context.lateLookups().hasEventWithin(valid.owner.topic(), SLOW_TOPIC_PERIOD);
   }
 
   private static ValidBatch startRun(ValidBatch valid, Deadline deadline) {
@@ -246,7 +244,7 @@ final class ProduceHandler implements AutoCloseable {
     outcomes.addSend(valid.owner.topic(), valid.partition, valid.batch, send);
   }
 
-  private PartitionProducer getOrCreateProducer(ValidBatch valid) {
+  private PartitionProducer getOrCreateProducer(ValidBatch valid, CompletableFuture<?> requestEnd) {
     PartitionProducer.Key key =
         new PartitionProducer.Key(
             token,
@@ -254,34 +252,10 @@ final class ProduceHandler implements AutoCloseable {
             valid.partition,
             valid.batch.producerId(),
             valid.batch.producerEpoch());
-    CachedProducer cached = producers.get(key);
-    if (cached == null) {
-      // The key keeps the topic's name, which is not yet known to be valid.
-      long sizeBytes = PRODUCER_HEAP_BYTES + 2L * key.topic().length();
-      Reservation memory = reserveProducer(sizeBytes);
-      cached = new CachedProducer(new PartitionProducer(client, key, context), memory);
-    }
-    producers.putLast(key, cached);
-    if (producers.size() > MAX_PRODUCER_COUNT) {
-      evictOldestProducer();
-    }
-    return cached.producer();
-  }
-
-  /** Other connections release this memory only when they close, so a wait would not help. */
-  private Reservation reserveProducer(long sizeBytes) {
-    MemoryPool pool = context.memory().producers;
-    Reservation memory = pool.tryReserveBytes(token, sizeBytes);
-    while (memory == null && !producers.isEmpty()) {
-      evictOldestProducer();
-      memory = pool.tryReserveBytes(token, sizeBytes);
-    }
-    return memory != null
-        ? memory
-        : pool.reserveBytes(token, sizeBytes, Deadline.createAfter(Duration.ZERO));
-  }
-
-  private void evictOldestProducer() {
-    producers.pollFirstEntry().getValue().close();
+    return context
+        .memory()
+        .producers
+        .getOrCreateProducer(
+            this, key, requestEnd, () -> new PartitionProducer(client, key, context));
   }
 }

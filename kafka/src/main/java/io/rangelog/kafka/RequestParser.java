@@ -34,17 +34,18 @@ final class RequestParser {
    */
   private static final Map<ApiKeys, Integer> MAX_VERSIONS =
       new EnumMap<>(
-          Map.of(
-              ApiKeys.PRODUCE, 9,
-              ApiKeys.FETCH, 10,
-              ApiKeys.METADATA, 9,
-              ApiKeys.FIND_COORDINATOR, 3,
-              ApiKeys.SASL_HANDSHAKE, 1,
-              ApiKeys.API_VERSIONS, 4,
-              ApiKeys.CREATE_TOPICS, 4,
-              ApiKeys.INIT_PRODUCER_ID, 4,
-              ApiKeys.DESCRIBE_CONFIGS, 4,
-              ApiKeys.SASL_AUTHENTICATE, 2));
+          Map.ofEntries(
+              Map.entry(ApiKeys.PRODUCE, 9),
+              Map.entry(ApiKeys.FETCH, 10),
+              Map.entry(ApiKeys.METADATA, 9),
+              Map.entry(ApiKeys.FIND_COORDINATOR, 3),
+              Map.entry(ApiKeys.SASL_HANDSHAKE, 1),
+              Map.entry(ApiKeys.API_VERSIONS, 4),
+              Map.entry(ApiKeys.CREATE_TOPICS, 4),
+              Map.entry(ApiKeys.INIT_PRODUCER_ID, 4),
+              Map.entry(ApiKeys.DESCRIBE_CONFIGS, 4),
+              Map.entry(ApiKeys.SASL_AUTHENTICATE, 2),
+              Map.entry(ApiKeys.CREATE_PARTITIONS, 3)));
 
   /**
    * @param body is null for an ApiVersions request of a later version

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -24,6 +25,7 @@ final class SaslExchange {
 
   private volatile String token = "";
   private boolean expectsCredentials;
+  private short handshakeVersion;
 
   SaslExchange(Supplier<Optional<Predicate<String>>> getTokenCheck) {
     this.getTokenCheck = getTokenCheck;
@@ -42,7 +44,8 @@ final class SaslExchange {
     return !token.isEmpty() && !isKnown(token);
   }
 
-  SaslHandshakeResponseData handleHandshake(SaslHandshakeRequestData request) {
+  SaslHandshakeResponseData handleHandshake(SaslHandshakeRequestData request, short version) {
+    handshakeVersion = version;
     List<String> mechanisms = isPending() ? List.of(MECHANISM) : List.of();
     expectsCredentials = mechanisms.contains(request.mechanism());
     return new SaslHandshakeResponseData()
@@ -64,6 +67,20 @@ final class SaslExchange {
     }
     token = fields[2];
     return new SaslAuthenticateResponseData();
+  }
+
+  /** After version 0 of the handshake, the credentials are a frame without a request header. */
+  boolean expectsRawCredentials() {
+    return expectsCredentials && handshakeVersion == 0;
+  }
+
+  /** Throws if they are refused, because only a closed connection can report that. */
+  void handleRawCredentials(byte[] credentials) {
+    SaslAuthenticateResponseData response =
+        handleCredentials(new SaslAuthenticateRequestData().setAuthBytes(credentials));
+    if (response.errorCode() != Errors.NONE.code()) {
+      throw new SaslAuthenticationException(response.errorMessage());
+    }
   }
 
   private boolean isKnown(String candidate) {

@@ -13,8 +13,12 @@ interface Sequencer {
   /** Returns whether {@code batch} follows the last batch that was sent. */
   boolean continuesRun(Batch batch);
 
-  /** Blocks until {@code batch} may be the first of a run of {@code producer}, or throws. */
-  void admitRun(Batch batch, RecordSender producer, Deadline deadline);
+  /**
+   * Blocks until {@code batch} may be the first of a run of {@code producer}, or throws.
+   *
+   * @param isLastSender whether no other connection of the listener has sent a later batch
+   */
+  void admitRun(Batch batch, RecordSender producer, boolean isLastSender, Deadline deadline);
 
   /** Returns the native sequence of the first record of an admitted or continuing batch. */
   long assignSequences(Batch batch, CompletableFuture<?> outcome);

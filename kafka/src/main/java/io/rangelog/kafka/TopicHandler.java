@@ -10,7 +10,12 @@ import java.util.TreeMap;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData.CreatePartitionsTopicResult;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
@@ -25,7 +30,7 @@ import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
-/** Answers CreateTopics and DescribeConfigs requests. */
+/** Answers CreateTopics, CreatePartitions and DescribeConfigs requests. */
 record TopicHandler(Admin admin) {
   CreateTopicsResponseData createTopics(CreateTopicsRequestData request) {
     CreateTopicsResponseData response = new CreateTopicsResponseData();
@@ -44,6 +49,38 @@ record TopicHandler(Admin admin) {
           .topics()
           .add(
               new CreatableTopicResult()
+                  .setName(topic.name())
+                  .setErrorCode(error.error().code())
+                  .setErrorMessage(error.message()));
+    }
+    return response;
+  }
+
+  /**
+   * MirrorMaker copies no partition that the target lacks, so it needs this to copy all records.
+   */
+  CreatePartitionsResponseData createPartitions(CreatePartitionsRequestData request) {
+    CreatePartitionsResponseData response = new CreatePartitionsResponseData();
+    for (CreatePartitionsTopic topic : request.topics()) {
+      ApiError error = ApiError.NONE;
+      try {
+        int partitionCount = TopicDefaults.getKafkaPartitionCount(readSettings(topic.name()));
+        if (topic.count() <= partitionCount) {
+          throw new InvalidPartitionsException(
+              "the topic already has " + partitionCount + " partitions");
+        }
+        if (request.validateOnly()) {
+          throw new InvalidRequestException("validateOnly is not supported");
+        }
+        admin.alterTopic(
+            topic.name(), TopicSettings.newBuilder().setKafkaPartitionCount(topic.count()).build());
+      } catch (RuntimeException e) {
+        error = KafkaErrors.convertFailure(e);
+      }
+      response
+          .results()
+          .add(
+              new CreatePartitionsTopicResult()
                   .setName(topic.name())
                   .setErrorCode(error.error().code())
                   .setErrorMessage(error.message()));
@@ -72,9 +109,12 @@ record TopicHandler(Admin admin) {
     return response;
   }
 
+  private TopicSettings readSettings(String topic) {
+    return admin.describeTopic(topic, /* includeRanges= */ false).getSettings();
+  }
+
   private List<DescribeConfigsResourceResult> listConfigs(DescribeConfigsResource resource) {
-    TopicSettings settings =
-        admin.describeTopic(resource.resourceName(), /* includeRanges= */ false).getSettings();
+    TopicSettings settings = readSettings(resource.resourceName());
     long partitionBytes =
         Math.ceilDiv(settings.getRetentionBytes(), TopicDefaults.getKafkaPartitionCount(settings));
     Map<String, Object> values =

@@ -61,6 +61,36 @@ class IdempotenceTest extends ProduceFixture {
   }
 
   @Test
+  void clientWithExactRetriesContinuesWhileCommitsOutlastAnAdmission() {
+    timeoutMillis = 30_000;
+    sendBatch(openConnection(), 0, "a");
+    cluster.commitDelay = Duration.ofSeconds(6);
+    ProduceHandler connection = openConnection();
+
+    assertThat(sendBatch(connection, 1, "b")).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+    assertThat(sendBatch(connection, 1, "b")).isEqualTo(NONE);
+    assertThat(cluster.listValues()).containsExactly("a", "b");
+  }
+
+  @Test
+  void openConnectionContinuesWhileALeaderIsMissing() throws InterruptedException {
+    producerId = RENUMBERING_ID;
+    ListenerContext listener = createListener();
+    ProduceHandler connection = openConnection(listener);
+    sendBatch(connection, 0, "a");
+    cluster.hasAllLeaders = false;
+    Thread.sleep(FingerprintSequencer.RECHECK_TIMEOUT);
+    assertThat(sendBatch(connection, 1, "b")).isEqualTo(NONE);
+
+    cluster.hasAllLeaders = true;
+    sendBatch(openConnection(listener), 2, "c");
+    // Only the missing leader has the other connection's batch.
+    cluster.commitDelay = Duration.ofHours(1);
+    assertThat(sendBatch(connection, 2, "d")).isEqualTo(NOT_LEADER_OR_FOLLOWER);
+    assertThat(cluster.listValues()).containsExactly("a", "b", "c");
+  }
+
+  @Test
   void repeatedBatchOfAPlainIdIsAcceptedAtOnce() {
     producerId = PLAIN_ID;
     ProduceHandler connection = openConnection();

@@ -54,6 +54,24 @@ class ProduceHandlerTest extends ProduceFixture {
   }
 
   @Test
+  void newProducerEvictsThoseOfIdleConnections() {
+    ProduceHandler idle = openConnection(listener);
+    // Long names fill the pool with fewer producers.
+    String prefix = "x".repeat(30_000);
+    for (int index = 0; index < 3000; index++) {
+      assertThat(listErrors(startRequest(idle, createBatch(prefix + index, 0, "a"))))
+          .containsExactly(NONE);
+    }
+
+    assertThat(
+            listErrors(
+                startRequest(openConnection(listener), createBatch(prefix + "other", 0, "b"))))
+        .containsExactly(NONE);
+    assertThat(listErrors(startRequest(idle, createBatch(prefix + 0, 1, "c"))))
+        .containsExactly(NONE);
+  }
+
+  @Test
   void requestWithoutBatchesGetsARetriableError() {
     assertThat(listErrors(startRequest(openConnection()))).containsExactly(NOT_ENOUGH_REPLICAS);
   }

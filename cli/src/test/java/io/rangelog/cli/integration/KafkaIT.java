@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.ssl.SslContextBuilder;
 import io.rangelog.cli.CommandResult;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ConsumerOptions;
@@ -12,10 +13,14 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.runtime.HostAndPort;
 import java.io.BufferedWriter;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -32,8 +37,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.SocketFactory;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -42,13 +49,19 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.clients.producer.internals.TransactionManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.SaslHandshakeRequest;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -233,6 +246,33 @@ class KafkaIT {
   }
 
   @Test
+  void adminClientAddsPartitions() throws Exception {
+    client.getAdmin().createTopic("growing");
+    Map<String, NewPartitions> change = Map.of("growing", NewPartitions.increaseTo(6));
+    try (Admin reader = Admin.create(createSettings(readerToken));
+        Admin admin = Admin.create(createSettings(writerToken))) {
+      assertThatThrownBy(reader.createPartitions(change).all()::get)
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+      admin.createPartitions(change).all().get();
+      assertThatThrownBy(admin.createPartitions(change).all()::get)
+          .hasCauseInstanceOf(InvalidPartitionsException.class);
+    }
+    assertThat(
+            client
+                .getAdmin()
+                .describeTopic("growing", false)
+                .getSettings()
+                .getKafkaPartitionCount())
+        .isEqualTo(6);
+  }
+
+  @Test
+  void credentialsFollowHandshakeVersion0WithoutAHeader() throws Exception {
+    assertThat(sendRawCredentials(writerToken)).isEqualTo(new byte[Integer.BYTES]);
+    assertThat(sendRawCredentials("unknown")).isEmpty();
+  }
+
+  @Test
   void refusesCompactionTransactionsAndConsumers() throws Exception {
     client.getAdmin().createTopic("unreadable");
     try (Admin admin = Admin.create(createSettings(writerToken));
@@ -291,6 +331,31 @@ class KafkaIT {
                               && entry.getValue().metricValue().equals(0.0)));
     }
     assertThat(countRecordsInOrder("guarded")).isEqualTo(Map.of("java", 1));
+  }
+
+  /** Returns the size field of the answer, or nothing if the listener closes the connection. */
+  private static byte[] sendRawCredentials(String token) throws IOException {
+    HostAndPort address = HostAndPort.parse(bootstrap.split(",", -1)[0]);
+    SocketFactory factory =
+        TlsFrameSocket.createFactory(
+            SslContextBuilder.forClient().trustManager(credentials.getCertificateFile().toFile()));
+    try (Socket socket = factory.createSocket(address.host(), address.port())) {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      byte[] handshake =
+          Utils.toArray(
+              new SaslHandshakeRequest(
+                      new SaslHandshakeRequestData().setMechanism("PLAIN"), (short) 0)
+                  .serializeWithHeader(
+                      new RequestHeader(ApiKeys.SASL_HANDSHAKE, (short) 0, "test", 1)));
+      output.writeInt(handshake.length);
+      output.write(handshake);
+      input.skipNBytes(input.readInt());
+      String message = "\0test\0" + token;
+      output.writeInt(message.length());
+      output.writeBytes(message);
+      return input.readNBytes(Integer.BYTES);
+    }
   }
 
   private static void runFaults(int brokerId) throws Exception {
