@@ -4,10 +4,10 @@ import io.rangelog.runtime.file.TextFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.cert.CRL;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
@@ -15,6 +15,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXBuilderParameters;
 import java.security.cert.PKIXCertPathChecker;
 import java.security.cert.TrustAnchor;
+import java.security.cert.X509CRL;
+import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,8 +26,10 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
+import javax.security.auth.x500.X500Principal;
 
 /** The trusted certificates and the revocation lists of one PEM file. */
 final class CaFile {
@@ -33,7 +37,9 @@ final class CaFile {
   private static final Pattern PEM_OBJECT =
       Pattern.compile("-----BEGIN (X509 CRL|[A-Z0-9 ]*CERTIFICATE)-----[^-]*(-----END \\1-----)?");
 
-  private final List<CRL> revocationLists = new ArrayList<>();
+  private record CertificateId(X500Principal issuer, BigInteger serialNumber) {}
+
+  private final List<X509CRL> revocationLists = new ArrayList<>();
   private final Set<X509Certificate> authorities = new HashSet<>();
   private final Set<X509Certificate> revokedAuthorities = new HashSet<>();
   private final TrustManagerFactory trust;
@@ -47,7 +53,7 @@ final class CaFile {
         InputStream pem =
             new ByteArrayInputStream(matcher.group().getBytes(StandardCharsets.UTF_8));
         if (matcher.group(1).endsWith("CRL")) {
-          revocationLists.add(factory.generateCRL(pem));
+          revocationLists.add((X509CRL) factory.generateCRL(pem));
         } else {
           authorities.add((X509Certificate) factory.generateCertificate(pem));
         }
@@ -93,6 +99,32 @@ final class CaFile {
             && authorities.stream()
                 .filter(issuer -> isIssuer(issuer, certificate))
                 .allMatch(revokedAuthorities::contains));
+  }
+
+  /**
+   * Returns whether this file lists a certificate that {@code previous} does not, and that is
+   * neither one of its authorities nor in {@code knownCertificates}.
+   */
+  boolean revokesUnknownCertificate(CaFile previous, Stream<X509Certificate> knownCertificates) {
+    Set<CertificateId> addedIds = listRevokedIds();
+    addedIds.removeAll(previous.listRevokedIds());
+    Stream.concat(authorities.stream(), knownCertificates)
+        .map(known -> new CertificateId(known.getIssuerX500Principal(), known.getSerialNumber()))
+        .forEach(addedIds::remove);
+    return !addedIds.isEmpty();
+  }
+
+  private Set<CertificateId> listRevokedIds() {
+    Set<CertificateId> ids = new HashSet<>();
+    for (X509CRL list : revocationLists) {
+      Set<? extends X509CRLEntry> entries = list.getRevokedCertificates();
+      if (entries != null) {
+        entries.forEach(
+            entry ->
+                ids.add(new CertificateId(list.getIssuerX500Principal(), entry.getSerialNumber())));
+      }
+    }
+    return ids;
   }
 
   private static boolean isIssuer(X509Certificate issuer, Certificate certificate) {

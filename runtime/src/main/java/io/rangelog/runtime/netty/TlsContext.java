@@ -20,9 +20,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,14 +108,47 @@ public final class TlsContext {
 
   /**
    * Makes new connections use the certificates of {@code source}. Open ones continue, unless their
-   * peer's certificate is now revoked.
+   * peer may be revoked now.
    */
   public void replaceCertificates(TlsContext source) {
+    CaFile previousCa = contexts.ca();
     contexts = source.contexts;
+    CaFile ca = source.contexts.ca();
+    if (ca != null && previousCa != null) {
+      closeRenewedPeers(previousCa, ca);
+    }
     peerChainsByChannel.forEach(this::closeIfRevoked);
     if (anonymousContext != null) {
       anonymousContext.replaceCertificates(source.getAnonymousContext());
     }
+  }
+
+  /**
+   * A connection keeps the certificate of its handshake, which its peer may have renewed since. So
+   * each connection with the subject of a revoked certificate must repeat its handshake. A
+   * revocation list has no subjects, so that applies to all if no connection has the certificate.
+   */
+  private void closeRenewedPeers(CaFile previousCa, CaFile ca) {
+    Map<Channel, List<Certificate>> chainsByChannel = Map.copyOf(peerChainsByChannel);
+    List<X509Certificate> certificates =
+        chainsByChannel.values().stream()
+            .flatMap(List::stream)
+            .map(X509Certificate.class::cast)
+            .distinct()
+            .toList();
+    boolean closesAll = ca.revokesUnknownCertificate(previousCa, certificates.stream());
+    Set<X500Principal> revokedSubjects =
+        certificates.stream()
+            .filter(ca::isRevoked)
+            .map(X509Certificate::getSubjectX500Principal)
+            .collect(Collectors.toSet());
+    chainsByChannel.forEach(
+        (channel, chain) -> {
+          X500Principal subject = ((X509Certificate) chain.get(0)).getSubjectX500Principal();
+          if (closesAll || revokedSubjects.contains(subject)) {
+            closeChannel(channel);
+          }
+        });
   }
 
   /** Closes {@code channel} as soon as the certificate that its peer presents is revoked. */

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Revocation lists in the CA file, on loopback sockets. */
 class RevocationTest {
@@ -63,6 +65,25 @@ class RevocationTest {
     createIntermediate("lower", "upper");
 
     assertRevocation(new Node("broker"), new Node("revoked", "lower"), "upper", "not trusted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revocationEndsTheConnectionsFromBeforeARenewal(boolean connectsAfterRenewal)
+      throws Exception {
+    Node broker = new Node("broker");
+    Node renewed = new Node("renewed");
+    Events earlier = renewed.connectTo(broker);
+    assertThat(earlier.takeEvent()).isEqualTo(OPENED);
+    renewed.tls.replaceCertificates(new Node("renewed").tls);
+    if (connectsAfterRenewal) {
+      assertThat(renewed.connectTo(broker).takeEvent()).isEqualTo(OPENED);
+    }
+
+    revokeCertificate("renewed");
+    broker.tls.replaceCertificates(createContext("broker"));
+
+    assertThat(earlier.takeEvent()).startsWith("closed");
   }
 
   private void assertRevocation(Node broker, Node revoked, String listedName, String expectedError)
