@@ -279,21 +279,25 @@ public final class RestoreSteps {
         .findFirst()
         .map(
             expected ->
-                "%s had %s in the source, but not here, so resent records would be stored twice; install the source's tokens file, or pass --ignore-namespaces"
+                "%s had %s in the source, but not here, so resent records would be stored twice; %s, or pass --ignore-namespaces"
                     .formatted(
                         expected.getTokenName().isEmpty()
                             ? "each client"
                             : "token '" + expected.getTokenName() + "'",
                         expected.getNamespace().isEmpty()
                             ? "producer IDs without a namespace"
-                            : "the producer namespace " + expected.getNamespace()));
+                            : "the producer namespace " + expected.getNamespace(),
+                        expected.getTokenName().isEmpty()
+                            ? "first create each producer's token with --no-isolation"
+                            : "install the source's tokens file"));
   }
 
   /** A source without tokens has one entry without a name. */
   static boolean isNamespaceMissing(
       RestorePoint.Namespace expected, List<RestorePoint.Namespace> present) {
     if (expected.getTokenName().isEmpty()) {
-      return present.stream().anyMatch(each -> !each.getNamespace().isEmpty());
+      // Without a producing token, nothing shows that the source's producers will get no namespace.
+      return present.isEmpty() || present.stream().anyMatch(each -> !each.getNamespace().isEmpty());
     }
     List<RestorePoint.Namespace> sameName =
         present.stream()
