@@ -9,6 +9,6 @@ An independent model tester found this (`rights/03`).
 **Fix.** `TextFiles.replaceText` writes and syncs a copy, renames it, and syncs the directory. The token is printed afterwards, and the line is removed again if that fails.
 Replacing a file can drop a concurrent command's line, so the `token` commands now take a lock. `token-namespaces` uses the same function, and had lacked the sync of its directory.
 
-**Tests.** `TokenCommandTest#creationNeverWritesToTheFileThatBrokersRead` and `#tokenThatCannotBePrintedLeavesNoLine`.
+**Tests.** `TokenCommandTest#creationThatExceedsTheFileSizeLimitChangesNothing` and `#tokenThatCannotBePrintedLeavesNoLine`.
 
-**Cost.** The commands need the right to write the file's directory, and leave an empty lock file there. A container that mounts the single file keeps the old one, as a second tester showed. That is kept, because an append cannot be made atomic, and the manual now says to mount the directory.
+**Cost.** The commands leave an empty lock file beside the file. Replacing the file broke mounts of it, so `token create` [appends again](token-create-replaces-mounted-file.md).

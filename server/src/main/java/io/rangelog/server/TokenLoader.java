@@ -37,9 +37,7 @@ final class TokenLoader implements FileWatcher.Loader {
       namespaces.requireSameNamespaces(newTokens);
       installTokens(newTokens);
     } catch (IOException | IllegalArgumentException e) {
-      // Unlike readText, this decodes a file whose comments have another encoding.
-      String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-      TokenTable editedTokens = tokens.applyRevocations(text.replaceFirst("^\ufeff", ""));
+      TokenTable editedTokens = tokens.applyRevocations(readAsciiText());
       if (editedTokens.getHash() != tokens.getHash()) {
         installTokens(editedTokens);
         LOG.warn("Applied only the revocations of {}", file);
@@ -47,6 +45,11 @@ final class TokenLoader implements FileWatcher.Loader {
       throw e;
     }
     LOG.info("Loaded {} tokens from {}", tokens.getTokenCount(), file);
+  }
+
+  /** Only comments need more than ASCII, so this reads any common encoding, including UTF-16. */
+  private String readAsciiText() throws IOException {
+    return Files.readString(file, StandardCharsets.ISO_8859_1).replaceAll("[^\\x01-\\x7f]", "");
   }
 
   private void installTokens(TokenTable newTokens) throws IOException {

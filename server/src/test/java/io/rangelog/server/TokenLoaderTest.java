@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.protocol.Tokens;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenLoaderTest {
   private static final String OPS_LINE = formatLine("ops", "consume=* cluster-admin");
@@ -107,6 +110,35 @@ class TokenLoaderTest {
   void commentInAnotherEncodingCancelsNoRevocation() throws IOException {
     assertThat(loadRefusedText(formatFile(OPS_LINE, "# gel\u00f6scht\n")))
         .containsExactly("ops consume=* cluster-admin");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16", "UTF-16LE", "x-UTF-16LE-BOM"})
+  void fileInUtf16RevokesTokens(String charsetName) throws IOException {
+    Files.writeString(
+        directory.resolve("tokens"), formatFile(OPS_LINE + "\r\n"), Charset.forName(charsetName));
+
+    assertThatIllegalArgumentException().isThrownBy(loader::loadFiles);
+    assertThat(listGrants(tokens)).containsExactly("ops consume=* cluster-admin");
+  }
+
+  @Test
+  void invalidLineOfASuccessorProtectsNeitherItsNameNorThePreviousLine() throws IOException {
+    String successor =
+        formatLine("scanner", "prodcue=*\n")
+            .replace(Tokens.hashToken("scanner"), Tokens.hashToken("new"));
+
+    assertThat(loadRefusedText(formatFile(formatLine("ops", "consume=*"), successor)))
+        .containsExactly("ops consume=*");
+  }
+
+  @Test
+  void editedLineKeepsOnlyTheRightsOfBothVersions() {
+    TokenTable table = parseLines(formatLine("alerts", "produce=a consume=b-*,c,d groups=e*"));
+    String edited = formatLine("alerts", "consume=b-eu,c* admin=* groups=e1,f consume-rate=100000");
+
+    assertThat(listGrants(table.applyRevocations(formatFile(edited, OPS_LINE, "invalid line\n"))))
+        .containsExactly("alerts consume=b-eu,c groups=e1");
   }
 
   private List<String> loadRefusedText(String text) throws IOException {

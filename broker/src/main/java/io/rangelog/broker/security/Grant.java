@@ -1,10 +1,10 @@
 package io.rangelog.broker.security;
 
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * The name and rights of a token.
@@ -69,19 +69,25 @@ public record Grant(
     return Objects.toString(isolation.namespace(), NO_NAMESPACE);
   }
 
-  /** Returns whether this grant is {@code other} without some of its rights or patterns. */
-  boolean isSubsetOf(Grant other) {
-    List<String> otherGroups = other.isolation.groupPatterns();
-    return name.equals(other.name)
-        && formatNamespace().equals(other.formatNamespace())
-        && quotas.equals(other.quotas)
-        && (other.clusterAdmin || !clusterAdmin)
-        && (otherGroups.contains("*") || otherGroups.containsAll(isolation.groupPatterns()))
-        && Stream.of(Right.values())
-            .allMatch(
-                right ->
-                    other.allowsAllTopics(right)
-                        || other.getPatterns(right).containsAll(getPatterns(right)));
+  /** Returns this grant with only the rights and groups that {@code other} has too. */
+  Grant intersectRights(Grant other) {
+    Map<Right, List<String>> commonPatterns = new EnumMap<>(Right.class);
+    for (Right right : Right.values()) {
+      List<String> patterns =
+          NamePatterns.intersectPatterns(getPatterns(right), other.getPatterns(right));
+      if (!patterns.isEmpty()) {
+        commonPatterns.put(right, patterns);
+      }
+    }
+    return new Grant(
+        name,
+        commonPatterns,
+        clusterAdmin && other.clusterAdmin,
+        new Isolation(
+            NamePatterns.intersectPatterns(
+                isolation.groupPatterns(), other.isolation.groupPatterns()),
+            isolation.namespace()),
+        quotas);
   }
 
   boolean allowsAllTopics(Right right) {

@@ -2,6 +2,7 @@ package io.rangelog.broker.security;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Patterns for the names of topics and groups: a name, {@code PREFIX*} or {@code *}. */
 public final class NamePatterns {
@@ -26,6 +27,22 @@ public final class NamePatterns {
       }
     }
     return false;
+  }
+
+  /** Returns the patterns of the names that match both lists. It is {@code first} if that fits. */
+  static List<String> intersectPatterns(List<String> first, List<String> second) {
+    return first.stream()
+        .flatMap(
+            pattern ->
+                second.stream().anyMatch(other -> coversPattern(other, pattern))
+                    ? Stream.of(pattern)
+                    : second.stream().filter(other -> coversPattern(pattern, other)))
+        .toList();
+  }
+
+  /** A name has no {@code *}, so only a prefix matches the text of another prefix. */
+  private static boolean coversPattern(String outer, String inner) {
+    return matchesName(List.of(outer), inner);
   }
 
   /** Returns whether some name matches both lists. */

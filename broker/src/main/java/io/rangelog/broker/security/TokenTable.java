@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +89,8 @@ public final class TokenTable {
   /**
    * Returns this table without the tokens and rights that {@code text}, which may be invalid, has
    * clearly revoked. It never adds a right. A text that has another header, or that ends inside a
-   * line, revokes nothing, and neither does an invalid line or the line before one.
+   * line, revokes nothing, and neither does an invalid line. One without a hash may be the rest of
+   * the previous line, which then revokes nothing either.
    */
   public TokenTable applyRevocations(String text) {
     List<String> lines = stripComments(text).stream().filter(line -> !line.isEmpty()).toList();
@@ -104,8 +106,13 @@ public final class TokenTable {
     for (int index = 1; index < lines.size(); index++) {
       Map.Entry<String, Grant> entry = entries.get(index).orElse(null);
       if (entry == null) {
-        uncertainWords.addAll(List.of(lines.get(index).split("\\s+", -1)));
-      } else if (index + 1 < lines.size() && entries.get(index + 1).isEmpty()) {
+        // With a hash, the line belongs to no other token of its name.
+        Matcher hashMatcher = HASH.matcher(lines.get(index));
+        uncertainWords.addAll(
+            hashMatcher.find()
+                ? hashMatcher.reset().results().map(MatchResult::group).toList()
+                : List.of(lines.get(index).split("\\s+", -1)));
+      } else if (index + 1 < lines.size() && !HASH.matcher(lines.get(index + 1)).find()) {
         // The invalid line may be the rest of this one.
         uncertainWords.add(entry.getKey());
       } else {
@@ -117,7 +124,7 @@ public final class TokenTable {
         (tokenHash, grant) -> {
           Grant edited = editedByHash.get(tokenHash);
           if (edited != null) {
-            table.addGrant(tokenHash, edited.isSubsetOf(grant) ? edited : grant);
+            table.addGrant(tokenHash, grant.intersectRights(edited));
           } else if (uncertainWords.contains(tokenHash) || uncertainWords.contains(grant.name())) {
             table.addGrant(tokenHash, grant);
           }

@@ -6,8 +6,8 @@ import io.rangelog.broker.security.TokenTable;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.protocol.Tokens;
 import io.rangelog.server.TokensFile;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -45,7 +45,7 @@ public final class TokenCommand {
       @Mixin FileOption file,
       @Mixin GrantOptions options)
       throws IOException {
-    try (FileChannel _ = TokensFile.lockFile(file.path)) {
+    try (Closeable _ = TokensFile.lockFile(file.path)) {
       addToken(name, file.path, options);
     }
   }
@@ -58,16 +58,23 @@ public final class TokenCommand {
     String token = Tokens.createToken(random);
     NamespaceHistory history = new NamespaceHistory(text, tokens);
     Grant grant = options.createGrant(name, tokens, history);
-    String newText = history.addComments(grant) + TokenTable.formatLine(token, grant) + "\n";
+    String comments = history.addComments(grant).substring(text.length());
+    String line = TokenTable.formatLine(token, grant);
+    String newText = text + comments + line + "\n";
     // The brokers would refuse the file for one conflicting line.
     TokensFile.parseText(file, newText);
-    TokensFile.replaceText(file, newText);
+    long previousSizeBytes = 0;
+    if (exists) {
+      previousSizeBytes = TokensFile.appendLine(file, text, comments, line);
+    } else {
+      TokensFile.replaceText(file, newText);
+    }
     try {
       streams.printLine(token);
     } catch (IOException e) {
       // Nobody has the token, and its line would turn a repeated command into a rotation.
       if (exists) {
-        TokensFile.replaceText(file, text);
+        TokensFile.truncateFile(file, previousSizeBytes);
       } else {
         Files.delete(file);
       }
@@ -95,7 +102,7 @@ public final class TokenCommand {
           "Converts a tokens file to version 2, and changes no token. Run it once, after `cluster"
               + " finalize-upgrade`, and copy the result to every broker.")
   void upgradeFile(@Mixin FileOption file) throws IOException {
-    try (FileChannel _ = TokensFile.lockFile(file.path)) {
+    try (Closeable _ = TokensFile.lockFile(file.path)) {
       String text = TokensFile.readText(file.path);
       TokenTable tokens = TokensFile.parseText(file.path, text);
       if (tokens.supportsIsolation()) {

@@ -1,6 +1,7 @@
 package io.rangelog.cli.broker;
 
 import static io.rangelog.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.cli.CommandResult;
@@ -138,15 +139,41 @@ class TokenCommandTest {
   }
 
   @Test
-  void creationNeverWritesToTheFileThatBrokersRead() throws IOException {
+  void creationKeepsTheInodeThatAContainerHasMounted() throws IOException {
     runToken("create a").requireSuccess();
-    String expected = Files.readString(file);
     Path originalInode = Files.createLink(file.resolveSibling("link"), file);
 
     runToken("create b").requireSuccess();
 
-    assertThat(originalInode).hasContent(expected);
+    assertThat(originalInode).hasSameBinaryContentAs(file);
     assertThat(listTokens()).hasSize(2);
+  }
+
+  @Test
+  void creationThatExceedsTheFileSizeLimitChangesNothing() throws Exception {
+    runToken("create a").requireSuccess();
+    String expected = Files.readString(file);
+
+    // The limit admits the line's name and hash, but not its namespace.
+    Process process =
+        new ProcessBuilder(
+                "prlimit",
+                "--fsize=" + (Files.size(file) + 80),
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-XX:-UsePerfData",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "token",
+                "create",
+                "b",
+                "--tokens-file=" + file)
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(process.getInputStream()).asString(UTF_8).contains("cannot write tokens file");
+    assertThat(process.waitFor()).isNotZero();
+    assertThat(Files.readString(file)).isEqualTo(expected);
   }
 
   @Test
