@@ -383,6 +383,12 @@ public final class Broker {
     }
 
     @Override
+    public boolean areCopiesIntact() {
+      DataNode node = dataNode;
+      return node != null && node.areCopiesIntact();
+    }
+
+    @Override
     public BrokerLoad getLoad(int failedBandwidthCheckCount) {
       DataNode node = dataNode;
       return node == null

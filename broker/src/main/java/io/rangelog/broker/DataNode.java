@@ -143,6 +143,11 @@ final class DataNode {
     return loadSampler.hasBacklog();
   }
 
+  /** Any thread may call this. */
+  boolean areCopiesIntact() {
+    return replicas.areCopiesIntact();
+  }
+
   DataStatistics getStatistics() {
     LeaderTotals totals = leaderServices.totals();
     return new DataStatistics(

@@ -21,6 +21,9 @@ public interface DataPlane {
   /** Returns whether records have lately waited for their admission or commit. */
   boolean hasBacklog();
 
+  /** Returns whether the copies of the streams are loaded, and none has known damage. */
+  boolean areCopiesIntact();
+
   /** Receives the registered brokers periodically. Called only after {@link #start}. */
   void onBrokers(List<BrokerInfo> brokers);
 }

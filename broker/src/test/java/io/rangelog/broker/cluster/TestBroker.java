@@ -159,6 +159,11 @@ final class TestBroker implements DataPlane {
   }
 
   @Override
+  public boolean areCopiesIntact() {
+    return true;
+  }
+
+  @Override
   public BrokerLoad getLoad(int failedBandwidthCheckCount) {
     return load;
   }

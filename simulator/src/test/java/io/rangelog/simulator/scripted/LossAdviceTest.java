@@ -10,6 +10,7 @@ import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.trace.LogCapture;
@@ -132,6 +133,31 @@ class LossAdviceTest {
 
     cluster.await(cluster.getAdmin().declareBrokerLostAsync(3, /* acceptDataLoss= */ false));
 
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
+  }
+
+  @Test
+  void missingBrokerNeedsTheFlagBesideADamagedBlockWhileTheShardsWait() {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(1).setBrokerCount(5).setScrubInterval(Duration.ofSeconds(2)),
+            TopicSettings.getDefaultInstance());
+    cluster.runForSeconds(10);
+    cluster.handOff(Keys.LOWER, List.of(3, 4, 2));
+    cluster.getBrokers().get(2).losePower();
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds((int) DiskFiles.CHECKPOINT_DELAY.toSeconds());
+    cluster.getBrokers(List.of(0, 1, 3, 4)).forEach(BrokerHost::losePower);
+    SimulatedDisk disk = cluster.getBrokers().get(4).getDisk();
+    disk.listFiles().stream()
+        .filter(name -> name.endsWith(".data") && disk.getFileSizeBytes(name) > 0)
+        .forEach(name -> disk.flipBurst(name, disk.getFileSizeBytes(name) * Byte.SIZE - 128));
+    cluster.getBrokers(List.of(0, 1, 2, 4)).forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+
+    assertFlagIsDemanded(cluster, 3);
+
+    cluster.getBrokers().get(3).start();
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
   }
 

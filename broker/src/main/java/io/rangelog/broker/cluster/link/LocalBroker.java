@@ -23,6 +23,7 @@ public final class LocalBroker {
   private final ClusterClock clock;
   private final FeatureGate features;
   private final ResponseThrottle responseThrottle;
+  private final boolean hasEverLostWrites;
   private Sender sender;
   private DeclaredLosses losses = DeclaredLosses.NONE;
   private long stateVersion;
@@ -51,12 +52,12 @@ public final class LocalBroker {
     this.trafficMeter = trafficMeter;
     this.responseThrottle = new ResponseThrottle(loop);
     this.clock = clock;
+    this.hasEverLostWrites =
+        storage.getDiskGeneration().getLossSince(0).compareTo(WriteLoss.RESTORED) >= 0;
     this.sender =
         Sender.newBuilder()
             .setAddress(config.advertisedAddress())
             .setHistoryUnconfirmed(true)
-            .setDiskIntact(
-                storage.getDiskGeneration().getLossSince(0).compareTo(WriteLoss.RESTORED) < 0)
             .setIdentity(
                 BrokerIdentity.newBuilder()
                     .setBrokerId(config.brokerId())
@@ -182,6 +183,14 @@ public final class LocalBroker {
 
   public void setServing(boolean serving) {
     sender = sender.toBuilder().setServing(serving).build();
+  }
+
+  /** The disk counts as intact only if it has also never been rolled back or salvaged. */
+  public void setCopiesIntact(boolean areCopiesIntact) {
+    boolean isDiskIntact = areCopiesIntact && !hasEverLostWrites;
+    if (isDiskIntact != sender.getDiskIntact()) {
+      sender = sender.toBuilder().setDiskIntact(isDiskIntact).build();
+    }
   }
 
   public void setCluster(long clusterId, long restoreId, long newStateVersion) {

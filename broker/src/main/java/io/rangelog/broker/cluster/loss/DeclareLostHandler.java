@@ -323,7 +323,8 @@ public final class DeclareLostHandler {
     return suspectIds.isEmpty()
         ? "broker %d may hold the only copy of records from before the cluster grew"
             .formatted(brokerId)
-        : "the brokers %s are down or may once have lost writes".formatted(suspectIds);
+        : "the brokers %s are down or may once have lost writes, or have damaged blocks"
+            .formatted(suspectIds);
   }
 
   private static String describeLoss(Finding finding, int brokerId) {

@@ -220,6 +220,7 @@ final class ClusterMember implements ControlPlane {
     if (swim != null) {
       swim.tick();
       checkDisk();
+      local.setCopiesIntact(dataPlane.areCopiesIntact());
       impairmentDetector.tick(dataPlane.hasBacklog());
       if (local.isIntervalDue(LOAD_INTERVAL_NANOS)) {
         load =

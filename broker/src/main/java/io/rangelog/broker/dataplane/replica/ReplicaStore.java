@@ -70,6 +70,7 @@ public final class ReplicaStore {
   private final Map<Long, MarkerScanner> markerScannersById = new HashMap<>();
 
   private @Nullable AccessControl accessControl;
+  private volatile boolean areCopiesIntact;
   private long nanosSinceInventory = INVENTORY_INTERVAL_NANOS;
 
   public ReplicaStore(
@@ -340,8 +341,15 @@ public final class ReplicaStore {
     return services.repairBudget();
   }
 
-  public void onTick() {
+  /** Returns whether no copy had known damage at the last tick. Any thread may call this. */
+  public boolean areCopiesIntact() {
+    return areCopiesIntact;
+  }
 
+  public void onTick() {
+    areCopiesIntact =
+        unidentifiedStreamsById.isEmpty()
+            && loadedReplicasById.values().stream().noneMatch(StreamReplica::hasUnrepairedDamage);
     services.catchUpMonitor().onTick();
     for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {
       if (replica.isUnloadable()) {

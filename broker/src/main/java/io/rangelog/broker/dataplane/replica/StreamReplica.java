@@ -417,6 +417,11 @@ public final class StreamReplica implements RepairTarget {
     return isClosed() && durablePosition >= getEndPosition() && !metadata.getBlockUnreadable();
   }
 
+  /** Returns whether known damage may have destroyed a block that this copy has acknowledged. */
+  boolean hasUnrepairedDamage() {
+    return metadata.getBlockUnreadable() || (metadata.getDamaged() && !isComplete());
+  }
+
   /** Returns whether the copy is complete, and the storage has everything that this object has. */
   boolean isUnloadable() {
     return isComplete()
