@@ -162,8 +162,7 @@ public final class GroupJoiner {
     IntervalMap<Long> endPositions =
         end == null
             ? null
-            : PositionMaps.raisePositions(
-                cursor.positions(), end.rebaseOnto(cursor.timeline()).positions());
+            : PositionMaps.raisePositions(cursor.positions(), end.rebaseEndOnto(cursor.timeline()));
     ResolvedStart start =
         new ResolvedStart(
             group.topic(),
