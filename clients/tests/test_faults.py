@@ -12,6 +12,7 @@ from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, NamedTuple
+from urllib.parse import parse_qs, urlsplit
 
 import msgpack
 from servers import CLIENTS_DIRECTORY, create_temporary_directory
@@ -251,6 +252,26 @@ class SlowBrokerTest(FaultTestCase):
             test_end.set()
 
 
+class SendTimeTest(FaultTestCase):
+    def test_all_copies_of_a_batch_have_its_first_send_time(self) -> None:
+        send_times: list[str] = []
+
+        def start_broker() -> str:
+            offers = iter(["first", "second"])
+            replies = iter([Reply(504, {"code": "TIMEOUT", "message": ""}), STORED])
+
+            def select_reply(target: str, body: bytes) -> Reply:
+                if not body:
+                    return Reply(200, {**STORED.body, "sendTime": next(offers)})
+                send_times.extend(parse_qs(urlsplit(target).query)["sendTime"])
+                return next(replies)
+
+            return self.start_routing_server(select_reply)
+
+        self.assert_result("send", start_broker, "APPENDED")
+        self.assertEqual(send_times, ["first"] * 4)
+
+
 class RollbackTest(FaultTestCase):
     """A broker answers one request as release 0.4, and all later ones as release 0.3."""
 
@@ -263,6 +284,7 @@ class RollbackTest(FaultTestCase):
 
     def start_broker(self, first_cluster_id: str | None, later_cluster_id: str) -> str:
         first_fields = {**STORED.body, "workerId": "first", "groupId": "1", "generation": "1"}
+        first_fields["generationToken"] = "1-0"
         first_replies = [Reply(200, first_fields, cluster_id=first_cluster_id)]
 
         def select_reply(target: str, body: bytes) -> Reply:

@@ -3,6 +3,7 @@
 import json
 import signal
 import socket
+import zlib
 from typing import Any
 from unittest import mock
 
@@ -152,6 +153,14 @@ class GroupTest(TopicTestCase):
 
     def test_rejoin_raises_the_generation_above_the_highest_that_the_worker_had(self) -> None:
         # A restore makes the cluster forget generations that it has issued.
-        self.worker._max_generation += 1000
-        lost_generation = self.worker._max_generation
+        lost_generation = self.worker._max_generation + 1000
+        checksum = zlib.crc32(b"generation:%d" % lost_generation)
+        token = f"{lost_generation}-{checksum:08x}"
+        self.worker._record_generation({"generation": lost_generation, "generationToken": token})
         self.assertGreater(self.worker.poll(0).generation, lost_generation)
+
+    def test_join_with_an_invented_generation_is_refused(self) -> None:
+        for name in ("generation", "generationToken"):
+            body = {"groupId": self.worker._group_id, name: str(2**62)}
+            with self.assertRaisesRegex(httpx.HTTPStatusError, "400"):
+                self.cluster.send_request("POST", f"{self.group_path}/workers", body)

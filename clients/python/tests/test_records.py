@@ -2,6 +2,7 @@
 
 import signal
 import unittest
+import uuid
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -49,6 +50,20 @@ class ProducerTest(TopicTestCase):
         for sequence in sequences:
             with self.assertRaises(TypeError):
                 producer.send("k", "v", sequence=sequence)
+
+    def test_temporary_producer_repeats_a_large_batch_through_each_broker(self) -> None:
+        """Each leader gets thousands of separate sequences, which it must all keep."""
+        path = f"/v1/topics/{self.topic}/records"
+        offer = self.cluster.http.post(self.cluster.urls[0] + path, content=b"").json()
+        query = {name: offer[name] for name in ("topicId", "sendTime")}
+        query.update(producerId=str(uuid.uuid4()), firstSequence=0)
+        body = b"".join(b'{"key": "%d", "value": ""}\n' % index for index in range(100_000))
+        responses = [
+            self.cluster.http.post(url + path, params=query, content=body).json()
+            for url in self.cluster.urls
+        ]
+        counts = [(response["appended"], response["duplicates"]) for response in responses]
+        self.assertEqual(counts, [(100_000, 0), (0, 100_000), (0, 100_000)])
 
     def test_header_name_that_is_no_string_is_refused(self) -> None:
         headers: Any = {b"type": "delivered"}

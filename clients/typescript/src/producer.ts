@@ -9,6 +9,8 @@ const MAX_BATCH_BYTES = 1 << 20;
 const MAX_BATCH_COUNT = 64;
 // An escaped character takes up to six bytes, so a longer text could exceed the limit of a request.
 const MAX_TEXT_LENGTH = 64 << 10;
+// Brokers accept a send time for at least two minutes, which must also cover the batch's retries.
+const MAX_SEND_TIME_AGE_MILLIS = 10_000;
 const SENDS_PER_YIELD = 256;
 const MAX_SEQUENCE = 2n ** 63n - 2n;
 /** A request that has failed with one of these codes, and without `failures`, has stored nothing. */
@@ -43,6 +45,7 @@ export interface SendOptions {
 
 interface ProduceResponse {
   topicId?: string;
+  sendTime?: string;
   throttled?: boolean;
   duplicateLines: number[];
   failures: (ErrorResponse & { lines: number[] })[];
@@ -69,6 +72,8 @@ export class Producer {
   readonly #batches: Batch[] = [];
   #producerId: string;
   #topicId: string | undefined;
+  #sendTime: string | undefined;
+  #lookupTimes = { monotonicMillis: 0, wallMillis: 0 };
   #nextSequence = 0;
   #throttledMillis = 0;
   #sendCountSinceYield = 0;
@@ -213,11 +218,31 @@ export class Producer {
     return batch;
   }
 
+  /**
+   * No record is sent without the topic's ID, so no late copy can reach a later topic. A send time
+   * makes the producer's ID temporary, so that brokers can forget it early.
+   */
+  async #lookUpTopic(origin: string, timeoutMillis: number): Promise<void> {
+    // The monotonic clock stands still while the machine is suspended.
+    const times = { monotonicMillis: performance.now(), wallMillis: Date.now() };
+    const ageMillis = Math.max(
+      times.monotonicMillis - this.#lookupTimes.monotonicMillis,
+      times.wallMillis - this.#lookupTimes.wallMillis,
+    );
+    if (!this.#topicId || (this.#hasOwnSequences && ageMillis > MAX_SEND_TIME_AGE_MILLIS)) {
+      this.#sendTime = undefined;
+      const response = await this.#postBody(origin, Buffer.alloc(0), timeoutMillis);
+      this.#topicId = response.topicId ?? this.#topicId;
+      this.#sendTime = this.#hasOwnSequences ? response.sendTime : undefined;
+      this.#lookupTimes = times;
+    }
+  }
+
   #postBody(origin: string, body: Buffer, timeoutMillis: number): Promise<ProduceResponse> {
     const request: Request = {
       method: "POST",
       path: ["topics", this.topic, "records"],
-      query: { producerId: this.#producerId, topicId: this.#topicId },
+      query: { producerId: this.#producerId, topicId: this.#topicId, sendTime: this.#sendTime },
       body,
       requiredFields: ["duplicateLines", "failures"],
     };
@@ -236,8 +261,10 @@ export class Producer {
       this.#throttledMillis += Math.max(0, previousEndMillis - startMillis);
     };
     const postLines = async (origin: string, timeoutMillis: number) => {
-      // No record is sent without the ID, so no late copy can reach a later topic.
-      this.#topicId ??= (await this.#postBody(origin, Buffer.alloc(0), timeoutMillis)).topicId;
+      // All copies that can be stored must have the same send time, or none.
+      if (!mayBeStored) {
+        await this.#lookUpTopic(origin, timeoutMillis);
+      }
       const maxSilentEndMillis = performance.now() + timeoutMillis;
       try {
         const response = await this.#postBody(origin, body, timeoutMillis);

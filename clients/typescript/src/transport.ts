@@ -284,7 +284,7 @@ function omitIds({ query, body, ...fields }: Request): Request {
   const isJson = !Buffer.isBuffer(body);
   return {
     ...request,
-    body: isJson ? { ...body, groupId: undefined, generation: undefined } : body,
+    body: isJson ? { ...body, groupId: undefined, generationToken: undefined } : body,
   };
 }
 

@@ -47,6 +47,7 @@ interface CheckpointUpdate {
 interface PollResponse {
   records: RecordRow[];
   generation: string;
+  generationToken?: string;
   batchId: string;
   checkpoint?: CheckpointUpdate | undefined;
 }
@@ -55,6 +56,7 @@ interface JoinResponse {
   workerId: string;
   groupId?: string;
   generation?: string;
+  generationToken?: string;
 }
 
 type BatchOrigin = Omit<PollResponse, "records"> & { session: Session };
@@ -68,6 +70,7 @@ abstract class BaseWorker {
   #session: Session | undefined;
   #groupId: string | undefined;
   #maxGeneration = 0n;
+  #generationToken: string | undefined;
   #isClosed = false;
 
   constructor(
@@ -146,7 +149,7 @@ abstract class BaseWorker {
         requiredFields: ["records", "generation", "batchId"],
       });
       const batch = { records: records.map(createRecord), generation: BigInt(fields.generation) };
-      this.#recordGeneration(batch.generation);
+      this.#recordGeneration(fields);
       this.#origins.set(batch, { ...fields, session });
       return batch;
     } catch (error) {
@@ -157,9 +160,10 @@ abstract class BaseWorker {
     }
   }
 
-  #recordGeneration(generation: bigint): void {
-    if (generation > this.#maxGeneration) {
-      this.#maxGeneration = generation;
+  #recordGeneration({ generation = "0", generationToken }: Partial<JoinResponse>): void {
+    if (generationToken && BigInt(generation) > this.#maxGeneration) {
+      this.#maxGeneration = BigInt(generation);
+      this.#generationToken = generationToken;
     }
   }
 
@@ -174,15 +178,15 @@ abstract class BaseWorker {
         sessionTimeout: `${sessionTimeoutMillis}ms`,
         processingTimeout: `${processingTimeoutMillis}ms`,
         checkpointStore: this instanceof TransactionalWorker,
-        ...(this.#groupId && { groupId: this.#groupId, generation: `${this.#maxGeneration}` }),
+        ...(this.#groupId && { groupId: this.#groupId, generationToken: this.#generationToken }),
       };
-      const { workerId, groupId, generation } = await this.transport.sendRequest<JoinResponse>(
+      const { workerId, groupId, ...fields } = await this.transport.sendRequest<JoinResponse>(
         origin,
         { method: "POST", path, body, requiredFields: ["workerId"] },
         timeoutMillis,
       );
       this.#groupId = groupId ?? this.#groupId;
-      this.#recordGeneration(BigInt(generation ?? 0));
+      this.#recordGeneration(fields);
       this.#session = new Session(
         this.transport,
         origin,

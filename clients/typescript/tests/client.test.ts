@@ -185,8 +185,8 @@ test("a replaced worker joins only its own group, and reports its generation", a
   const { generation } = await worker.poll({ timeoutMillis: 0 });
   await removeWorker();
   await worker.poll({ timeoutMillis: 0 });
-  const rejoin = listJoins().at(-1)?.arguments[1].body as { generation: string };
-  assert.equal(rejoin.generation, `${generation}`);
+  const rejoin = listJoins().at(-1)?.arguments[1].body as { generationToken: string };
+  assert.equal(rejoin.generationToken.split("-")[0], `${generation}`);
   await removeWorker();
 
   await admin.sendToAnyBroker({ method: "DELETE", path: ["topics", topic, "groups", "billing"] });

@@ -137,7 +137,7 @@ class Transport:
         self._bind_cluster(url, status["clusterId"])
         query = {**query, "clusterId": None, "topicId": None}
         if isinstance(body, Mapping):
-            body = {**body, "groupId": None, "generation": None}
+            body = {**body, "groupId": None, "generationToken": None}
         return self._send_once(method, url, timeout, query, body)
 
     def run_with_failover(

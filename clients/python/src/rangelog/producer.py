@@ -22,6 +22,8 @@ _MAX_BATCH_COUNT = 16
 _MAX_SEQUENCE = 2**63 - 2
 # A signal handler that waits between a check and its wait can consume the notification.
 _RECHECK_INTERVAL = 1.0
+# Brokers accept a send time for at least two minutes, which must also cover the batch's retries.
+_MAX_SEND_TIME_AGE = 10.0
 
 # A request that has failed with one of these codes, and without "failures", has stored nothing.
 _NOT_STORED_CODES = {
@@ -109,6 +111,8 @@ class Producer:
         self._has_own_sequences = producer_id is None
         self._producer_id = _create_producer_id() if producer_id is None else producer_id
         self._topic_id: str | None = None
+        self._send_time: str | None = None
+        self._lookup_times = (0.0, 0.0)
         self._sequences = itertools.count()
         self._throttled_duration = 0.0
         self._open_batch: _Batch | None = None
@@ -242,8 +246,25 @@ class Producer:
                 batch.outcomes.is_complete = True
                 self._condition.notify_all()
 
+    def _look_up_topic(self, api_url: str, timeout: float) -> None:
+        """No record is sent without the topic's ID, so no late copy can reach a later topic. A
+        send time makes the producer's ID temporary, so that brokers can forget it early."""
+        # The monotonic clock stands still while the machine is suspended.
+        times = (time.monotonic(), time.time())
+        age = max(now - then for now, then in zip(times, self._lookup_times))
+        if self._topic_id is None or (self._has_own_sequences and age > _MAX_SEND_TIME_AGE):
+            self._send_time = None
+            response = self._post_lines(api_url, timeout, b"")
+            self._topic_id = response.get("topicId", self._topic_id)
+            self._send_time = response.get("sendTime") if self._has_own_sequences else None
+            self._lookup_times = times
+
     def _post_lines(self, api_url: str, timeout: float, body: bytes) -> Any:
-        query = {"producerId": self._producer_id, "topicId": self._topic_id}
+        query = {
+            "producerId": self._producer_id,
+            "topicId": self._topic_id,
+            "sendTime": self._send_time,
+        }
         url = api_url + self._path
         return self._transport.send_request("POST", url, timeout, query=query, body=body)
 
@@ -260,9 +281,9 @@ class Producer:
 
         def post_batch(api_url: str, timeout: float) -> Any:
             nonlocal may_be_stored
-            if self._topic_id is None:
-                # No record is sent without the ID, so no late copy can reach a later topic.
-                self._topic_id = self._post_lines(api_url, timeout, b"").get("topicId")
+            # All copies that can be stored must have the same send time, or none.
+            if not may_be_stored:
+                self._look_up_topic(api_url, timeout)
             max_silent_end_time = time.monotonic() + timeout
             try:
                 response = self._post_lines(api_url, timeout, b"".join(lines))

@@ -136,6 +136,7 @@ class _BaseWorker:
         self._is_closed = False
         self._group_id: str | None = None
         self._max_generation = 0
+        self._generation_token: str | None = None
         self._session = transport.run_with_failover(self._join_group)
 
     def poll(self, timeout: float = 5.0, max_records: int | None = None) -> GroupBatch:
@@ -206,11 +207,16 @@ class _BaseWorker:
         url = api_url + format_path("topics", topic, "groups", name, "workers")
         body = dict(self._join_fields)
         if self._group_id is not None:
-            body.update(groupId=self._group_id, generation=str(self._max_generation))
+            body.update(groupId=self._group_id, generationToken=self._generation_token)
         response = self._transport.send_request("POST", url, timeout, body=body)
         self._group_id = response.get("groupId", self._group_id)
-        self._max_generation = max(self._max_generation, int(response.get("generation", 0)))
+        self._record_generation(response)
         return _Session(self._transport, f"{url}/{response['workerId']}", self._session_timeout)
+
+    def _record_generation(self, response: Mapping[str, Any]) -> None:
+        if "generationToken" in response and int(response["generation"]) > self._max_generation:
+            self._max_generation = int(response["generation"])
+            self._generation_token = response["generationToken"]
 
     def _poll_session(self, timeout: float, query: Mapping[str, Any]) -> GroupBatch:
         session = self._session
@@ -226,7 +232,7 @@ class _BaseWorker:
             if error.code == "STALE_BATCH":
                 raise UnavailableError(error.code, error.message) from error
             raise
-        self._max_generation = max(self._max_generation, int(response["generation"]))
+        self._record_generation(response)
         return GroupBatch(
             RecordList(response["records"]),
             int(response["generation"]),

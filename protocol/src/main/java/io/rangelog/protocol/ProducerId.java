@@ -29,6 +29,12 @@ public record ProducerId(long high, long low) {
     return new ProducerId(AUTOMATIC_PREFIX | (random.nextLong() & ~PREFIX_MASK), random.nextLong());
   }
 
+  /** Returns an automatic ID that each gateway derives from a caller's random {@code name}. */
+  public static ProducerId createAutomatic(String name) {
+    ProducerId hash = fromName(name);
+    return new ProducerId(AUTOMATIC_PREFIX | (hash.high & ~PREFIX_MASK), hash.low);
+  }
+
   public static ProducerId fromName(String name) {
     HashValue128 hash =
         Hashing.xxh3_128().hashBytesTo128Bits(Utf8Names.encodeName("producerId", name));

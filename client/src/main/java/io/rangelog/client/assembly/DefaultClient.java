@@ -157,6 +157,16 @@ public final class DefaultClient implements GatewayClient {
   }
 
   @Override
+  public CompletableFuture<SequencedProducer> createTemporaryProducerAsync(
+      String topic, String name) {
+    return sender.submitProducerCreation(
+        topic,
+        ProducerId.createAutomatic(name),
+        /* firstUseSeconds= */ 0,
+        /* stopsOnFailure= */ false);
+  }
+
+  @Override
   public boolean isThrottled() {
     return sender.isThrottled();
   }

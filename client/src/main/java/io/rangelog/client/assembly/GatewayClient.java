@@ -4,6 +4,7 @@ import io.rangelog.client.Admin;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.group.GroupMembership;
 import io.rangelog.client.group.JoinedWorker;
@@ -17,6 +18,13 @@ public interface GatewayClient extends RangelogClient {
 
   /** Returns the total time for which the client was throttled, which no send timeout counts. */
   long getThrottledNanos();
+
+  /**
+   * Returns a <i>temporary</i> producer. Its caller chooses the sequences, but its ID is an
+   * automatic one, which brokers may forget early. Each of its batches must therefore have a send
+   * time.
+   */
+  CompletableFuture<SequencedProducer> createTemporaryProducerAsync(String topic, String name);
 
   /** Returns an admin for one change of a topic. */
   Admin createAdmin(CallGuard guard);

@@ -10,6 +10,12 @@ public interface BatchProducer {
   /** Returns the ID of the topic that had the producer's topic name at its creation. */
   long getTopicId();
 
+  /**
+   * Returns the time for a {@link SendBatch} of a temporary producer, or 0 if the cluster does not
+   * offer one now.
+   */
+  CompletableFuture<Long> lookUpSendSeconds();
+
   /** Blocks like {@code send}. A producer without an ID ignores {@code sequence}. */
   CompletableFuture<SendResult> sendInBatch(
       SendBatch batch, long sequence, byte[] key, byte[] value, List<Header> headers);

@@ -55,6 +55,11 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl, Ba
   }
 
   @Override
+  public final CompletableFuture<Long> lookUpSendSeconds() {
+    return sender.submitTimeLookup(state.topic);
+  }
+
+  @Override
   public final CompletableFuture<SendResult> sendInBatch(
       SendBatch batch, long sequence, byte[] key, byte[] value, List<Header> headers) {
     if (batch.hasRefusedKey(key)) {
@@ -142,6 +147,7 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl, Ba
         new PendingRecord(
             state, sequence, Hashes.hashKey(key), writer.getArray(), writer.getSize());
     record.batch = batch;
+    record.sendSeconds = batch == null ? 0 : batch.sendSeconds;
     record.flushEpoch = state.flushes.getEpoch();
     SendException failure = sender.submitRecord(record, mayBlock);
     if (failure == null) {

@@ -55,6 +55,9 @@ final class ProducerSendState {
   /** How many of the records since the producer was last idle did not continue the sequence. */
   private long gapCountSinceIdle;
 
+  /** Brokers drop what is below the lowest unresolved sequence of an automatic ID. */
+  private long maxLowestSequence = Long.MAX_VALUE;
+
   private int reportEpoch;
   private boolean established;
 
@@ -75,6 +78,11 @@ final class ProducerSendState {
 
   void addRecord(PendingRecord record) {
     unresolvedRecords.addRecord(record);
+    if (record.batch != null && record.batch.sendSeconds != 0) {
+      // The acknowledgements of this client do not resolve a sequence for the gateway's caller.
+      maxLowestSequence = record.batch.firstSequence;
+      topic.advanceClock(record.batch.sendSeconds);
+    }
     if (automatic) {
       record.sequence = PendingRecord.NO_SEQUENCE;
     } else {
@@ -159,9 +167,12 @@ final class ProducerSendState {
                     .nextLong((long) RECORDS_PER_REPORTED_SPAN * sequences.getRecordCount())
                 < records.size();
     records.forEach(record -> record.reportEpoch = topic.getReportEpoch());
-    SendTimes sendTimes = automatic ? assignSendTimes(records, nowNanos) : SendTimes.NONE;
+    SendTimes sendTimes = id.isAutomatic() ? assignSendTimes(records, nowNanos) : SendTimes.NONE;
     return new ProducerSummary(
-        id, sequences.getLowestSequence(), collectSpans(includeAll), sendTimes);
+        id,
+        Math.min(sequences.getLowestSequence(), maxLowestSequence),
+        collectSpans(includeAll),
+        sendTimes);
   }
 
   private SendTimes assignSendTimes(List<PendingRecord> records, long nowNanos) {
@@ -217,7 +228,9 @@ final class ProducerSendState {
       recordsSinceReport = 0;
       long lowestSequence =
           sequences.getRecordCount() == 0 ? lastSentSequence + 1 : sequences.getLowestSequence();
-      topic.sendReport(new ProducerSummary(id, lowestSequence, collectSpans(false)));
+      topic.sendReport(
+          new ProducerSummary(
+              id, Math.min(lowestSequence, maxLowestSequence), collectSpans(false)));
     }
   }
 }

@@ -27,6 +27,22 @@ public final class SendBatch {
   /** The lowest send index of each key's failed records. Only the loop uses it. */
   private final Map<Long, Long> failedIndexesByKeyHash = new HashMap<>();
 
+  /** The send time of all copies of a temporary producer's batch, or 0. */
+  final long sendSeconds;
+
+  /** A temporary producer's caller may repeat each sequence from this one. */
+  final long firstSequence;
+
+  public SendBatch() {
+    this(/* sendSeconds= */ 0, /* firstSequence= */ 0);
+  }
+
+  /** Creates a batch of a temporary producer, which has no other batch that it may still repeat. */
+  public SendBatch(long sendSeconds, long firstSequence) {
+    this.sendSeconds = sendSeconds;
+    this.firstSequence = firstSequence;
+  }
+
   void addRefusedKey(byte[] key) {
     refusedKeyHashes.add(Hashes.hashKey(key));
   }

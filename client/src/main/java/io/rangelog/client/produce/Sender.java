@@ -215,6 +215,10 @@ public final class Sender implements Ticker.Listener {
                 .startLookup(timeoutNanos));
   }
 
+  CompletableFuture<Long> submitTimeLookup(TopicSender topic) {
+    return calls.submitCall(future -> topic.lookUpSendSeconds(barriers, future::complete));
+  }
+
   private <T> CompletableFuture<T> submitCreation(
       String topicName, Function<TopicSender, T> factory) {
     return calls.submitCall(

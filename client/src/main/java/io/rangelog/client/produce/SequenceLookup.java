@@ -100,6 +100,7 @@ final class SequenceLookup {
     if (!response.hasSequencePage()) {
       return;
     }
+    topic.applyLeaderTime(response.getSendSeconds());
     SequencePage page = response.getSequencePage();
     spans.addAll(SpanSet.read(new WireReader(page.getSpans().toByteArray())));
     startSequence = Math.max(startSequence, page.getStartSequence());

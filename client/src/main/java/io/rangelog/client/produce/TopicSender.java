@@ -15,6 +15,7 @@ import io.rangelog.protocol.SendClock;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
+import io.rangelog.protocol.proto.SequenceQuery;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
@@ -22,6 +23,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicSender {
   private static final long ROUTE_FALLBACK_NANOS = 1_000_000_000;
+
+  private static final long TIME_LOOKUP_TIMEOUT_NANOS = 1_000_000_000;
+  private static final long TIME_LOOKUP_INTERVAL_NANOS = 30_000_000_000L;
 
   /** Bounds the extra frames of a producer that flushes often. */
   private static final int MIN_RECORDS_PER_REPORT_FRAME = 4;
@@ -53,6 +59,9 @@ final class TopicSender {
   private final WaitingRecords waitingRecords = new WaitingRecords();
   private final OutdatedRouteDetector outdatedRoutes = new OutdatedRouteDetector();
   private boolean routeCheckDue;
+  private boolean hasLeaderTime;
+  private @Nullable CompletableFuture<StoredSequences> timeLookup;
+  private long timeLookupStartNanos;
   private long lossEpoch;
   private int reportEpoch;
   private boolean refreshing;
@@ -101,6 +110,38 @@ final class TopicSender {
 
   SendClock getClock() {
     return clock;
+  }
+
+  /** Takes the send time with which a leader has answered a sequence query, or 0. */
+  void applyLeaderTime(long sendSeconds) {
+    hasLeaderTime |= sendSeconds > 0;
+    advanceClock(sendSeconds);
+  }
+
+  void advanceClock(long sendSeconds) {
+    clock.advanceTo(sendSeconds, loop.getMonotonicNanos());
+  }
+
+  /**
+   * Passes on the send time for a gateway's caller, or 0 if no leader offers one. It asks all
+   * leaders, because one that was restarted is behind by its outage. Only the first lookup delays
+   * it.
+   */
+  void lookUpSendSeconds(BarrierRequester barriers, LongConsumer onResult) {
+    long nowNanos = loop.getMonotonicNanos();
+    if (timeLookup == null || nowNanos - timeLookupStartNanos > TIME_LOOKUP_INTERVAL_NANOS) {
+      timeLookup = new CompletableFuture<>();
+      timeLookupStartNanos = nowNanos;
+      new SequenceLookup(barriers, control, this, SequenceQuery.getDefaultInstance(), timeLookup)
+          .startLookup(TIME_LOOKUP_TIMEOUT_NANOS);
+    }
+    Runnable passResult =
+        () -> onResult.accept(hasLeaderTime ? clock.getSeconds(loop.getMonotonicNanos()) : 0);
+    if (hasLeaderTime) {
+      passResult.run();
+    } else {
+      var unused = timeLookup.whenComplete((sequences, error) -> passResult.run());
+    }
   }
 
   boolean isTerminated() {

@@ -85,10 +85,8 @@ final class HttpWorker {
     lastRecordCount = batch.getRecordCount();
     retainedBatch = new RetainedBatch(batch, encoder.getSizeBytes());
     ObjectNode fields =
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("batchId", Long.toString(++lastBatchId))
-            .put("generation", Long.toString(batch.getGeneration()));
+        InstanceIds.describeGeneration(batch.getGeneration())
+            .put("batchId", Long.toString(++lastBatchId));
     if (store != null) {
       fields.setAll(describeCheckpoint(lastBatch));
     } else if (batch.isEmpty()) {

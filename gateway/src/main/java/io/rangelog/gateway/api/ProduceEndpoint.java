@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Futures;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.SendException;
 import io.rangelog.client.assembly.GatewayClient;
@@ -57,6 +58,7 @@ final class ProduceEndpoint {
         clients.wrapHandler(this::produceRecords),
         "producerId",
         "firstSequence",
+        "sendTime",
         "topicId");
   }
 
@@ -66,7 +68,8 @@ final class ProduceEndpoint {
         new ProducerCache.Key(
             session.getGatewayClient(),
             request.getPathParameter("topic"),
-            ProduceInput.readProducerId(request));
+            ProduceInput.readProducerId(request),
+            /* isTemporary= */ ProduceInput.readSendSeconds(request) != 0);
     String topicIdText = request.findParameter("topicId");
     Long topicId = topicIdText == null ? null : InstanceIds.parseTopicId(topicIdText);
     ByteBuf body = request.takeBody();
@@ -133,7 +136,7 @@ final class ProduceEndpoint {
       throws InterruptedException {
     // Only a record shows that a cached sender's topic still exists.
     BatchProducer sender =
-        lines.isEmpty() ? producers.refreshSender(key) : producers.getSender(key);
+        lines.isEmpty() && topicId == null ? producers.refreshSender(key) : producers.getSender(key);
     if (topicId != null && sender.getTopicId() != topicId) {
       sender = requireTopic(producers.refreshSender(key), key, topicId);
     }
@@ -169,8 +172,15 @@ final class ProduceEndpoint {
     if (!request.checkConnection().join()) {
       throw new RangelogException(ErrorCode.CLOSED, "the request's caller has disconnected");
     }
-    ProduceOutcomes outcomes = new ProduceOutcomes(sender.getTopicId(), lines.size());
-    SendBatch batch = new SendBatch();
+    ProduceOutcomes outcomes =
+        new ProduceOutcomes(
+            sender.getTopicId(),
+            lines.size(),
+            lines.isEmpty() ? Futures.awaitResult(sender.lookUpSendSeconds()) : 0);
+    SendBatch batch =
+        new SendBatch(
+            ProduceInput.readSendSeconds(request),
+            lines.stream().mapToLong(ProduceInput.Line::sequence).min().orElse(0));
     long deadlineNanos = readTimeoutClock(client) + limits.sendTimeout().toNanos();
     SendException refusal = null;
     for (ProduceInput.Line line : lines) {

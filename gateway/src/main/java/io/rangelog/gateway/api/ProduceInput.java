@@ -13,6 +13,7 @@ import io.rangelog.protocol.MalformedDataException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ final class ProduceInput {
   private static final int MAX_PRODUCER_ID_LENGTH = 256;
   private static final int MAX_MESSAGE_LENGTH = 1000;
   private static final int MIN_LINE_BYTES = "{\"key\":\"\",\"value\":\"\"}".length();
+
+  private static final Pattern UUID_PATTERN =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
   /** {@code sequence} is meaningless without a producer ID. */
   record Line(int number, int sizeBytes, long sequence, InputRecord record) {}
@@ -37,6 +41,22 @@ final class ProduceInput {
           "parameter producerId must have 1 to " + MAX_PRODUCER_ID_LENGTH + " characters");
     }
     return producerId;
+  }
+
+  /** Returns the send time of a temporary producer's request, or 0. */
+  static long readSendSeconds(Request request) {
+    String text = request.findParameter("sendTime");
+    if (text == null) {
+      return 0;
+    }
+    String topicId = request.findParameter("topicId");
+    String producerId = readProducerId(request);
+    // No namespace separates the temporary IDs of different tokens.
+    if (topicId == null || producerId == null || !UUID_PATTERN.matcher(producerId).find()) {
+      throw new IllegalArgumentException(
+          "parameter sendTime requires topicId, and a producerId that contains a random UUID");
+    }
+    return CheckedNumbers.parseNumber(topicId, "parameter sendTime", text);
   }
 
   /** Returns an upper bound of the count of records in {@code body}. */

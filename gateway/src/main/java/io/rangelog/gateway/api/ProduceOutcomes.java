@@ -30,11 +30,14 @@ final class ProduceOutcomes {
 
   private final long topicId;
   private final int lineCount;
+  private final long sendSeconds;
   private final CountDownLatch pendingLines;
   private final BitSet duplicateLineNumbers = new BitSet(0);
   private final Map<Cause, Failure> failures = new LinkedHashMap<>();
 
-  ProduceOutcomes(long topicId, int lineCount) {
+  /** {@code sendSeconds} is the time that the response offers, or 0. */
+  ProduceOutcomes(long topicId, int lineCount, long sendSeconds) {
+    this.sendSeconds = sendSeconds;
     this.topicId = topicId;
     this.lineCount = lineCount;
     this.pendingLines = new CountDownLatch(lineCount);
@@ -78,6 +81,10 @@ final class ProduceOutcomes {
         .put("duplicates", duplicateCount)
         .put("failed", failedCount)
         .putPOJO("duplicateLines", duplicateLineNumbers.stream().toArray());
+    if (sendSeconds != 0) {
+      report.put(
+          "sendTime", CheckedNumbers.formatNumber(InstanceIds.formatTopicId(topicId), sendSeconds));
+    }
     if (wasThrottled) {
       report.put(THROTTLED_FIELD, true);
     }

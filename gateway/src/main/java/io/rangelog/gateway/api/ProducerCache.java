@@ -1,9 +1,11 @@
 package io.rangelog.gateway.api;
 
+import io.rangelog.client.Futures;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.client.produce.BatchProducer;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,8 @@ final class ProducerCache {
   private static final int MAX_PRODUCER_COUNT = 8192;
 
   /** {@code producerId} is null for the producer that all requests without an ID share. */
-  record Key(GatewayClient client, String topic, @Nullable String producerId) {}
+  record Key(
+      GatewayClient client, String topic, @Nullable String producerId, boolean isTemporary) {}
 
   private final LinkedHashMap<Key, BatchProducer> senders =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
@@ -63,6 +66,11 @@ final class ProducerCache {
   }
 
   private static BatchProducer createSender(Key key) {
+    if (key.isTemporary()) {
+      String name = Objects.requireNonNull(key.producerId());
+      return (BatchProducer)
+          Futures.awaitResult(key.client().createTemporaryProducerAsync(key.topic(), name));
+    }
     return (BatchProducer)
         (key.producerId() == null
             ? key.client().createProducer(key.topic())

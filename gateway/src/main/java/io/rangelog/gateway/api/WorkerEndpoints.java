@@ -44,7 +44,7 @@ final class WorkerEndpoints {
       @Nullable String sessionTimeout,
       @Nullable Boolean checkpointStore,
       @Nullable String groupId,
-      @Nullable String generation) {}
+      @Nullable String generationToken) {}
 
   private record CommitBody(@Nullable String batchId, @Nullable Integer recordCount) {}
 
@@ -120,21 +120,23 @@ final class WorkerEndpoints {
     }
     return Response.createJson(
         HttpResponseStatus.CREATED,
-        createObject()
+        InstanceIds.describeGeneration(membership.maxSeenGeneration())
             .put("workerId", key.workerId())
-            .put("groupId", InstanceIds.formatGroupId(membership))
-            .put("generation", Long.toString(membership.maxSeenGeneration())));
+            .put("groupId", InstanceIds.formatGroupId(membership)));
   }
 
   private static @Nullable GroupMembership readMembership(JoinBody body) {
     if (body.groupId() == null) {
-      if (body.generation() != null) {
-        throw new IllegalArgumentException("field \"generation\" requires \"groupId\"");
+      if (body.generationToken() != null) {
+        throw new IllegalArgumentException("field \"generationToken\" requires \"groupId\"");
       }
       return null;
     }
     return InstanceIds.parseGroupId(
-        body.groupId(), body.generation() == null ? 0 : parseLong("generation", body.generation()));
+        body.groupId(),
+        body.generationToken() == null
+            ? 0
+            : InstanceIds.parseGenerationToken(body.generationToken()));
   }
 
   private static GroupOptions createOptions(JoinBody body) {

@@ -64,7 +64,8 @@ class ClientPoolTest {
   @Test
   void closingAClientRemovesItsProducers() {
     GatewayClient client = (GatewayClient) RangelogClient.connect("broker.invalid:7400");
-    ProducerCache.Key key = new ProducerCache.Key(client, "parcels", null);
+    ProducerCache.Key key =
+        new ProducerCache.Key(client, "parcels", null, /* isTemporary= */ false);
     BatchProducer first = Fakes.createFake(BatchProducer.class, _ -> null);
     BatchProducer second = Fakes.createFake(BatchProducer.class, _ -> null);
     try (ClientPool onePool = new ClientPool(_ -> client, 1, () -> nowNanos)) {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.rangelog.client.Producer;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.assembly.GatewayClient;
+import io.rangelog.client.produce.BatchProducer;
+import io.rangelog.client.produce.SendBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -57,6 +60,29 @@ class ShortLivedProducerTest {
     run.handOff(Keys.LOWER, run.selectReplicas(1));
     paused.getProcess().resume();
     run.waitUntil("the answer to the retry", () -> sender.getPendingCount() == 0);
+
+    assertThat(record.getSends().getLast().outcome()).isEqualTo(SentRecord.Outcome.STALE_SEQUENCE);
+    assertThat(run.getModel().getOccurrences(record)).hasSize(1);
+  }
+
+  @Test
+  void temporaryProducersExceedTheLimitAndALateCopyIsRefused() {
+    ClientHost host = run.createClient(config -> config);
+    ClientHost otherHost = run.createClient(config -> config);
+    long sendSeconds = lookUpSendSeconds(host);
+    SentRecord record = createRecord();
+    sendThroughGateway(host, "first", sendSeconds, record);
+    sendThroughGateway(otherHost, "first", sendSeconds, record);
+    assertThat(record.getSends().getLast().outcome()).isEqualTo(SentRecord.Outcome.DUPLICATE);
+
+    for (int index = 0; index < 3 * MAX_PRODUCER_COUNT; index++) {
+      SentRecord other = createRecord();
+      sendThroughGateway(host, "job" + index, lookUpSendSeconds(otherHost), other);
+      assertThat(other.isAcknowledged()).isTrue();
+      run.runFor(Duration.ofSeconds(3));
+    }
+    run.handOff(Keys.LOWER, run.selectReplicas(1));
+    sendThroughGateway(run.createClient(config -> config), "first", sendSeconds, record);
 
     assertThat(record.getSends().getLast().outcome()).isEqualTo(SentRecord.Outcome.STALE_SEQUENCE);
     assertThat(run.getModel().getOccurrences(record)).hasSize(1);
@@ -119,6 +145,29 @@ class ShortLivedProducerTest {
     assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getFindingsList())
         .extracting(Finding::getKind, Finding::getTopicName)
         .containsExactly(tuple(Finding.Kind.PRODUCER_IDS_EXHAUSTED, "full"));
+  }
+
+  private BatchProducer createTemporaryProducer(ClientHost host, String name) {
+    GatewayClient client = (GatewayClient) host.getSession().client();
+    return (BatchProducer)
+        run.await(client.createTemporaryProducerAsync(run.getTopic().name(), name));
+  }
+
+  private long lookUpSendSeconds(ClientHost host) {
+    return run.await(createTemporaryProducer(host, "any").lookUpSendSeconds());
+  }
+
+  private void sendThroughGateway(
+      ClientHost host, String name, long sendSeconds, SentRecord record) {
+    BatchProducer producer = createTemporaryProducer(host, name);
+    SendBatch batch = new SendBatch(sendSeconds, /* firstSequence= */ 0);
+    WorkloadSender sender =
+        new WorkloadSender(
+            host.getSession(),
+            sent ->
+                producer.sendInBatch(batch, 0, sent.encodeKey(), sent.encodeValue(), List.of()));
+    sender.sendRecord(record);
+    run.waitUntil("the outcome of " + record, () -> sender.getPendingCount() == 0);
   }
 
   private void runShortLivedProducers(ClientHost host, int producerCount) {

@@ -354,6 +354,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
                 } else if (request.hasSequenceQuery()) {
                   response.setSequencePage(
                       readSequences(leader, request.getSequenceQuery(), intervals));
+                  response.setSendSeconds(leader.getProducerState().findSendSecondsForGateway());
                 }
                 connection.send(FrameType.BARRIER_RESPONSE, response.build());
               });

@@ -157,6 +157,11 @@ public final class ProducerState {
     return mergeSendSeconds(table.getHighestSendSeconds());
   }
 
+  /** Returns 0 while a gateway of release 0.3, which refuses send times, may get a retry. */
+  public long findSendSecondsForGateway() {
+    return features.isEnabled(FeatureVersion.V0_4) ? getSendSeconds() : 0;
+  }
+
   /**
    * Compares the send clock with that of an automatic producer's client, and advances it if it is
    * behind. Returns whether the client is, and has to learn the time before it is served.
