@@ -466,6 +466,13 @@ class AdministrationTest(TopicTestCase):
 
         self.assertIn(self.topic, FIRST_BROKER.send_request("GET", "/v1/topics")["topics"])
 
+    def test_ticket_keeps_the_anchor_of_its_first_request(self) -> None:
+        request = ("PATCH", self.path, {"retention": "36h"})
+        query = {"idempotencyKey": "late-1", "ticket": "1" * 32}
+        query["ticket"] = self.request_ticket(FIRST_BROKER, *request, **query)
+        with self.assertRaisesRegex(ApiError, "400 INVALID_ARGUMENT.*has expired"):
+            SECOND_BROKER.send_request(*request, **query)
+
     def test_key_that_is_used_for_another_change_does_not_suppress_it(self) -> None:
         for retention in ["36h", "12h"]:
             request = ("PATCH", self.path, {"retention": retention})

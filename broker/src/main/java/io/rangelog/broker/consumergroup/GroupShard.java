@@ -2,6 +2,7 @@ package io.rangelog.broker.consumergroup;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.broker.cluster.KeyHistory;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
@@ -108,6 +109,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
   @Override
   public FeatureVersion getFeatureVersion() {
     return FeatureVersion.selectNewer(groupVersion, topics.getFeatureVersion());
+  }
+
+  @Override
+  public KeyHistory getKeyHistory(ControlRequest request) {
+    return request.hasGroupRequest() ? table.getKeyHistory() : topics.getKeyHistory(request);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.rangelog.broker.consumergroup;
 
 import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.KeyHistory;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.broker.consumergroup.proto.GroupCommand;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
@@ -75,6 +76,10 @@ final class GroupTable {
 
   GenerationCounter getGenerations() {
     return generations;
+  }
+
+  KeyHistory getKeyHistory() {
+    return new KeyHistory(List.copyOf(appliedKeys), MAX_APPLIED_KEY_COUNT);
   }
 
   GroupLoss getLoss() {

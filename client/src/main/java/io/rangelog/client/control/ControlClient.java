@@ -113,6 +113,8 @@ public final class ControlClient {
       request.setIdempotencyKey(guard.getIdempotencyKey()).setTicket(guard.getTicket());
       if (guard.getIdempotencyKey() != 0) {
         request.setCallerKey(guard.getCallerKey());
+      } else {
+        request.setRevocable(true);
       }
     }
     if (request.getIdempotencyKey() == 0) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.Futures;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
@@ -15,6 +16,7 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventStream implements Response.ChunkSource {
   private static final Duration MIN_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
+  private static final long CONFIRMATION_INTERVAL_NANOS = 10_000_000_000L;
 
   /** Starts an event without records. Some clients ignore the ID of an event that has no data. */
   private static final String CURSOR_EVENT_START = "event: cursor\ndata: []\n";
@@ -39,6 +43,8 @@ final class EventStream implements Response.ChunkSource {
   private final PollSettings settings;
   private final ConsumerOptions options;
   private Cursor cursor;
+  private CompletableFuture<Void> confirmation = CompletableFuture.completedFuture(null);
+  private long confirmationStartNanos = System.nanoTime();
   private boolean isStarted;
   private boolean isEnded;
 
@@ -113,7 +119,9 @@ final class EventStream implements Response.ChunkSource {
       ByteBuf event = encoder.finishArray();
       if (recordCount > 0) {
         event.writeByte('\n');
+        confirmation = CompletableFuture.completedFuture(null);
       } else {
+        checkTopicIsReachable();
         event.clear().writeCharSequence(CURSOR_EVENT_START, UTF_8);
       }
       cursor = lease.consumer().getCursor();
@@ -127,6 +135,18 @@ final class EventStream implements Response.ChunkSource {
       reservation.tryResize(parsedBytes);
       // The consumer is idle while the socket takes the event.
       consumers.releaseLease(lease, this, cursor);
+    }
+  }
+
+  /** On a broker that is cut from its cluster, a topic would otherwise look idle for ever. */
+  private void checkTopicIsReachable() {
+    if (confirmation.isDone()) {
+      Futures.awaitResult(confirmation);
+      if (System.nanoTime() - confirmationStartNanos > CONFIRMATION_INTERVAL_NANOS) {
+        confirmationStartNanos = System.nanoTime();
+        confirmation =
+            session.getClient().confirmTopicAsync(request.getPathParameter("topic"), cursor);
+      }
     }
   }
 

@@ -136,7 +136,9 @@ final class ProduceEndpoint {
       throws InterruptedException {
     // Only a record shows that a cached sender's topic still exists.
     BatchProducer sender =
-        lines.isEmpty() && topicId == null ? producers.refreshSender(key) : producers.getSender(key);
+        lines.isEmpty() && topicId == null
+            ? producers.refreshSender(key)
+            : producers.getSender(key);
     if (topicId != null && sender.getTopicId() != topicId) {
       sender = requireTopic(producers.refreshSender(key), key, topicId);
     }

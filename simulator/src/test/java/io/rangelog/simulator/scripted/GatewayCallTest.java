@@ -85,6 +85,12 @@ class GatewayCallTest {
       callerKey = newCallerKey;
     }
 
+    KeyedGuard createRepeat() {
+      KeyedGuard repeat = new KeyedGuard(idempotencyKey);
+      repeat.callerKey = callerKey;
+      return repeat;
+    }
+
     @Override
     public long getIdempotencyKey() {
       return idempotencyKey;
@@ -133,6 +139,66 @@ class GatewayCallTest {
     assertThatThrownBy(
             () -> largeRun.await(client.createAdmin(new KeyedGuard(1)).deleteTopicAsync(topic)))
         .hasMessageContainingAll("TIMEOUT", "waits for the brokers");
+  }
+
+  @Test
+  void alterationIsNotRepeatedAfterItsKeyIsForgotten() {
+    TopicSettings first = TopicSettings.newBuilder().setRetentionMillis(3_600_000).build();
+    TopicSettings second = TopicSettings.newBuilder().setRetentionMillis(7_200_000).build();
+
+    assertLateRepeatFails(
+        guard -> gateway.createAdmin(guard).alterTopicAsync(topic, first),
+        4096,
+        () -> run.await(otherGateway.getAdmin().alterTopicAsync(topic, second)));
+
+    assertThat(describeTopic().getSettings().getRetentionMillis()).isEqualTo(7_200_000);
+  }
+
+  @Test
+  void deletionIsNotRepeatedAfterItsKeyIsForgotten() {
+    Runnable createTopic =
+        () ->
+            run.await(
+                run.getAdmin()
+                    .createTopicAsync(OTHER_TOPIC, 1, TopicSettings.getDefaultInstance()));
+    run.getModel().getHistory().addDeletionRequest(OTHER_TOPIC);
+    createTopic.run();
+
+    assertLateRepeatFails(
+        guard -> gateway.createAdmin(guard).deleteTopicAsync(OTHER_TOPIC),
+        1024,
+        () -> {
+          createTopic.run();
+          run.await(run.getAdmin().deleteTopicAsync(OTHER_TOPIC));
+        });
+  }
+
+  @Test
+  void resetIsNotRepeatedAfterItsKeyIsForgotten() {
+    joinAndLeave(null);
+
+    assertLateRepeatFails(
+        guard ->
+            gateway.createGroupAdmin(guard).resetGroupAsync(topic, GROUP, StartPosition.latest()),
+        4096,
+        () ->
+            run.await(
+                otherGateway
+                    .getGroupAdmin()
+                    .resetGroupAsync(topic, GROUP, StartPosition.earliest())));
+  }
+
+  /** A prompt repeat succeeds, and one after {@code changeCount} other changes does not. */
+  private void assertLateRepeatFails(
+      Function<CallGuard, CompletableFuture<?>> call, int changeCount, Runnable otherChange) {
+    KeyedGuard guard = new KeyedGuard(1);
+    run.await(call.apply(guard));
+    run.await(call.apply(guard.createRepeat()));
+    for (int count = 0; count < changeCount; count++) {
+      otherChange.run();
+    }
+    assertThatThrownBy(() -> run.await(call.apply(guard.createRepeat())))
+        .hasMessageContaining("the change has expired");
   }
 
   @Test

@@ -26,8 +26,9 @@ import java.util.random.RandomGenerator;
  * leadership. The terms of a call's tickets therefore never fall, and an earlier term cannot commit
  * after a later one has answered. Forgetting a ticket is always safe, so nothing is replicated.
  *
- * <p>An HTTP caller repeats a request under another key. A change therefore also revokes the unused
- * tickets of its {@link Subject}, which a paused gateway may hold for the first copy.
+ * <p>An HTTP caller repeats a request under another key. A change therefore also revokes the
+ * earlier revocable tickets of its {@link Subject}, which a paused gateway may hold for the first
+ * copy. A gateway uses no later one, because its caller has disconnected by then.
  *
  * <p>An HTTP caller with a key of its own may repeat a call after any delay. Its call runs only
  * while the {@link KeyHistory} would show an earlier copy. It needs a round trip to that caller for
@@ -46,7 +47,11 @@ public final class IdempotencyTickets {
     }
   }
 
-  private record UnusedTicket(long ticket, Subject subject) {}
+  private record UnusedTicket(long ticket, Subject subject, boolean isRevocable) {
+    UnusedTicket(long ticket, ControlRequest request) {
+      this(ticket, Subject.fromRequest(request), request.getRevocable());
+    }
+  }
 
   private final RandomGenerator random;
   private final Consumer<Runnable> confirmLeadership;
@@ -89,11 +94,29 @@ public final class IdempotencyTickets {
     } else if (running != null && running.ticket() == ticket) {
       running.responders().add(responder);
     } else if (running == null
-        && unusedTicketsByKey.remove(key, new UnusedTicket(ticket, Subject.fromRequest(request)))) {
+        && new UnusedTicket(ticket, request).equals(unusedTicketsByKey.get(key))) {
+      consumeTicket(request);
       runCall(request, responder);
     } else {
       confirmLeadership.accept(() -> responder.accept(createTicketResponse(request)));
     }
+  }
+
+  private void consumeTicket(ControlRequest request) {
+    // Concurrent joins must not delay each other, and a late one only adds a worker that expires.
+    if (request.hasTopicName() && !request.getGroupRequest().hasJoin()) {
+      Subject subject = Subject.fromRequest(request);
+      List<Long> revokedKeys =
+          unusedTicketsByKey.entrySet().stream()
+              .takeWhile(entry -> entry.getKey() != request.getIdempotencyKey())
+              .filter(
+                  entry ->
+                      entry.getValue().isRevocable() && entry.getValue().subject().equals(subject))
+              .map(Map.Entry::getKey)
+              .toList();
+      revokedKeys.forEach(unusedTicketsByKey::remove);
+    }
+    unusedTicketsByKey.remove(request.getIdempotencyKey());
   }
 
   private ControlResponse createTicketResponse(ControlRequest request) {
@@ -120,11 +143,6 @@ public final class IdempotencyTickets {
               .build());
       return;
     }
-    // Concurrent joins must not delay each other, and a late one only adds a worker that expires.
-    if (request.hasTopicName() && !request.getGroupRequest().hasJoin()) {
-      Subject subject = Subject.fromRequest(request);
-      unusedTicketsByKey.values().removeIf(unused -> unused.subject().equals(subject));
-    }
     RunningCall call = new RunningCall(request.getTicket(), new ArrayList<>(List.of(responder)));
     runningCallsByKey.put(request.getIdempotencyKey(), call);
     handler.accept(
@@ -149,7 +167,7 @@ public final class IdempotencyTickets {
       return running.ticket();
     }
     UnusedTicket unused = unusedTicketsByKey.get(key);
-    if (unused != null && unused.subject().equals(Subject.fromRequest(request))) {
+    if (unused != null && unused.equals(new UnusedTicket(unused.ticket(), request))) {
       return unused.ticket();
     }
     long ticket = random.nextLong(1, Long.MAX_VALUE);
@@ -158,8 +176,7 @@ public final class IdempotencyTickets {
   }
 
   private void addUnusedTicket(ControlRequest request, long ticket) {
-    unusedTicketsByKey.put(
-        request.getIdempotencyKey(), new UnusedTicket(ticket, Subject.fromRequest(request)));
+    unusedTicketsByKey.putLast(request.getIdempotencyKey(), new UnusedTicket(ticket, request));
     if (unusedTicketsByKey.size() > MAX_UNUSED_TICKET_COUNT) {
       unusedTicketsByKey.pollFirstEntry();
     }

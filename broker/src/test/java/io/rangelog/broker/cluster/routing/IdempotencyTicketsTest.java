@@ -82,6 +82,28 @@ class IdempotencyTicketsTest {
     assertThat(startedCalls).hasSize(2);
   }
 
+  @Test
+  void changeRevokesOnlyEarlierTicketsOfHttpCallers() {
+    List<ControlRequest> requests = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      ControlRequest.Builder request =
+          ControlRequest.newBuilder()
+              .setTopicName("parcels")
+              .setDeleteTopic(DeleteTopic.getDefaultInstance())
+              .setIdempotencyKey(index + 1)
+              .setRevocable(index != 1);
+      gate.onRequest(request.build(), responses::add);
+      requests.add(request.setTicket(responses.removeLast().getNewTicket()).build());
+    }
+
+    List.of(2, 3, 1).forEach(index -> gate.onRequest(requests.get(index), responses::add));
+    assertThat(startedCalls).hasSize(3);
+
+    gate.onRequest(requests.getFirst(), responses::add);
+    assertThat(startedCalls).hasSize(3);
+    assertThat(responses).singleElement().matches(ControlResponse::hasNewTicket);
+  }
+
   private long requestTicket(long key) {
     sendRequest(key, 0);
     return responses.removeLast().getNewTicket();
