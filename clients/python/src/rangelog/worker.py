@@ -205,7 +205,7 @@ class _BaseWorker:
     def _join_group(self, api_url: str, timeout: float) -> _Session:
         topic, name = self._group
         url = api_url + format_path("topics", topic, "groups", name, "workers")
-        body = dict(self._join_fields)
+        body: dict[str, Any] = dict(self._join_fields)
         if self._group_id is not None:
             body.update(groupId=self._group_id, generationToken=self._generation_token)
         response = self._transport.send_request("POST", url, timeout, body=body)
