@@ -5,6 +5,7 @@ choice. Current figures are in [docs/testing/performance.md](../docs/testing/per
 
 ## Still far from the roofline
 
+[Where the time goes](where-the-time-goes.md) compares the main job, an overload and a power loss on 90 brokers with their limits.
 These entries say what still limits a path: [ninety brokers](ninety-brokers.md), [many topics](cost-per-block.md), [records per core](commit-cycle.md), [fan-out](fan-out.md) and [replay](replay.md).
 
 ## Bugs
