@@ -13,7 +13,7 @@
 Each loss of recent records starts a new *history* of the topic, whose ID is in every later cursor. A cursor of an earlier history therefore gets
 `DATA_LOST` whatever the clocks did. A second incident can erase a history, for example if you restore one backup twice. Nobody can then tell which records
 its cursors have passed, so they get `CURSOR_DIVERGED`. Start such a consumer from a time, or reset its group. Cursors have no history ID
-[until an upgrade is finalized](../../docs/reference/fault-model.md#before-an-upgrade-is-finalized). Afterwards, consumers of 0.2.0 get `UNSUPPORTED_VERSION` from a topic that has had a loss.
+[at feature version 0.2](../bugs/brokers-run-at-feature-version-0-2.md). Afterwards, consumers of 0.2.0 get `UNSUPPORTED_VERSION` from a topic that has had a loss.
 
 ### Rebuilt topics
 

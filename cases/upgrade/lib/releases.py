@@ -6,6 +6,7 @@ import tempfile
 from pathlib import Path
 
 RELEASE_0_2_0 = "d3357f26"
+RELEASE_0_3_0 = "1071f3f4"
 
 
 def build_release(commit):

@@ -31,7 +31,11 @@ public final class BrokerLauncher {
   }
 
   static ProcessBuilder prepareProcess(
-      ClusterDefinition cluster, List<String> advertisedAddresses, int brokerId, Path directory)
+      ClusterDefinition cluster,
+      List<String> advertisedAddresses,
+      int brokerId,
+      Path directory,
+      boolean isOfflineStart)
       throws IOException {
     LocalClusterSettings settings = cluster.settings();
     Path configFile = writeConfigFile(cluster, advertisedAddresses, brokerId, directory);
@@ -42,6 +46,9 @@ public final class BrokerLauncher {
     }
     arguments.addAll(settings.jvmOptions());
     arguments.addAll(List.of(MAIN_CLASS, "broker", "run", "--config", configFile.toString()));
+    if (isOfflineStart) {
+      arguments.add("--offline-upgrade");
+    }
     ProcessBuilder builder = prepareJvm(brokerId, directory, settings.coresPerBroker(), arguments);
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     // In a container, the cluster's directory may be the only persistent one.

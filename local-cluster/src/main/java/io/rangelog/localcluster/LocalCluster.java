@@ -43,6 +43,9 @@ public final class LocalCluster implements AutoCloseable {
   /** The brokers that this object has started and that have not been ready since. */
   private final Set<LocalBrokerProcess> startingBrokers = new CopyOnWriteArraySet<>();
 
+  /** True while all brokers are being started, so that none of an earlier release runs. */
+  private volatile boolean isOfflineStart;
+
   private volatile ClusterDefinition definition;
   private volatile AddressTranslator translator = (_, listenAddress) -> listenAddress;
 
@@ -283,9 +286,14 @@ public final class LocalCluster implements AutoCloseable {
       }
       storeDefinition(newDefinition);
       requireSurvivingData();
-      for (int id : stoppedIds) {
-        startingBrokers.add(brokers.get(id));
-        brokers.get(id).start();
+      isOfflineStart = stoppedIds.size() == brokers.size();
+      try {
+        for (int id : stoppedIds) {
+          startingBrokers.add(brokers.get(id));
+          brokers.get(id).start();
+        }
+      } finally {
+        isOfflineStart = false;
       }
     }
   }
@@ -334,7 +342,7 @@ public final class LocalCluster implements AutoCloseable {
         source.addresses().get(id),
         () ->
             BrokerLauncher.prepareProcess(
-                definition, listAdvertisedAddresses(), id, getBrokerDirectory(id)));
+                definition, listAdvertisedAddresses(), id, getBrokerDirectory(id), isOfflineStart));
   }
 
   private Path getBrokerDirectory(int brokerId) {

@@ -13,6 +13,8 @@ import java.util.List;
  * @param clusterId the only cluster that the broker may belong to, or {@link ClusterIds#NONE} for
  *     that of its data directory or its seeds
  * @param shardCount the number of metadata shards, which is read only when the cluster is formed
+ * @param offlineUpgrade the operator's assertion that no broker of an earlier release runs or will
+ *     run, which permits raising a feature version that this release no longer supports
  */
 public record ClusterConfig(
     int brokerId,
@@ -23,7 +25,8 @@ public record ClusterConfig(
     long clusterId,
     int shardCount,
     ClusterTimeouts timeouts,
-    RaftConfig raft) {
+    RaftConfig raft,
+    boolean offlineUpgrade) {
   public static final int DEFAULT_SHARD_COUNT = 16;
 
   /** Topic IDs carry their shard in one byte. */
@@ -58,7 +61,8 @@ public record ClusterConfig(
         ClusterIds.NONE,
         DEFAULT_SHARD_COUNT,
         ClusterTimeouts.createDefault(),
-        RaftConfig.createDefault());
+        RaftConfig.createDefault(),
+        false);
   }
 
   public boolean allowsCluster(long id) {
@@ -67,7 +71,16 @@ public record ClusterConfig(
 
   public ClusterConfig withListenAddress(String address) {
     return new ClusterConfig(
-        brokerId, rack, address, advertisedAddress, seeds, clusterId, shardCount, timeouts, raft);
+        brokerId,
+        rack,
+        address,
+        advertisedAddress,
+        seeds,
+        clusterId,
+        shardCount,
+        timeouts,
+        raft,
+        offlineUpgrade);
   }
 
   public ClusterConfig withSeeds(List<String> addresses) {
@@ -80,17 +93,36 @@ public record ClusterConfig(
         clusterId,
         shardCount,
         timeouts,
-        raft);
+        raft,
+        offlineUpgrade);
   }
 
   public ClusterConfig withClusterId(long id) {
     return new ClusterConfig(
-        brokerId, rack, listenAddress, advertisedAddress, seeds, id, shardCount, timeouts, raft);
+        brokerId,
+        rack,
+        listenAddress,
+        advertisedAddress,
+        seeds,
+        id,
+        shardCount,
+        timeouts,
+        raft,
+        offlineUpgrade);
   }
 
   public ClusterConfig withShardCount(int count) {
     return new ClusterConfig(
-        brokerId, rack, listenAddress, advertisedAddress, seeds, clusterId, count, timeouts, raft);
+        brokerId,
+        rack,
+        listenAddress,
+        advertisedAddress,
+        seeds,
+        clusterId,
+        count,
+        timeouts,
+        raft,
+        offlineUpgrade);
   }
 
   public ClusterConfig withTimeouts(ClusterTimeouts newTimeouts) {
@@ -103,7 +135,8 @@ public record ClusterConfig(
         clusterId,
         shardCount,
         newTimeouts,
-        raft);
+        raft,
+        offlineUpgrade);
   }
 
   public ClusterConfig withRaft(RaftConfig newRaft) {
@@ -116,6 +149,21 @@ public record ClusterConfig(
         clusterId,
         shardCount,
         timeouts,
-        newRaft);
+        newRaft,
+        offlineUpgrade);
+  }
+
+  public ClusterConfig withOfflineUpgrade(boolean isOffline) {
+    return new ClusterConfig(
+        brokerId,
+        rack,
+        listenAddress,
+        advertisedAddress,
+        seeds,
+        clusterId,
+        shardCount,
+        timeouts,
+        raft,
+        isOffline);
   }
 }

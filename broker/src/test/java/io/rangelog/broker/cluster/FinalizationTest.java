@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.cluster.registry.FeatureRules;
 import io.rangelog.protocol.WireVersion;
@@ -41,13 +42,63 @@ class FinalizationTest {
   }
 
   @Test
-  void nestedFieldThatNeedsTheFinalizationIsRefusedUntilThen() {
-    last.maxWireVersion = WireVersion.V0_2;
-    cluster.startAll();
+  void brokerRefusesADirectoryOfFeatureVersion02AndLeavesItToItsRelease() {
+    startOnRelease02();
     restartLastBroker(WireVersion.CURRENT);
-    waitForRelease("0.4");
+
+    assertThatThrownBy(() -> cluster.runFor(1_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContainingAll("feature version 0.2", "finalize-upgrade", "--offline-upgrade");
+
+    restartLastBroker(WireVersion.V0_2);
+    cluster.waitUntilHealthy(5_000);
+    assertThat(cluster.getStatus(last).getFeatureVersion()).isEqualTo("0.2");
+  }
+
+  @Test
+  void newBrokerRefusesToJoinAClusterOfFeatureVersion02() {
+    startOnRelease02();
+
+    cluster.addBroker(5).startProcess();
+
+    assertThatThrownBy(() -> cluster.runFor(10_000))
+        .isInstanceOf(MembershipException.class)
+        .hasMessageContaining("feature version 0.2");
+  }
+
+  @Test
+  void offlineUpgradeRaisesFeatureVersion02ForGood() {
+    startOnRelease02();
+
+    restartAllBrokers(/* isOfflineUpgrade= */ true);
+    assertThat(cluster.callBroker(last, createRequestOfPreviousRelease()).getFailure().getCode())
+        .isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
+    cluster.waitForStatus(status -> status.getFeatureVersion().equals("0.3"), 5_000);
+
+    restartAllBrokers(/* isOfflineUpgrade= */ false);
+    cluster.addBroker(5).startProcess();
+    cluster.waitForStatus(status -> status.getBrokersCount() == 6, 10_000);
     cluster.runFor(5_000);
-    ControlRequest.Builder request = createRequestOfPreviousRelease();
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
+  }
+
+  @Test
+  void offlineUpgradeDoesNotFinalizeFeatureVersion03() {
+    startUpgraded();
+
+    restartAllBrokers(/* isOfflineUpgrade= */ true);
+    cluster.runFor(5_000);
+
+    restartLastBroker(WireVersion.V0_3);
+    waitForRelease("0.3");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.3");
+  }
+
+  @Test
+  void nestedFieldThatNeedsTheFinalizationIsRefusedUntilThen() {
+    startUpgraded();
+    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
+    request.getGroupRequestBuilder().getJoinBuilder().setInstanceId(1);
     assertThat(cluster.callBroker(last, request).getFailure().getMessage())
         .contains("rangelog cluster finalize-upgrade");
 
@@ -146,6 +197,20 @@ class FinalizationTest {
     ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
     request.getGroupRequestBuilder().getWatchBuilder();
     return request;
+  }
+
+  private void startOnRelease02() {
+    cluster.brokers.forEach(broker -> broker.maxWireVersion = WireVersion.V0_2);
+    cluster.startAll();
+  }
+
+  private void restartAllBrokers(boolean isOfflineUpgrade) {
+    for (TestBroker broker : cluster.brokers) {
+      broker.crash();
+      broker.maxWireVersion = WireVersion.CURRENT;
+      broker.config = broker.config.withOfflineUpgrade(isOfflineUpgrade);
+    }
+    cluster.startAll();
   }
 
   private void startWithOneOldFounder() {

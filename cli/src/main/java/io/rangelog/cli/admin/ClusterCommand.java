@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -215,19 +216,18 @@ public final class ClusterCommand {
     ClientConfig config = cluster.createConfig();
     try (RangelogClient client = RangelogClient.connect(config)) {
       ClusterStatus status = client.getAdmin().getClusterStatus();
-      ObjectNode description = Reports.describeCluster(status);
+      Function<String, ClientConfig.Builder> configFactory =
+          address ->
+              cluster
+                  .clientOptions
+                  .createConfigBuilder(address)
+                  .setSecurity(config.security())
+                  .setClusterId(ClusterIds.formatId(status.getClusterId()));
+      ObjectNode description =
+          Reports.describeCluster(BrokerStatuses.correctReleases(status, configFactory));
       description.setAll(HealthReports.describeHealth(client.getAdmin().getHealth()));
       if (includesTraffic) {
-        TrafficReport.addTraffic(
-            description,
-            status,
-            address ->
-                cluster
-                    .clientOptions
-                    .createConfigBuilder(address)
-                    .setSecurity(config.security())
-                    .setClusterId(ClusterIds.formatId(status.getClusterId()))
-                    .build());
+        TrafficReport.addTraffic(description, status, configFactory);
       }
       report.printReport(description, streams);
     }

@@ -76,6 +76,14 @@ final class BrokerOptions {
           "Belong only to this cluster (default: that of the data directory or the seeds).")
   private @Nullable String clusterId;
 
+  // Without a fallback value, the flag would invert "offline-upgrade = true" of the --config file.
+  @Option(
+      names = "--offline-upgrade",
+      fallbackValue = "true",
+      description =
+          "Open data of feature version 0.2 or earlier, for good. Stop all brokers first (default: false).")
+  private boolean offlineUpgrade;
+
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
@@ -198,6 +206,7 @@ final class BrokerOptions {
     ClusterConfig cluster =
         ClusterConfig.createDefault(brokerId, rack, advertised.toString(), seedAddresses)
             .withListenAddress(listen.toString())
+            .withOfflineUpgrade(offlineUpgrade)
             .withClusterId(clusterId == null ? ClusterIds.NONE : ClusterIds.parseId(clusterId));
     Map<String, String> tuningValues = new LinkedHashMap<>(fileTuningValues);
     tuningValues.putAll(flagTuningValues);

@@ -41,6 +41,12 @@ class RollingUpgradeIT {
       cluster.getBroker(0).stop();
       upgradeBrokers(traffic, 0);
       tryFinalization().requireFailure("UNSUPPORTED_VERSION", "an older");
+      String oldAddress = cluster.getBroker(1).getAddress();
+      JsonNode mixedStatus =
+          CommandResult.runCommand("cluster", "status", "--json", "--bootstrap=" + oldAddress)
+              .parseOutput();
+      assertThat(mixedStatus.required("brokers").findValuesAsString("release"))
+          .containsExactly("0.4", "0.3", "0.3");
       upgradeBrokers(traffic, 1, 2);
       exchangeChargesWithOldClients();
 

@@ -12,6 +12,10 @@ public enum FeatureVersion {
   V0_4(2, "0.4", WireVersion.V0_4);
 
   public static final FeatureVersion OLDEST = V0_2;
+
+  /** The lowest version at which brokers of this release run. They only read older data. */
+  public static final FeatureVersion PREVIOUS = V0_3;
+
   public static final FeatureVersion NEWEST = V0_4;
 
   private final int number;

@@ -181,7 +181,8 @@ public final class BrokerHost {
             previous.clusterId(),
             previous.shardCount(),
             previous.timeouts(),
-            previous.raft()));
+            previous.raft(),
+            previous.offlineUpgrade()));
   }
 
   private void setClusterConfig(ClusterConfig clusterConfig) {

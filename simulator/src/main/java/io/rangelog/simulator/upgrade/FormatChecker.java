@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.LocalMembership;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.proto.ProducerLookupReply;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
@@ -30,7 +31,11 @@ final class FormatChecker implements FrameObserver {
    * {@code TYPE.NUMBER}. Each needs a comment with that argument.
    */
   private static final Set<String> DISCARDABLE_FIELDS =
-      Set.of("rangelog.cluster.Sender." + Sender.DISK_INTACT_FIELD_NUMBER);
+      Set.of(
+          "rangelog.cluster.Sender." + Sender.DISK_INTACT_FIELD_NUMBER,
+          // Without it, the previous release uses its own timeout, as it does among its own
+          // brokers.
+          "rangelog.ProducerLookupReply." + ProducerLookupReply.IDLE_TIMEOUT_NANOS_FIELD_NUMBER);
 
   private static final Set<Integer> RELEASED_FRAME_CODES =
       Set.of(

@@ -40,6 +40,8 @@ final class RunBuilder {
   private int maxReadBytes = DataPlaneConfig.createDefault().maxReadBytes();
   private long repairBytesPerSecond = DataPlaneConfig.createDefault().repairBytesPerSecond();
   private int maxProducerCount = 100_000;
+  private Duration producerIdleTimeout =
+      Duration.ofNanos(DataPlaneConfig.createDefault().producerIdleTimeoutNanos());
   private long rollSizeBytes = MaintenanceConfig.createDefault().rollSizeBytes();
   private long chunkCacheBytes = DataPlaneConfig.createDefault().chunkCacheBytes();
 
@@ -134,6 +136,11 @@ final class RunBuilder {
     return this;
   }
 
+  RunBuilder setProducerIdleTimeout(Duration producerIdleTimeout) {
+    this.producerIdleTimeout = producerIdleTimeout;
+    return this;
+  }
+
   /** Forms the cluster, and creates a topic with one range and no automatic scaling. */
   ScriptedRun start() {
     return new ScriptedRun(createScenario());
@@ -199,7 +206,7 @@ final class RunBuilder {
         defaults.maxFlushDelayNanos(),
         repairBytesPerSecond,
         maxProducerCount,
-        defaults.producerIdleTimeoutNanos(),
+        producerIdleTimeout.toNanos(),
         /* maxSpanCount= */ 2 * maxProducerCount,
         defaults.maxResolvedSpanCount(),
         defaults.producerPageBytes());

@@ -8,6 +8,7 @@ import io.rangelog.broker.cluster.proto.LocalMembership;
 import io.rangelog.broker.cluster.proto.RegistryPosition;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
@@ -76,7 +77,7 @@ public final class MembershipStore {
     if (membership.getStorageDiskId() == local.getStorage().getDiskId()) {
       local.setDiskId(membership.getDiskId());
     }
-    local.getFeatures().raiseVersion(FeatureVersion.fromNumber(membership.getFeatureVersion()));
+    raiseFeatureVersion(FeatureVersion.fromNumber(membership.getFeatureVersion()));
     adoptCluster(membership.getCluster());
     markDurable(view);
   }
@@ -198,7 +199,30 @@ public final class MembershipStore {
   private void setState(ClusterState state) {
     view = new ClusterView(state);
     local.setCluster(state.getClusterId(), view.getRestoreId(), state.getVersion());
-    local.getFeatures().raiseVersion(view.getFeatureVersion());
+    raiseFeatureVersion(view.getFeatureVersion());
+  }
+
+  /**
+   * Raises the broker's version to at least the previous release's. No broker can tell a stop of
+   * all brokers from a rolling upgrade, so that step needs the operator's assertion.
+   */
+  private void raiseFeatureVersion(FeatureVersion version) {
+    FeatureGate features = local.getFeatures();
+    boolean isTooOld =
+        features.getSupportedVersion() == FeatureVersion.NEWEST
+            && !features.isEnabled(FeatureVersion.PREVIOUS)
+            && !version.isAtLeast(FeatureVersion.PREVIOUS);
+    if (isTooOld && !local.getConfig().offlineUpgrade()) {
+      throw new MembershipException(
+          ("the cluster has feature version %s, but release %s needs %s. Keep the data directory."
+                  + " Either return to release %3$s and run 'rangelog cluster finalize-upgrade', or"
+                  + " stop all brokers and start each with --offline-upgrade, which cannot be undone")
+              .formatted(
+                  version.getRelease(),
+                  FeatureVersion.NEWEST.getRelease(),
+                  FeatureVersion.PREVIOUS.getRelease()));
+    }
+    features.raiseVersion(isTooOld ? FeatureVersion.PREVIOUS : version);
   }
 
   private void writeNewerState() {

@@ -64,6 +64,11 @@ public final class UpgradeFinalizer {
   public List<Runnable> addNextStep(ClusterState committed, ClusterState.Builder next) {
     FeatureVersion targetVersion = local.getFeatures().getSupportedVersion();
     int target = targetVersion.getNumber();
+    if (committed.getFeatureVersion() < FeatureVersion.PREVIOUS.getNumber()
+        && local.getFeatures().isEnabled(FeatureVersion.PREVIOUS)) {
+      // An offline upgrade has raised only the brokers' own versions.
+      next.setFeatureVersion(FeatureVersion.PREVIOUS.getNumber());
+    }
     boolean hasOtherChanges = !responders.isEmpty() && !next.build().equals(committed);
     next.clearPreparedFeatureVersion();
     if (responders.isEmpty()) {

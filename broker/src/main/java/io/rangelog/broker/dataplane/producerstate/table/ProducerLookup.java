@@ -68,6 +68,9 @@ public final class ProducerLookup {
     /** The shortest idle time on any leader, or the maximum if none knows the producer. */
     long idleNanos = Long.MAX_VALUE;
 
+    /** The longest idle timeout of any broker that answered. */
+    long idleTimeoutNanos;
+
     Result(long endSequence) {
       this.endSequence = endSequence;
     }
@@ -273,6 +276,7 @@ public final class ProducerLookup {
     if (ledIntervals.isEmpty() && !request.getIncludeFollowers()) {
       return reply.build();
     }
+    reply.setIdleTimeoutNanos(state.getIdleTimeoutNanos());
     List<Query> queries = request.getQueriesList().stream().map(Query::fromProto).toList();
     Map<Long, Long> idleNanosByBits =
         state
@@ -311,13 +315,14 @@ public final class ProducerLookup {
         failedRequestCount++;
       } else if (reply.getLedIntervalsCount() > 0 || reply.getAnswersCount() > 0) {
         ledIntervals = ledIntervals.union(IntervalSet.fromProto(reply.getLedIntervalsList()));
-        addAnswers(reply.getAnswersList(), results);
+        addAnswers(reply, results);
       }
     }
     return new Response(results, ledIntervals.containsAll(IntervalSet.ALL), failedRequestCount);
   }
 
-  private static void addAnswers(List<Answer> answers, List<Result> results) {
+  private static void addAnswers(ProducerLookupReply reply, List<Result> results) {
+    List<Answer> answers = reply.getAnswersList();
     for (int index = 0; index < results.size(); index++) {
       Result result = results.get(index);
       if (index >= answers.size()) {
@@ -325,6 +330,7 @@ public final class ProducerLookup {
         continue;
       }
       Answer answer = answers.get(index);
+      result.idleTimeoutNanos = Math.max(result.idleTimeoutNanos, reply.getIdleTimeoutNanos());
       result.endSequence = Math.min(result.endSequence, answer.getEndSequence());
       if (answer.hasIdleNanos()) {
         result.idleNanos = Math.min(result.idleNanos, answer.getIdleNanos());

@@ -48,6 +48,10 @@ public final class RowReconciler {
   private boolean hasDroppedSpans;
   private int delayTickCount;
   private int idleDelayTickCount;
+
+  // A broker with only closed copies does not learn of a raised retention, but the leaders do.
+  private long leaderIdleTimeoutNanos;
+
   private boolean running;
   private boolean stopped;
 
@@ -89,11 +93,15 @@ public final class RowReconciler {
       return;
     }
     table
-        .findIdleProducers(state.getIdleTimeoutNanos(), loop.getMonotonicNanos())
+        .findIdleProducers(getIdleTimeoutNanos(), loop.getMonotonicNanos())
         .forEach(producerId -> queries.add(new Query(producerId, 0, 0)));
     if (queries.stream().anyMatch(Query::needsScan)) {
       idleDelayTickCount = SCAN_DELAY_TICK_COUNT;
     }
+  }
+
+  private long getIdleTimeoutNanos() {
+    return Math.max(state.getIdleTimeoutNanos(), leaderIdleTimeoutNanos);
   }
 
   private void startPass() {
@@ -154,6 +162,7 @@ public final class RowReconciler {
   private void applyResult(Query query, Result result) {
     ProducerId producerId = query.producerId();
     long nowNanos = loop.getMonotonicNanos();
+    leaderIdleTimeoutNanos = Math.max(leaderIdleTimeoutNanos, result.idleTimeoutNanos);
     int row = table.findRow(producerId);
     if (row == NO_ROW) {
       return;
@@ -161,7 +170,7 @@ public final class RowReconciler {
     if (!result.answered) {
       queries.add(query);
     } else if (query.endSequence() == 0) {
-      table.removeIfIdle(producerId, result.idleNanos, state.getIdleTimeoutNanos(), nowNanos);
+      table.removeIfIdle(producerId, result.idleNanos, getIdleTimeoutNanos(), nowNanos);
     } else {
       sequenceSets.fillGaps(row, result.spans);
       if (result.endSequence < query.endSequence()) {
