@@ -135,7 +135,9 @@ public final class GroupJoiner {
           GroupConsumer consumer =
               new GroupConsumerHandle(context, group, worker, session, options.checkpointStore());
           if (!call.onJoined()
-              .test(new JoinedWorker(consumer, session.getMembership(), worker::getStepCount))) {
+              .test(
+                  new JoinedWorker(
+                      consumer, session.getMembership(), worker::getStepCount, worker::hasLease))) {
             var unusedClose = consumer.closeAsync();
           }
         };

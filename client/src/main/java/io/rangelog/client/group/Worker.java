@@ -380,7 +380,7 @@ final class Worker {
     return reader.needsClaim() && hasLease() && !claimRefused && unknownTimelines.isEmpty();
   }
 
-  private boolean hasLease() {
+  synchronized boolean hasLease() {
     return leaseStart != null && leaseStart.computeAgeNanos(loop) < leaseNanos;
   }
 

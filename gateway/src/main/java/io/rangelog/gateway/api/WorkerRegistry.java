@@ -1,6 +1,7 @@
 package io.rangelog.gateway.api;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -31,6 +33,9 @@ final class WorkerRegistry {
   /** Several times the interval between two calls of {@link #closeExpiredWorkers}. */
   private static final long MAX_SESSION_CLOCK_STEP_NANOS = 100_000_000;
 
+  /** Longer than an election. Without a lease, a worker gets no records. */
+  private static final long MAX_NANOS_WITHOUT_LEASE = 5_000_000_000L;
+
   /** A worker is found only with the token, topic and group with which it joined. */
   record Key(Session session, String topic, String group, String workerId) {}
 
@@ -38,6 +43,7 @@ final class WorkerRegistry {
     final GroupConsumer consumer;
     final HttpWorker worker;
     final IntSupplier stepCount;
+    final BooleanSupplier hasLease;
     final Reservation reservation;
     final long optionBytes;
     final long processingTimeoutNanos;
@@ -52,6 +58,9 @@ final class WorkerRegistry {
      */
     volatile long lastRequestNanos;
 
+    /** The session clock at the last check that found a lease. */
+    volatile long lastLeaseNanos;
+
     Entry(
         JoinedWorker joined,
         GroupOptions options,
@@ -60,6 +69,7 @@ final class WorkerRegistry {
         long nowNanos) {
       this.consumer = joined.consumer();
       this.stepCount = joined.stepCount();
+      this.hasLease = joined.hasLease();
       this.reservation = reservation;
       this.optionBytes = StateSizes.estimateOptionBytes(options.consumerOptions());
       this.worker = new HttpWorker(consumer, (RemoteCheckpointStore) options.checkpointStore());
@@ -127,6 +137,7 @@ final class WorkerRegistry {
     session.retain();
     Entry entry = new Entry(joined, options, reservation, sendsHeartbeats, clock.getAsLong());
     entry.lastRequestNanos = sessionClockNanos;
+    entry.lastLeaseNanos = sessionClockNanos;
     entries.put(key, entry);
     return joined.membership();
   }
@@ -163,7 +174,21 @@ final class WorkerRegistry {
       var _ = closeEntry(key, entry);
       throw StateBudget.createOverloadError();
     }
-    T result = useWorker(key, poll);
+    T result;
+    try {
+      result = useWorker(key, poll);
+    } catch (RangelogException e) {
+      // A stopped worker repeats its error, and callers retry these codes.
+      if (e.getCode() == ErrorCode.RESOURCE_EXHAUSTED || e.getCode() == ErrorCode.INTERNAL) {
+        var _ = closeEntry(key, entry);
+      }
+      throw e;
+    }
+    if (sessionClockNanos - entry.lastLeaseNanos > MAX_NANOS_WITHOUT_LEASE) {
+      // This broker may be cut from its cluster, and another one may not be.
+      var _ = closeEntry(key, entry);
+      throw createNotFoundError();
+    }
     if (isDraining) {
       leaveGroup(key);
       throw createNotFoundError();
@@ -186,6 +211,9 @@ final class WorkerRegistry {
     lastCheckNanos = nowNanos;
     entries.forEach(
         (key, entry) -> {
+          if (entry.hasLease.getAsBoolean()) {
+            entry.lastLeaseNanos = sessionClockNanos;
+          }
           if (entry.computeIdleNanos(nowNanos) > entry.processingTimeoutNanos
               || sessionClockNanos - entry.lastRequestNanos > entry.sessionTimeoutNanos
               || !entry.tryReserveState()) {
@@ -251,6 +279,6 @@ final class WorkerRegistry {
     return new HttpException(
         HttpResponseStatus.NOT_FOUND,
         "WORKER_NOT_FOUND",
-        "the worker has left, has timed out, exceeded a memory limit, or belongs to another broker process; join again");
+        "the worker has left, has timed out, exceeded a memory limit, lost contact with its coordinator, or belongs to another broker process; join again");
   }
 }

@@ -59,7 +59,7 @@ class RunningWorkerMemoryTest {
         key,
         GroupOptions.createDefault(),
         /* sendsHeartbeats= */ false,
-        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1), () -> 1));
+        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1), () -> 1, () -> true));
 
     for (int sizeBytes : new int[] {100, 101}) {
       assertThat(calledMethods).isEmpty();

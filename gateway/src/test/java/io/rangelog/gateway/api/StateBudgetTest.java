@@ -137,7 +137,7 @@ class StateBudgetTest {
         new WorkerRegistry.Key(session, "parcels", "billing", "worker"),
         GroupOptions.createDefault(),
         /* sendsHeartbeats= */ false,
-        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1), stepCount::get));
+        _ -> new JoinedWorker(consumer, new GroupMembership(1, 1, 1), stepCount::get, () -> true));
     workers.closeExpiredWorkers();
     assertThat(heapBudget.getChargedBytes()).isPositive();
 
