@@ -40,6 +40,10 @@ class ChartTest(unittest.TestCase):
         expected_image = run_command(RANGELOG, "--version").replace(" ", ":")
         self.assertEqual(expected_image, render_container(SECURE_VALUES)["image"])
 
+    def test_leaves_replacements_to_evictions(self):
+        strategy = render_stateful_set(SECURE_VALUES)["spec"].get("updateStrategy", {})
+        self.assertEqual("OnDelete", strategy.get("type"))
+
     def test_refuses_unsafe_or_unknown_values(self):
         for options, message in [
             ([], "set security.tlsSecret"),

@@ -6,6 +6,7 @@ image:
   pullSecrets: []
 
 # Before you lower this, run "broker decommission" for the brokers with the highest IDs.
+# If you raise it again, run "broker activate" for those IDs.
 brokers: 3
 
 # Set this to the ID that "cluster init" prints. The brokers then join no other cluster.

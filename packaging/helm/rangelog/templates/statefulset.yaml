@@ -16,8 +16,14 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}-brokers
   replicas: {{ .Values.brokers }}
-  # No broker becomes ready alone. Updates still replace one pod at a time.
+  # No broker becomes ready alone.
   podManagementPolicy: Parallel
+  # A rolling update of parallel pods ignores unready ones and the disruption budget, so it can stop
+  # a second broker. packaging/helm/replace-pods evicts the pods instead.
+  updateStrategy:
+    type: OnDelete
+    # Removes the default that earlier releases of the chart got, which OnDelete does not allow.
+    rollingUpdate: null
   selector:
     matchLabels: {{- include "rangelog.labels" . | nindent 6 }}
   template:
