@@ -41,6 +41,11 @@ class ConsoleIT {
       browser.waitForText("#counters", "Ranges 2");
       assertOldFiguresFadeWhenThePageReturns(browser);
       assertFiguresShowTheirTimeInTheDelayAfterASlowResponse(browser);
+      assertOneSlowResponseDoesNotDelayTheNextRequest(browser);
+      assertRateWithinOneRangeIsUnknown(browser);
+      assertSizeLimitShowsNoExpiryTime(browser);
+      assertHealthShowsALossAndTheBackupAge(browser);
+      assertLateReportDoesNotBlameTheBroker(browser);
       assertKeyCannotReverseItsFigure(browser);
       assertPendingRateIsNotShownAsZero(browser);
       assertEmptyListNamesItsTopic(browser);
@@ -87,6 +92,7 @@ class ConsoleIT {
       CLUSTER.getBroker(0).pause();
       browser.waitForText("#cluster-error", "broker of this page does not answer .last update at");
       assertThat(browser.findElement("#health").getCssValue("opacity")).isEqualTo("0.35");
+      browser.waitForText("#other-consoles", "http-urls");
       CLUSTER.getBroker(0).resume();
       TestCluster.waitUntil(
           "the figures are current",
@@ -137,6 +143,70 @@ class ConsoleIT {
             Boolean.TRUE.equals(
                 browser.driver.executeScript(
                     "return slowRequestCount === 1 && slowPanel.dataset.note?.startsWith('As of') && !slowPanel.textContent")));
+  }
+
+  /** Only the second response takes a minute, by the page's clock. */
+  private static void assertOneSlowResponseDoesNotDelayTheNextRequest(Browser browser) {
+    Object note =
+        browser.driver.executeScript(
+            """
+            return import(new URL("polling.js", document.scripts[0].src)).then(({ startPolling }) => new Promise((resolve) => {
+              const panel = document.createElement("p");
+              let requestCount = 0;
+              startPolling(panel, 1000, async () => {
+                if (++requestCount === 2) {
+                  const readClock = performance.now.bind(performance);
+                  performance.now = () => readClock() + 60000;
+                  setTimeout(() => resolve(panel.dataset.note));
+                }
+              }, 60000);
+            }));
+            """);
+    assertThat(note).isEqualTo("");
+    browser.driver.navigate().refresh();
+  }
+
+  private static void assertRateWithinOneRangeIsUnknown(Browser browser) {
+    Object texts =
+        evaluateWithPanels(
+            browser,
+            """
+            [1, 2].map((count) =>
+              panels.createCounters({ recordsPerSecond: [7], rangeCounts: [count] }, true)[0].textContent)
+            """);
+    assertThat(texts)
+        .isEqualTo(List.of("Estimated records/s in viewunknown", "Estimated records/s in view7"));
+  }
+
+  private static void assertSizeLimitShowsNoExpiryTime(Browser browser) {
+    assertThat(
+            evaluateWithPanels(
+                browser,
+                "panels.createGroupRows([{ lagSeconds: 9, expiresInSeconds: 0 }])[0].cells[4].textContent"))
+        .isEqualTo("any time");
+  }
+
+  private static void assertHealthShowsALossAndTheBackupAge(Browser browser) throws Exception {
+    browser.driver.executeScript(
+        """
+        const send = window.fetch;
+        window.fetch = async (path, options) => path !== "v1/health" ? send(path, options) : Response.json({
+          ...await (await send(path, options)).json(), unacknowledgedLoss: "retention is paused", restorePointAgeSeconds: 4 });
+        """);
+    browser.waitForText(
+        "#health", "may have been lost, and retention is paused.*backup is 4.0 s old");
+    browser.driver.navigate().refresh();
+  }
+
+  private static void assertLateReportDoesNotBlameTheBroker(Browser browser) throws Exception {
+    browser.driver.executeScript(
+        """
+        const send = window.fetch;
+        window.fetch = (path, options) => path === "v1/groups" ? new Promise(() => {}) : send(path, options);
+        """);
+    browser.waitForText("#groups-error", "The request has no answer yet");
+    browser.driver.navigate().refresh();
+    browser.waitForText("#counters", "Ranges 2");
   }
 
   private static void assertEqualFindingsShareOneLine(Browser browser) {

@@ -24,7 +24,8 @@
  * @typedef {{subject: string, shard: number, topic: string | null, missingBrokers: number[],
  *   commandsIfLost: string[], error: string | null}} Finding
  * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[],
- *   lowResources: Finding[], degraded: Finding[]}} Health
+ *   lowResources: Finding[], degraded: Finding[], unacknowledgedLoss?: string,
+ *   restorePointAgeSeconds?: number}} Health
  */
 
 const TOKEN_STORAGE_KEY = "rangelog-token";

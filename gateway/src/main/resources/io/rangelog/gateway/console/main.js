@@ -22,11 +22,14 @@ import {
   createGroupRows,
   createHotKeys,
   createRacks,
+  formatHealth,
 } from "./panels.js";
 import { addRequestTimeout, formatError, startPolling } from "./polling.js";
 
 const ZOOM_BITS = 3;
 const MAX_DEPTH = 30;
+const UNKNOWN_CONSOLES_NOTE =
+  "This page does not know the other brokers' HTTP ports. A cluster of 'rangelog cluster up' lists them in its file http-urls.";
 
 const canvas = getElement("chart", HTMLCanvasElement);
 const tooltip = getElement("tooltip", HTMLElement);
@@ -103,8 +106,9 @@ async function updateCluster(signal) {
   getElement("cluster-summary", HTMLElement).textContent =
     `${cluster.aliveBrokerCount} of ${cluster.brokerCount} brokers up`;
   getElement("racks", HTMLElement).replaceChildren(...createRacks(cluster));
+  const links = createConsoleLinks(cluster, location.href);
   getElement("other-consoles", HTMLElement).replaceChildren(
-    ...createConsoleLinks(cluster, location.href),
+    ...(links.length > 0 || cluster.brokerCount < 2 ? links : [UNKNOWN_CONSOLES_NOTE]),
   );
 }
 
@@ -112,11 +116,8 @@ async function updateCluster(signal) {
 async function updateHealth(signal) {
   const health = await fetchHealth(signal);
   const state = getElement("health", HTMLElement);
-  state.textContent =
-    health.health === "ok"
-      ? "All data is available and fully replicated."
-      : `The cluster's state is ${health.health}.`;
-  state.className = health.health === "ok" ? "" : "error";
+  state.textContent = formatHealth(health);
+  state.className = health.health === "ok" && !health.unacknowledgedLoss ? "" : "error";
   getElement("findings", HTMLElement).replaceChildren(...createFindings(health));
 }
 
@@ -251,7 +252,14 @@ const refreshGroups = startPolling(
   updateGroups,
   60_000,
 );
-startPolling(getElement("cluster-error", HTMLElement), 1000, updateCluster);
+// The broker answers this request by itself, also without a quorum.
+startPolling(
+  getElement("cluster-error", HTMLElement),
+  1000,
+  updateCluster,
+  1000,
+  "The broker of this page does not answer",
+);
 // A health report is slow while it waits for a failed broker, which must not postpone the next one.
 startPolling(getElement("health-error", HTMLElement), 2000, updateHealth, 2000);
 signOutButton.hidden = !hasToken();

@@ -33,12 +33,15 @@ function createElement(tagName, ...children) {
 
 /**
  * @param {KeySpace} keySpace
- * @param {boolean} isZoomed the rate then covers only the visible keys
+ * @param {boolean} isZoomed the rate then covers only the visible keys, and is an estimate
  */
 export function createCounters(keySpace, isZoomed) {
   const totalRate = keySpace.recordsPerSecond.reduce((sum, rate) => sum + rate);
+  // Rates are measured per range, and one key of a range can have all of its records.
+  const isWithinRange = isZoomed && (keySpace.rangeCounts.at(-1) ?? 0) < 2;
   const counters = {
-    [isZoomed ? "Records/s in view" : "Records/s"]: keySpace.ratesPending ? null : totalRate,
+    [isZoomed ? "Estimated records/s in view" : "Records/s"]:
+      keySpace.ratesPending || isWithinRange ? null : totalRate,
     Ranges: keySpace.rangeCount,
     Splits: keySpace.splitCount,
     Merges: keySpace.mergeCount,
@@ -52,6 +55,20 @@ export function createCounters(keySpace, isZoomed) {
       createElement("dd", value === null ? "unknown" : formatCount(value)),
     ),
   );
+}
+
+/** @param {Health} health */
+export function formatHealth({ health, unacknowledgedLoss, restorePointAgeSeconds }) {
+  const subject = unacknowledgedLoss ? "remaining data" : "data";
+  return [
+    unacknowledgedLoss ? `Records may have been lost, and ${unacknowledgedLoss}. ` : "",
+    health === "ok"
+      ? `All ${subject} is available and fully replicated.`
+      : `The cluster's state is ${health}.`,
+    restorePointAgeSeconds === undefined
+      ? ""
+      : ` The backup is ${formatSeconds(restorePointAgeSeconds)} old.`,
+  ].join("");
 }
 
 /**
@@ -228,6 +245,10 @@ function formatLag({ state, lagExact, lagSeconds }) {
 function createExpiryCell({ state, expiresInSeconds }) {
   if (state === "expired") {
     return Object.assign(createElement("td", "expired"), { className: "error" });
+  }
+  // New records can fill a size limit at any moment.
+  if (expiresInSeconds === 0) {
+    return createElement("td", "any time");
   }
   return createElement("td", expiresInSeconds === null ? "–" : formatSeconds(expiresInSeconds));
 }

@@ -8,6 +8,7 @@ const DELAY_PER_RESPONSE_TIME = 10;
 const DEFAULT_MAX_DELAY_MILLIS = 10_000;
 const STALE_TIMEOUT_MILLIS = 3000;
 const REQUEST_TIMEOUT_MILLIS = 40_000;
+const REFUSAL_CODES = ["UNAUTHENTICATED", "PERMISSION_DENIED"];
 
 /** @param {AbortSignal} signal */
 export function addRequestTimeout(signal) {
@@ -16,6 +17,9 @@ export function addRequestTimeout(signal) {
 
 /** @param {unknown} error */
 export function formatError(error) {
+  if (error instanceof DOMException && error.name === "TimeoutError") {
+    return `The request had no answer for ${REQUEST_TIMEOUT_MILLIS / 1000} s`;
+  }
   return error instanceof ApiError
     ? error.message
     : "The broker of this page does not answer; open the console of another broker";
@@ -23,22 +27,25 @@ export function formatError(error) {
 
 /**
  * Calls `update` repeatedly while the page is visible. The style sheet fades the figures in the
- * panel of `errorElement` while it has text. Returns a function that aborts the current request or
- * delay, so that no response for an earlier view is shown.
+ * panel of `errorElement` while it has text, and hides them while the token is refused. Returns a
+ * function that aborts the current request or delay, so that no response for an earlier view is shown.
  * @param {HTMLElement} errorElement
  * @param {number} minDelayMillis
  * @param {(signal: AbortSignal) => Promise<void>} update
- * @param {number} maxDelayMillis bounds the longer delay that follows a slow response
+ * @param {number} maxDelayMillis bounds the longer delay that follows slow responses
+ * @param {string} lateMessage by default it blames nobody, since a request can wait for other brokers
  */
 export function startPolling(
   errorElement,
   minDelayMillis,
   update,
   maxDelayMillis = DEFAULT_MAX_DELAY_MILLIS,
+  lateMessage = "The request has no answer yet",
 ) {
   let controller = new AbortController();
   let updateTime = "";
   let nextRequestMillis = Date.now();
+  let lastResponseMillis = Infinity;
   /** @param {string} message */
   function showError(message) {
     errorElement.textContent = updateTime ? `${message} (last update at ${updateTime})` : message;
@@ -55,28 +62,32 @@ export function startPolling(
     controller = new AbortController();
     const { signal } = controller;
     const startMillis = performance.now();
-    const staleTimer = setTimeout(
-      () => showError("The broker of this page does not answer"),
-      STALE_TIMEOUT_MILLIS,
-    );
+    const staleTimer = setTimeout(() => showError(lateMessage), STALE_TIMEOUT_MILLIS);
     let delayMillis = 0;
     try {
       if (!document.hidden) {
         await update(addRequestTimeout(signal));
         errorElement.textContent = "";
         updateTime = new Date().toLocaleTimeString("sv");
+        errorElement.classList.remove("refused");
+        // One slow response after fast ones shows a pause of the broker, and no costly report.
+        const responseMillis = performance.now() - startMillis;
         delayMillis = Math.min(
           maxDelayMillis,
-          DELAY_PER_RESPONSE_TIME * (performance.now() - startMillis),
+          DELAY_PER_RESPONSE_TIME * Math.min(responseMillis, lastResponseMillis),
         );
+        lastResponseMillis = responseMillis;
         nextRequestMillis = Date.now() + Math.max(minDelayMillis, delayMillis);
-        // The style sheet shows the age of figures that a long delay keeps on the page.
+        // The style sheet fades the figures that a long delay keeps on the page, and shows their age.
         errorElement.dataset.note =
           delayMillis > minDelayMillis + STALE_TIMEOUT_MILLIS ? `As of ${updateTime}` : "";
       }
     } catch (error) {
       if (!signal.aborted) {
         showError(formatError(error));
+        if (error instanceof ApiError && REFUSAL_CODES.includes(error.code)) {
+          errorElement.classList.add("refused");
+        }
       }
     }
     clearTimeout(staleTimer);
