@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: No group's lag is known, because the job rangelog-groups gets no metrics.
+      - alert: RangelogGroupMetricsIncomplete
+        expr: sum(rangelog_topics) - max(rangelog_group_listed_topics) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The token of the job rangelog-groups may not list the groups of {{ $value }} topics.
       - alert: RangelogBrokerDelayed
         expr: rangelog_delay_seconds > 0.1
         for: 5m

@@ -95,6 +95,14 @@ tests:
       - {expr: 'count(ALERTS{alertname="RangelogLossUnacknowledged",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}
   - interval: 1m
     input_series:
+      - {series: 'rangelog_topics{instance="a"}', values: 1x40}
+      - {series: 'rangelog_topics{instance="b"}', values: 1x19 2x20}
+      - {series: 'rangelog_group_listed_topics', values: 2x40}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="RangelogGroupMetricsIncomplete",alertstate="firing"})', eval_time: 1470s}
+      - {expr: 'count(ALERTS{alertname="RangelogGroupMetricsIncomplete",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
       - {series: 'up{job="rangelog-groups"}', values: 1x19 0x20}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="RangelogGroupMetricsMissing",alertstate="firing"})', eval_time: 1470s}

@@ -9,11 +9,11 @@ import java.util.Optional;
 /**
  * The state of one consumer group.
  *
- * @param cursor what the group has committed. With a checkpoint store it is a copy, which trails
- *     the store by about a second.
+ * @param cursor what the group has committed. With a checkpoint store it is a copy, which lacks up
+ *     to a second of a worker's commits, until that worker or its successor reports them.
  * @param rebalancing whether some keys are moving between workers
  * @param failingBatch always empty in a list of groups, and for a token without the consume right
- * @param pendingSkipCount the skips that {@code cursor} has not passed
+ * @param pendingSkipCount the skips that {@code cursor} has not passed, without cancelled ones
  */
 public record GroupDescription(
     String topic,

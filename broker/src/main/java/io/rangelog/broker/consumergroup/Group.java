@@ -72,6 +72,9 @@ final class Group {
 
   final PendingSkips skips = new PendingSkips();
 
+  /** Lets a new coordinator return their slices to workers that have left. Empty without one. */
+  List<GroupMember> workersBeforeLeave = List.of();
+
   /** Whether some key is in no target or some worker has none. Derived from the workers. */
   private boolean needsTargets;
 
@@ -105,6 +108,8 @@ final class Group {
         .getWorkersList()
         .forEach(
             worker -> group.workers.put(worker.getWorkerId(), GroupMember.fromSnapshot(worker)));
+    group.workersBeforeLeave =
+        snapshot.getWorkersBeforeLeaveList().stream().map(GroupMember::fromSnapshot).toList();
     group.updateNeedsTargets();
     return group;
   }
@@ -127,6 +132,7 @@ final class Group {
         .addAllRewinds(rewinds)
         .setStartCursor(startPositions == null ? ByteString.EMPTY : encodePositions(startPositions))
         .addAllWorkers(workers.values().stream().map(GroupMember::toSnapshot).toList())
+        .addAllWorkersBeforeLeave(workersBeforeLeave.stream().map(GroupMember::toSnapshot).toList())
         .build();
   }
 
@@ -373,7 +379,7 @@ final class Group {
     return filter == null || filter.matchesAll() ? Optional.empty() : Optional.of(filter.toProto());
   }
 
-  private ByteString encodePositions(IntervalMap<Long> positions) {
+  ByteString encodePositions(IntervalMap<Long> positions) {
     if (positions.isEmpty()) {
       return ByteString.EMPTY;
     }

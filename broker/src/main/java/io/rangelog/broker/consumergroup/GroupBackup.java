@@ -16,7 +16,10 @@ record GroupBackup(ShardContext<?> context, GroupTable table, UnaryOperator<byte
         GroupSnapshot.newBuilder().setLastGeneration(table.getGenerations().getLastGeneration());
     table
         .getGroups()
-        .forEach(group -> snapshot.addGroups(group.toSnapshot().toBuilder().clearWorkers()));
+        .forEach(
+            group ->
+                snapshot.addGroups(
+                    group.toSnapshot().toBuilder().clearWorkers().clearWorkersBeforeLeave()));
     return snapshot.build().toByteString();
   }
 

@@ -16,7 +16,8 @@ import java.util.function.Predicate;
  * <p>A dead worker stays a member until its timeout, so a restart loop keeps several in the group.
  * Two rules stop keys from passing among them forever. A worker that is not committing while others
  * are neither gives nor gets keys. When it leaves, its keys go to established workers, and no
- * joining worker gets keys until those have had time to read them.
+ * joining worker gets keys until those have had time to read them. A commit since the last join or
+ * leave counts however old it is, so workers that commit rarely end with equal shares too.
  *
  * <p>A worker that joins under the name of an established one may be its restarted process. It gets
  * no keys until that <i>predecessor</i> commits again or leaves, and in the second case its whole
@@ -56,6 +57,8 @@ final class GroupBalancer {
   private final Map<Long, Activity> activitiesByWorkerId = new LinkedHashMap<>();
   private long lastCommitNanos;
   private boolean hasSeenCommit;
+  private boolean hasPlanned;
+  private long membershipChangeNanos;
   private long holdEndNanos;
   private long plannedKeyChangeCount;
   private long nextAlignmentNanos;
@@ -67,6 +70,7 @@ final class GroupBalancer {
   GroupBalancer(Group group, long nowNanos) {
     this.group = group;
     this.lastCommitNanos = nowNanos;
+    this.membershipChangeNanos = nowNanos;
     this.holdEndNanos = nowNanos;
     this.nextDefragmentationNanos = nowNanos;
     this.nextAlignmentNanos = nowNanos + ALIGNMENT_INTERVAL_NANOS;
@@ -84,6 +88,10 @@ final class GroupBalancer {
     getActivity(workerId).hasExpired = true;
   }
 
+  boolean hasVacancy() {
+    return stickySlices.hasVacancy();
+  }
+
   /** Returns whether {@link #computeTargets} would change nothing. */
   boolean isSettled(long nowNanos) {
     return balanced
@@ -98,9 +106,15 @@ final class GroupBalancer {
   List<IntervalSet> computeTargets(TopicWatcher.Topic topic, long nowNanos) {
     plannedKeyChangeCount = group.getKeyChangeCount();
     List<IntervalSet> targets = group.getTargets();
-    if (stickySlices.hasExpiredVacancy(nowNanos)) {
+    if (!hasPlanned) {
+      hasPlanned = true;
+      stickySlices.rememberSlices(
+          group.workersBeforeLeave,
+          group.workersBeforeLeave.stream().map(GroupMember::targetKeys).toList());
+    } else if (stickySlices.hasExpiredVacancy(nowNanos)) {
       stickySlices.rememberSlices(group.getWorkers(), targets);
     }
+    stickySlices.vacateSlices(group, nowNanos);
     long failedWorkerId = removeLeftWorkers(nowNanos);
     updateActivities(nowNanos);
     if (group.needsTargets() || !balanced) {
@@ -124,7 +138,7 @@ final class GroupBalancer {
     for (long workerId : List.copyOf(activitiesByWorkerId.keySet())) {
       if (group.findWorker(workerId) == null) {
         Activity activity = Objects.requireNonNull(activitiesByWorkerId.remove(workerId));
-        stickySlices.vacateSlice(workerId, nowNanos);
+        membershipChangeNanos = nowNanos;
         if (isStalled(activity) || (activity.hasExpired && activity.ownsKeys)) {
           failedWorkerId = Math.min(failedWorkerId, workerId);
         }
@@ -142,6 +156,7 @@ final class GroupBalancer {
       boolean isNew = !activitiesByWorkerId.containsKey(worker.workerId());
       Activity activity = getActivity(worker.workerId());
       if (isNew) {
+        membershipChangeNanos = nowNanos;
         activity.joinNanos = nowNanos;
         activity.predecessorId = findPredecessorId(worker);
       }
@@ -275,6 +290,7 @@ final class GroupBalancer {
             && hasSeenCommit
             && nowNanos - lastCommitNanos < MAX_COMMIT_INTERVAL_NANOS;
     return !(isStalled(activity) || isUnproven)
+        || (activity.hasCommitted && activity.progressNanos - membershipChangeNanos > 0)
         || nowNanos - activity.progressNanos > MAX_STALL_NANOS;
   }
 

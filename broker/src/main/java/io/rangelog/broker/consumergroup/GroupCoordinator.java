@@ -1,10 +1,12 @@
 package io.rangelog.broker.consumergroup;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupRequest;
@@ -37,6 +39,7 @@ final class GroupCoordinator {
   private final TopicWatcher topics;
   private final SlicePlanner planner;
   private final FailureTracker failures = new FailureTracker();
+  private final TimedOutBatches timedOutBatches = new TimedOutBatches();
 
   /** Null while the shard has no groups. */
   private EventLoop.@Nullable Timer tickTimer;
@@ -159,6 +162,7 @@ final class GroupCoordinator {
         outcome -> {
           if (outcome.isOk()) {
             failures.forgetGroup(key);
+            timedOutBatches.forgetGroup(key);
           }
           responder.accept(outcome.toResponse());
         };
@@ -216,10 +220,7 @@ final class GroupCoordinator {
       return;
     }
     long workerId = heartbeat.getWorkerId();
-    Runnable assignmentResponder =
-        () ->
-            responder.accept(
-                createAssignment(key, findSender(key, heartbeat), heartbeat.getGeneration()));
+    Runnable assignmentResponder = () -> responder.accept(answerHeartbeat(key, heartbeat));
     if (!changesState(key, heartbeat)) {
       if (findSender(key, heartbeat) != null) {
         recordFailures(key, heartbeat);
@@ -249,8 +250,12 @@ final class GroupCoordinator {
   }
 
   private void recordFailures(GroupKey key, GroupRequest.Heartbeat heartbeat) {
-    Group group = heartbeat.getFailedCursor().isEmpty() ? null : table.findGroup(key);
-    if (group != null) {
+    Group group = table.findGroup(key);
+    if (group != null && !heartbeat.getTimedOutCursor().isEmpty()) {
+      timedOutBatches.recordTimeout(
+          group, CursorCodec.decode(heartbeat.getTimedOutCursor().toByteArray()).positions());
+    }
+    if (group != null && !heartbeat.getFailedCursor().isEmpty()) {
       failures.recordFailures(
           group,
           CursorCodec.decode(heartbeat.getFailedCursor().toByteArray()).positions(),
@@ -298,7 +303,24 @@ final class GroupCoordinator {
       topics.watchTopic(key.topicId());
     }
     scheduleTick();
-    return createAssignment(key, worker, 0);
+    GroupResponse.Builder response = createAssignment(key, worker, 0);
+    if (worker != null && response.getAssignment().getSkipsCount() > 0) {
+      // Only a heartbeat tells whether the client would ignore the skips.
+      return createAssignment(key, worker.withoutOwnedKeys(), 0);
+    }
+    return response;
+  }
+
+  private GroupResponse.Builder answerHeartbeat(GroupKey key, GroupRequest.Heartbeat heartbeat) {
+    GroupResponse.Builder response =
+        createAssignment(key, findSender(key, heartbeat), heartbeat.getGeneration());
+    return response.getAssignment().getSkipsCount() == 0 || heartbeat.getSupportsSkips()
+        ? response
+        : Outcome.createRefusal(
+                GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH,
+                "a key of this worker has a pending skip, which its client would ignore; upgrade"
+                    + " the client to release 0.3 or later")
+            .toResponse();
   }
 
   private GroupResponse.Builder createAssignment(
@@ -310,9 +332,19 @@ final class GroupCoordinator {
             .setAssignment(
                 group
                     .createAssignment(worker, generation)
+                    .setTimedOutCursor(
+                        generation == worker.generation()
+                            ? ByteString.EMPTY
+                            : encodeTimedOutEnds(group, worker))
                     .setSupportsSkips(featureVersion.get().isAtLeast(FeatureVersion.V0_3))
                     .setInstanceId(hasInstanceIds() ? group.getInstanceId() : 0)
                     .setEpochId(table.getGenerations().getEpochId()));
+  }
+
+  private ByteString encodeTimedOutEnds(Group group, GroupMember worker) {
+    return group.encodePositions(
+        PositionMaps.restrictPositions(
+            timedOutBatches.findUnpassedEnds(group), worker.ownedKeys()));
   }
 
   private boolean hasInstanceIds() {

@@ -68,6 +68,11 @@ record GroupMember(
         newTargetKeys);
   }
 
+  /** Returns the worker in its first generation, which equals its ID and has no keys. */
+  GroupMember withoutOwnedKeys() {
+    return withKeys(workerId, IntervalSet.EMPTY, targetKeys);
+  }
+
   GroupMember withCursorSequence(long newCursorSequence) {
     return new GroupMember(
         workerId,

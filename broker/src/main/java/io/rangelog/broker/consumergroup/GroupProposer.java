@@ -116,6 +116,7 @@ final class GroupProposer {
     if (context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
       builder.setMaxStateBytes(maxStateBytes);
     }
+    builder.setRemembersSlices(context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4));
     return builder.setWallClockMillis(loop.getWallClockNanos() / 1_000_000).build().toByteArray();
   }
 }

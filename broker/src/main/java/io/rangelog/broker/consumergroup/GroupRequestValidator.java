@@ -66,7 +66,10 @@ final class GroupRequestValidator {
     return switch (body.getBodyCase()) {
       case JOIN -> findJoinError(key, body.getJoin());
       case HEARTBEAT ->
-          Stream.of(body.getHeartbeat().getCursor(), body.getHeartbeat().getFailedCursor())
+          Stream.of(
+                  body.getHeartbeat().getCursor(),
+                  body.getHeartbeat().getFailedCursor(),
+                  body.getHeartbeat().getTimedOutCursor())
               .filter(cursor -> !cursor.isEmpty())
               .flatMap(cursor -> findCursorError(key, cursor, /* needsAllKeys= */ false).stream())
               .findFirst();

@@ -46,6 +46,9 @@ final class GroupTable {
 
   private final GroupUsage usage = new GroupUsage();
 
+  /** Of the command that is being applied. */
+  private boolean remembersSlices;
+
   GroupTable(GroupSnapshot snapshot) {
     generations = new GenerationCounter(snapshot);
     loss = new GroupLoss(snapshot);
@@ -87,6 +90,7 @@ final class GroupTable {
   }
 
   List<Outcome> applyCommand(GroupCommand command) {
+    remembersSlices = command.getRemembersSlices();
     usage.setMaxStateBytes(command.getMaxStateBytes());
     loss.observeClock(command.getWallClockMillis());
     generations.observeClock(command.getWallClockMillis());
@@ -255,14 +259,21 @@ final class GroupTable {
       group.completeReset(heartbeat.getReplacedCursorHash());
     }
     if (heartbeat.getLeave()) {
-      group.removeWorker(worker.workerId());
-      usage.addWorkers(-1);
+      removeWorker(group, worker);
     } else if (needsNewGeneration(heartbeat, worker)) {
       group.renewGeneration(worker.workerId());
     } else if (heartbeat.getRelease() && heartbeat.getGeneration() == worker.generation()) {
       group.releaseKeys(worker.workerId());
     }
     return Outcome.OK;
+  }
+
+  private void removeWorker(Group group, GroupMember worker) {
+    if (remembersSlices && group.getWorkers().size() > 1 && !worker.targetKeys().isEmpty()) {
+      usage.rememberWorkers(group, group.getWorkers());
+    }
+    group.removeWorker(worker.workerId());
+    usage.addWorkers(-1);
   }
 
   /** The generation of another epoch may stand for other keys, or be below a previous owner's. */
@@ -415,7 +426,7 @@ final class GroupTable {
     return Outcome.OK;
   }
 
-  private static Outcome setTargets(@Nullable Group group, GroupChange.Targets targets) {
+  private Outcome setTargets(@Nullable Group group, GroupChange.Targets targets) {
     if (group == null) {
       return Outcome.NOT_FOUND;
     }
@@ -424,6 +435,10 @@ final class GroupTable {
       targetsByWorkerId.put(target.getWorkerId(), IntervalSet.fromProto(target.getKeysList()));
     }
     group.setTargets(targetsByWorkerId);
+    if (targets.getForgetsSlices()
+        && targetsByWorkerId.keySet().stream().allMatch(id -> group.findWorker(id) != null)) {
+      usage.forgetWorkers(group);
+    }
     return Outcome.OK;
   }
 

@@ -2,6 +2,8 @@ package io.rangelog.broker.consumergroup;
 
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.proto.RecordSkip;
+import java.util.Collection;
+import java.util.List;
 
 /** Sums the state of one shard's groups, and checks its growth against their limits. */
 final class GroupUsage {
@@ -10,6 +12,7 @@ final class GroupUsage {
 
   private int groupCount;
   private int workerCount;
+  private int rememberedWorkerCount;
   private int stepCount;
   private long skipBytes;
   private long maxStateBytes;
@@ -23,6 +26,7 @@ final class GroupUsage {
     groupCount++;
     skipBytes += group.skips.estimateHeapBytes();
     workerCount += group.getWorkers().size();
+    rememberedWorkerCount += group.workersBeforeLeave.size();
     stepCount += group.getStepCount();
   }
 
@@ -30,6 +34,7 @@ final class GroupUsage {
     groupCount--;
     skipBytes -= group.skips.estimateHeapBytes();
     workerCount -= group.getWorkers().size();
+    rememberedWorkerCount -= group.workersBeforeLeave.size();
     stepCount -= group.getStepCount();
   }
 
@@ -46,6 +51,25 @@ final class GroupUsage {
     skipBytes -= group.skips.estimateHeapBytes();
     change.run();
     skipBytes += group.skips.estimateHeapBytes();
+  }
+
+  /**
+   * Sets the group's {@code workersBeforeLeave}, if they fit. They count against no other change,
+   * because they must not keep the same workers from joining again.
+   */
+  void rememberWorkers(Group group, Collection<GroupMember> workers) {
+    int newCount = rememberedWorkerCount + workers.size();
+    if (group.workersBeforeLeave.isEmpty()
+        && newCount <= GroupLimits.MAX_WORKERS_PER_SHARD
+        && checkHeap(GroupLimits.estimateHeapBytes(0, newCount, 0), 1).isOk()) {
+      group.workersBeforeLeave = List.copyOf(workers);
+      rememberedWorkerCount = newCount;
+    }
+  }
+
+  void forgetWorkers(Group group) {
+    rememberedWorkerCount -= group.workersBeforeLeave.size();
+    group.workersBeforeLeave = List.of();
   }
 
   Outcome checkNewSkip(Group group, RecordSkip skip) {

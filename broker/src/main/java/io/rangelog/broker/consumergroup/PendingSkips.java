@@ -70,6 +70,7 @@ final class PendingSkips {
                     .setKeyHash(entry.keyHash())
                     .setFirstPosition(entry.skip().getFirstPosition())
                     .setLastPosition(entry.skip().getLastPosition())
+                    .setTimeline(entry.skip().getTimeline())
                     .build())
         .toList();
   }

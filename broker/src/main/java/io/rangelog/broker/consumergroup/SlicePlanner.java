@@ -60,8 +60,10 @@ final class SlicePlanner {
       return;
     }
     List<IntervalSet> slices = getBalancer(group).computeTargets(topic, loop.getMonotonicNanos());
-    if (!slices.equals(group.getTargets())) {
-      GroupChange.Targets.Builder targets = GroupChange.Targets.newBuilder();
+    boolean forgetsSlices = !group.workersBeforeLeave.isEmpty() && !getBalancer(group).hasVacancy();
+    if (forgetsSlices || !slices.equals(group.getTargets())) {
+      GroupChange.Targets.Builder targets =
+          GroupChange.Targets.newBuilder().setForgetsSlices(forgetsSlices);
       for (GroupMember worker : group.getWorkers()) {
         IntervalSet slice = slices.get(targets.getTargetsCount());
         targets.addTargetsBuilder().setWorkerId(worker.workerId()).addAllKeys(slice.toProto());

@@ -5,11 +5,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 
 /**
  * Remembers a group's slices from before workers left, so that their replacements get the same
- * ones. A rolling restart then ends with the slices that it began with. Not replicated.
+ * ones. A rolling restart then ends with the slices that it began with. A new coordinator starts
+ * from {@link Group#workersBeforeLeave}.
  */
 final class StickySlices {
   /** After this, the group has been scaled down, and its present slices are the ones to keep. */
@@ -37,11 +39,13 @@ final class StickySlices {
     }
   }
 
-  void vacateSlice(long workerId, long nowNanos) {
-    Slice slice = slicesByWorkerId.remove(workerId);
-    if (slice != null) {
-      vacantSlices.put(workerId, slice);
-      lastLeaveNanos = nowNanos;
+  /** Vacates the slices of the workers that have left {@code group}. */
+  void vacateSlices(Group group, long nowNanos) {
+    for (long workerId : List.copyOf(slicesByWorkerId.keySet())) {
+      if (group.findWorker(workerId) == null) {
+        vacantSlices.put(workerId, Objects.requireNonNull(slicesByWorkerId.remove(workerId)));
+        lastLeaveNanos = nowNanos;
+      }
     }
   }
 

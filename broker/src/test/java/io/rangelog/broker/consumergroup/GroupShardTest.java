@@ -29,6 +29,7 @@ import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.protocol.proto.RecordSkip;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.WorkerAssignment;
@@ -47,6 +48,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that the client library never sends, against a shard with one Raft member. */
 class GroupShardTest {
@@ -84,6 +87,43 @@ class GroupShardTest {
 
     assertThat(replayed.createSnapshot()).isEqualTo(topics.createSnapshot());
     assertThat(restored.createSnapshot()).isEqualTo(topics.createSnapshot());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAWorkerThatSupportsSkipsGetsAKeyWithAPendingSkip(boolean supportsSkips) {
+    sendHeartbeat(createHeartbeat(joinGroup("group").getAssignment()).setLeave(true));
+    RecordSkip skip = RecordSkip.newBuilder().setFirstPosition(2).setLastPosition(2).build();
+    sendRequest(createRequest("group", GroupRequest.newBuilder().setSkip(skip)));
+
+    WorkerAssignment joined = joinGroup("group").getAssignment();
+    GroupResponse response = sendHeartbeat(createHeartbeat(joined).setSupportsSkips(supportsSkips));
+
+    assertThat(joined.getCursor()).isEmpty();
+    if (supportsSkips) {
+      assertThat(response.getAssignment().getCursor()).isEqualTo(createCursor(1));
+      assertThat(response.getAssignment().getSkipsList()).containsExactly(skip);
+    } else {
+      assertThat(response.getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH);
+      assertThat(response.hasAssignment()).isFalse();
+    }
+  }
+
+  @Test
+  void slicesFromBeforeALeaveAreInTheSnapshotUntilTheirVacancyEnds() {
+    WorkerAssignment first = joinGroup("group").getAssignment();
+    joinGroup("group");
+    runFor(Duration.ofMillis(500));
+    sendHeartbeat(createHeartbeat(first).setLeave(true));
+    runFor(Duration.ofSeconds(100));
+
+    GroupShard<Effects> restored = createShard(createTopicShard());
+    restored.restoreSnapshot(shard.createSnapshot());
+    assertThat(restored.createSnapshot()).isEqualTo(shard.createSnapshot());
+    assertThat(readSnapshot().getGroups(0).getWorkersBeforeLeaveCount()).isEqualTo(2);
+
+    runFor(Duration.ofSeconds(30));
+    assertThat(readSnapshot().getGroups(0).getWorkersBeforeLeaveCount()).isZero();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.RangelogClient;
@@ -108,13 +109,14 @@ public final class GroupCommand {
           .printf(
               "Records skipped in group %s of topic %s: %d%n",
               name.group, name.topic, skipped.recordCount());
-      try (Consumer consumer =
-          client.createConsumer(
-              name.topic,
-              StartPosition.after(skipped.start()),
-              readOptions.withEnd(skipped.end()))) {
-        printRecords(consumer);
+      if (skipped.mayIncludeCommitted()) {
+        streams
+            .error()
+            .println(
+                "The cluster cannot know the latest commits of the group's checkpoint store, so the"
+                    + " first of these records may be committed. Compare them with its output before you process them.");
       }
+      printRecords(client, name.topic, skipped.start(), readOptions.withEnd(skipped.end()));
     }
   }
 
@@ -128,6 +130,16 @@ public final class GroupCommand {
       client.getGroupAdmin().deleteGroup(name.topic, name.group);
       streams.error().printf("Deleted group %s of topic %s.%n", name.group, name.topic);
       report.printReport(GroupReports.describeGroup(group), streams);
+    }
+  }
+
+  private void printRecords(
+      RangelogClient client, String topic, Cursor start, ConsumerOptions options) {
+    try (Consumer consumer = client.createConsumer(topic, StartPosition.after(start), options)) {
+      printRecords(consumer);
+    } catch (DataLostException e) {
+      streams.error().println(e.getMessage());
+      printRecords(client, topic, e.getResumeCursor(), options);
     }
   }
 

@@ -117,6 +117,18 @@ class SecureHttpIT {
   }
 
   @Test
+  void groupMetricsShowThatTheTokenLacksRights() throws Exception {
+    assertThat(writer.sendGet("/v1/groups/metrics").formatError())
+        .isEqualTo("403 PERMISSION_DENIED");
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url).resolve("/v1/groups/metrics"))
+            .header("Authorization", "Bearer " + reader.token())
+            .build();
+    assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("\nrangelog_group_listed_topics 1\n");
+  }
+
+  @Test
   void servicesShareNoProducerIdOrGroupAndARotationStoresNoRetryTwice() throws Exception {
     List<HttpCaller> callers = new ArrayList<>();
     for (String name : List.of("billing", "reports", "billing")) {
@@ -236,6 +248,10 @@ class SecureHttpIT {
       browser.waitForText("#racks", "Broker 0");
       assertThat(browser.findElement("#topic").getText().strip()).isEqualTo("parcels");
       assertThat(browser.driver.getCurrentUrl()).doesNotContain(reader.token());
+      browser.driver.executeScript("sessionStorage.setItem('rangelog-token', 'revoked')");
+      browser.waitForText("#cluster-error", "UNAUTHENTICATED");
+      assertThat(browser.findElement("body").getText())
+          .doesNotContain("parcels", "Broker 0", "Ranges", "brokers up");
       browser.findElement("#sign-out").click();
       browser.waitForText("#token-form", "needs a token");
     }

@@ -32,6 +32,7 @@ import io.rangelog.client.group.GroupContext;
 import io.rangelog.client.group.GroupJoiner;
 import io.rangelog.client.group.GroupMembership;
 import io.rangelog.client.group.JoinedWorker;
+import io.rangelog.client.group.VisibleGroups;
 import io.rangelog.client.produce.Sender;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.ProducerId;
@@ -259,6 +260,11 @@ public final class DefaultClient implements GatewayClient {
   @Override
   public GroupAdmin createGroupAdmin(CallGuard guard) {
     return groupAdmin.withGuard(guard);
+  }
+
+  @Override
+  public CompletableFuture<VisibleGroups> listVisibleGroupsAsync() {
+    return groupAdmin.listVisibleGroupsAsync();
   }
 
   @Override

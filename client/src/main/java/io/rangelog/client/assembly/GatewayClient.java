@@ -8,6 +8,7 @@ import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.group.GroupMembership;
 import io.rangelog.client.group.JoinedWorker;
+import io.rangelog.client.group.VisibleGroups;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ public interface GatewayClient extends RangelogClient {
 
   /** Returns an admin for one change of a group. */
   GroupAdmin createGroupAdmin(CallGuard guard);
+
+  CompletableFuture<VisibleGroups> listVisibleGroupsAsync();
 
   /** With {@code previous}, it joins only that group, and fails if the group no longer exists. */
   CompletableFuture<JoinedWorker> joinWorkerAsync(

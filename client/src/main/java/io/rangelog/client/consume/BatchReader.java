@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * decoded on the polling thread, outside the lock that the loop uses.
  */
 final class BatchReader {
+  private static final IntervalMap<Integer> NO_LIMITS = new IntervalMap<>();
+
   private final PrefetchQueue queue;
   private @Nullable IntervalMap<Long> endPositions;
 
@@ -61,13 +63,17 @@ final class BatchReader {
     this.cursor = new CursorHistory(start.cursor(), start.endPositions());
   }
 
-  synchronized RecordBatch readBatch(int maxRecordCount) {
+  RecordBatch readBatch(int maxRecordCount) {
+    return readBatch(maxRecordCount, NO_LIMITS);
+  }
+
+  synchronized RecordBatch readBatch(int maxRecordCount, IntervalMap<Integer> limits) {
     if (failure != null) {
       throw failure;
     }
     CursorHistory cursorBefore = cursor;
     try {
-      return decodeBatch(maxRecordCount);
+      return decodeBatch(maxRecordCount, limits);
     } catch (MalformedDataException e) {
       cursor = cursorBefore;
       failure =
@@ -108,7 +114,7 @@ final class BatchReader {
     keptKeysByMove.clear();
   }
 
-  private RecordBatch decodeBatch(int maxRecordCount) {
+  private RecordBatch decodeBatch(int maxRecordCount, IntervalMap<Integer> limits) {
     Object batchToken = new Object();
     ArrayList<ConsumerRecord> records = new ArrayList<>();
     long releasedBytes = 0;
@@ -117,6 +123,9 @@ final class BatchReader {
         takenItems = queue.swapItems(takenItems);
       }
       Item item = takenItems.peekFirst();
+      if (item instanceof Records next && !limits.isEmpty()) {
+        maxRecordCount = Math.min(maxRecordCount, findMinLimit(limits, next.delivery()));
+      }
       if (item instanceof Advance advance) {
         for (IntervalMap.Entry<Long> entry : advance.positions().getEntries()) {
           cursor =
@@ -148,7 +157,7 @@ final class BatchReader {
   /** Adds records of {@code item} until the batch is full, and returns whether none remains. */
   private boolean decodeRecords(
       Records item, Object batchToken, List<ConsumerRecord> records, int maxRecordCount) {
-    if (records.size() == maxRecordCount) {
+    if (records.size() >= maxRecordCount) {
       return false;
     }
     Delivery delivery = item.delivery();
@@ -180,6 +189,14 @@ final class BatchReader {
     readRecordCount = 0;
     cursor = cursor.advanceIntervals(intervals, delivery.getThroughPosition());
     return true;
+  }
+
+  private static int findMinLimit(IntervalMap<Integer> limits, Delivery delivery) {
+    return delivery.getIntervals().getIntervals().stream()
+        .flatMap(interval -> limits.getEntries(interval).stream())
+        .mapToInt(IntervalMap.Entry::value)
+        .min()
+        .orElse(Integer.MAX_VALUE);
   }
 
   private IntervalSet removeMovedKeys(IntervalSet intervals) {

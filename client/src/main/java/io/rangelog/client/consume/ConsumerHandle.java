@@ -72,6 +72,11 @@ public final class ConsumerHandle implements MovableConsumer {
   }
 
   @Override
+  public RecordBatch pollNow(int maxRecordCount, IntervalMap<Integer> limits) {
+    return reader.readBatch(maxRecordCount, limits);
+  }
+
+  @Override
   public void notifyWhenReady(Runnable callback) {
     queue.notifyWhenReady(
         () -> {

@@ -1,6 +1,7 @@
 package io.rangelog.client.consume;
 
 import io.rangelog.client.Consumer;
+import io.rangelog.client.RecordBatch;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.RecordSkip;
 import java.util.List;
@@ -13,6 +14,9 @@ public interface MovableConsumer extends Consumer {
    * or has failed.
    */
   boolean tryMoveTo(IntervalMap<Long> positionMap);
+
+  /** Like {@link #pollNow(int)}. A batch with keys of {@code limits} has at most their value. */
+  RecordBatch pollNow(int maxRecordCount, IntervalMap<Integer> limits);
 
   /** Makes later polls omit the records of {@code skips}. The consumer must stop at a fork. */
   void setSkips(List<RecordSkip> skips);

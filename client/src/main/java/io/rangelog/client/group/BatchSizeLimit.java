@@ -1,5 +1,8 @@
 package io.rangelog.client.group;
 
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.PositionMaps;
+
 /**
  * Limits a poll to the records that the application can process well within its processing timeout,
  * judged by the time that it took for the previous batch. Not thread-safe.
@@ -24,10 +27,9 @@ final class BatchSizeLimit {
   private int batchRecordCount;
 
   private long batchStartNanos;
-  private long uncommittedRecordCount;
 
-  // What is left of the records that are read again after a timeout, and of the time for them.
-  private long replayRecordCount;
+  // The end of the records that are read again after a timeout, and the time that is left for them.
+  private IntervalMap<Long> replayEnd = new IntervalMap<>();
   private double replayNanos;
 
   BatchSizeLimit(long processingTimeoutNanos) {
@@ -41,11 +43,23 @@ final class BatchSizeLimit {
   void startBatch(int recordCount, long nowNanos) {
     batchRecordCount = recordCount;
     batchStartNanos = nowNanos;
-    uncommittedRecordCount += recordCount;
   }
 
-  void markCommitted() {
-    uncommittedRecordCount = 0;
+  /** Keeps batches small until {@code endPositions} are committed, unless that map is empty. */
+  void startReplay(IntervalMap<Long> endPositions) {
+    if (!endPositions.isEmpty()) {
+      replayEnd = PositionMaps.mergePositions(replayEnd, endPositions);
+      replayNanos = (double) MAX_REPLAY_TIMEOUT_COUNT * processingTimeoutNanos;
+      limitReplay(/* elapsedNanos= */ 0);
+    }
+  }
+
+  void markCommitted(IntervalMap<Long> committedPositions) {
+    if (!replayEnd.isEmpty()
+        && !committedPositions.isEmpty()
+        && PositionMaps.raisePositions(committedPositions, replayEnd).equals(committedPositions)) {
+      replayEnd = new IntervalMap<>();
+    }
   }
 
   /** Adapts the limit when the application asks for more records. */
@@ -71,15 +85,10 @@ final class BatchSizeLimit {
 
   /** The slow records may follow many cheap ones, whose batches must not raise the limit again. */
   private void limitReplay(long elapsedNanos) {
-    if (elapsedNanos > processingTimeoutNanos) {
-      replayRecordCount = Math.max(replayRecordCount, uncommittedRecordCount);
-      replayNanos = (double) MAX_REPLAY_TIMEOUT_COUNT * processingTimeoutNanos;
-      uncommittedRecordCount = 0;
-    } else {
-      replayRecordCount -= batchRecordCount;
+    if (elapsedNanos <= processingTimeoutNanos) {
       replayNanos -= elapsedNanos;
     }
-    if (replayRecordCount > 0 && replayNanos > 0) {
+    if (!replayEnd.isEmpty() && replayNanos > 0) {
       maxRecordCount = Math.min(maxRecordCount, INITIAL_RECORD_COUNT);
     }
   }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -62,11 +63,11 @@ public final class GroupAdminClient implements GroupAdmin {
 
   @Override
   public CompletableFuture<List<GroupDescription>> listAllGroupsAsync() {
-    return submitCall(
-        () ->
-            admin
-                .listTopicsAsync()
-                .thenCompose(topics -> collectGroups(topics, new ArrayList<>())));
+    return submitCall(() -> listAllVisibleGroups().thenApply(VisibleGroups::groups));
+  }
+
+  public CompletableFuture<VisibleGroups> listVisibleGroupsAsync() {
+    return submitCall(this::listAllVisibleGroups);
   }
 
   @Override
@@ -126,9 +127,18 @@ public final class GroupAdminClient implements GroupAdmin {
                     .toList());
   }
 
-  /** Adds the groups of {@code topics} to {@code groups}, and returns that list. */
-  private CompletableFuture<List<GroupDescription>> collectGroups(
-      List<String> topics, List<GroupDescription> groups) {
+  private CompletableFuture<VisibleGroups> listAllVisibleGroups() {
+    return admin
+        .listTopicsAsync()
+        .thenCompose(topics -> collectGroups(topics, new ArrayList<>()))
+        .thenApply(
+            lists ->
+                new VisibleGroups(lists.stream().flatMap(List::stream).toList(), lists.size()));
+  }
+
+  /** Adds a list for each visible one of {@code topics} to {@code groups}, and returns that. */
+  private CompletableFuture<List<List<GroupDescription>>> collectGroups(
+      List<String> topics, List<List<GroupDescription>> groups) {
     if (topics.isEmpty()) {
       return CompletableFuture.completedFuture(groups);
     }
@@ -136,20 +146,21 @@ public final class GroupAdminClient implements GroupAdmin {
     return joinAll(topics.stream().limit(topicCount).map(this::listVisibleGroups).toList())
         .thenCompose(
             lists -> {
-              lists.forEach(groups::addAll);
+              lists.forEach(list -> list.ifPresent(groups::add));
               return collectGroups(topics.subList(topicCount, topics.size()), groups);
             });
   }
 
-  /** Returns no groups if the topic was deleted meanwhile, or the caller may only produce to it. */
-  private CompletableFuture<List<GroupDescription>> listVisibleGroups(String topic) {
+  /** Is empty if the topic was deleted meanwhile, or the caller may only produce to it. */
+  private CompletableFuture<Optional<List<GroupDescription>>> listVisibleGroups(String topic) {
     return listGroupsAsync(topic)
+        .thenApply(Optional::of)
         .exceptionallyCompose(
             error ->
                 error instanceof RangelogException failure
                         && (failure.getCode() == ErrorCode.TOPIC_NOT_FOUND
                             || failure.getCode() == ErrorCode.PERMISSION_DENIED)
-                    ? CompletableFuture.completedFuture(List.of())
+                    ? CompletableFuture.completedFuture(Optional.empty())
                     : CompletableFuture.failedFuture(error));
   }
 

@@ -52,6 +52,7 @@ final class GroupDescriber {
 
   List<CompletableFuture<GroupDescription>> describeGroups(GroupResponse response) {
     return response.getGroupsList().stream()
+        .map(this::removeCancelledSkips)
         .map(
             summary ->
                 measureLag(summary, response.getWallClockNanos())
@@ -61,6 +62,21 @@ final class GroupDescriber {
                             createDescription(
                                 summary, measurement, failingBatch, response.getWallClockNanos())))
         .toList();
+  }
+
+  /** The group keeps the skips of an abandoned timeline until it commits in the present one. */
+  private GroupSummary removeCancelledSkips(GroupSummary summary) {
+    Timeline timeline = Timeline.fromBytes(topic.getTimeline());
+    return summary.toBuilder()
+        .clearPendingSkips()
+        .addAllPendingSkips(
+            summary.getPendingSkipsList().stream()
+                .filter(
+                    skip ->
+                        !skip.hasTimeline()
+                            || Timeline.fromBytes(skip.getTimeline()).equals(timeline))
+                .toList())
+        .build();
   }
 
   private CompletableFuture<Optional<FailingBatch>> findFailingBatch(GroupSummary summary) {

@@ -247,6 +247,11 @@ final class GroupSession implements Ticker.Listener {
           .setFailureCount(failures.failureCount())
           .setFailedCursor(group.encodePositions(failures.endPositions(), progress.timeline()));
     }
+    // The instance ID shows that the cluster has feature version 0.4.
+    if (leave && membership.getInstanceId() != 0) {
+      heartbeat.setTimedOutCursor(
+          group.encodePositions(worker.getTimedOutPositions(), progress.timeline()));
+    }
     if (!progress.committedPositions().equals(storedPositions)) {
       heartbeat.setCursor(
           group.encodePositions(progress.committedPositions(), progress.timeline()));
@@ -368,9 +373,17 @@ final class GroupSession implements Ticker.Listener {
   private boolean needsTimelineLookup(WorkerAssignment assignment) {
     return assignment.getEpochId() != membership.getEpochId()
         || !worker.getUnknownTimelines().isEmpty()
+        || hasSkipOfOtherTimeline(assignment)
         || (!assignment.getTimeline().equals(membership.getTimeline())
             && !Timeline.fromBytes(assignment.getTimeline())
                 .isPrefixOf(worker.getProgress().timeline()));
+  }
+
+  /** Such a skip is cancelled, or follows a loss that none of this worker's reads has met. */
+  private boolean hasSkipOfOtherTimeline(WorkerAssignment assignment) {
+    return assignment.getSkipsList().stream()
+        .map(skip -> Timeline.fromBytes(skip.getTimeline()))
+        .anyMatch(timeline -> !timeline.equals(worker.getProgress().timeline()));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.rangelog.client.group;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.consume.ResolvedStart;
@@ -11,14 +12,16 @@ import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.runtime.EventLoop;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Passes the records between two cursors to a visitor, for an admin call. Used on the loop. */
 final class RecordScan {
   private final EventLoop loop;
-  private final Consumer consumer;
+  private final Function<TopicCursor, Consumer> consumerFactory;
   private final long timeoutNanos;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private Consumer consumer;
   private EventLoop.Timer timer = () -> {};
 
   /** The scan fails if nothing is delivered for {@code timeoutNanos}. */
@@ -31,13 +34,17 @@ final class RecordScan {
       long timeoutNanos) {
     this.loop = context.getLoop();
     this.timeoutNanos = timeoutNanos;
-    this.consumer =
-        context
-            .consumerFactory()
-            .apply(
-                new ResolvedStart(
-                    topic, start, PositionMaps.raisePositions(start.positions(), endPositions)),
-                options);
+    this.consumerFactory =
+        cursor ->
+            context
+                .consumerFactory()
+                .apply(
+                    new ResolvedStart(
+                        topic,
+                        cursor,
+                        PositionMaps.raisePositions(cursor.positions(), endPositions)),
+                    options);
+    this.consumer = consumerFactory.apply(start);
   }
 
   /** Completes at the end, or when {@code visitor} returns false. */
@@ -59,6 +66,12 @@ final class RecordScan {
           return;
         }
       }
+    } catch (DataLostException e) {
+      // The group's workers report the loss themselves.
+      consumer.close();
+      consumer = consumerFactory.apply(GroupId.decodeCursor(e.getResumeCursor()));
+      loop.execute(() -> readRecords(visitor));
+      return;
     } catch (RangelogException e) {
       result.completeExceptionally(e);
       return;

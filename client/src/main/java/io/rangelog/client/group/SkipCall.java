@@ -75,7 +75,10 @@ final class SkipCall {
                         positions ->
                             mayBeRepeat && positions.getCount() == 0
                                 ? confirmRepeat(summary, keyEnd.timeline())
-                                : storeSkip(requireRecords(positions), keyEnd)));
+                                : storeSkip(
+                                    requireRecords(positions),
+                                    keyEnd,
+                                    summary.getUsesCheckpointStore())));
   }
 
   /**
@@ -110,7 +113,7 @@ final class SkipCall {
   }
 
   private CompletableFuture<SkippedRecords> storeSkip(
-      LongSummaryStatistics positions, TopicCursor keyEnd) {
+      LongSummaryStatistics positions, TopicCursor keyEnd, boolean usesStore) {
     Timeline timeline = keyEnd.timeline();
     RecordSkip.Builder skip =
         RecordSkip.newBuilder()
@@ -132,7 +135,8 @@ final class SkipCall {
                 new SkippedRecords(
                     skipped.getCount(),
                     group.toCursor(createPositions(skipped.getMin() - 1), timeline),
-                    group.toCursor(createPositions(skipped.getMax()), timeline)));
+                    group.toCursor(createPositions(skipped.getMax()), timeline),
+                    /* mayIncludeCommitted= */ usesStore));
   }
 
   /** Returns the positions of the requested records that are uncommitted. */

@@ -170,7 +170,7 @@ final class SliceReader {
             PositionMaps.restrictPositions(getConsumerPositions(), unchangedKeys)));
   }
 
-  WorkerBatch readBatch(int maxRecordCount) {
+  WorkerBatch readBatch(int maxRecordCount, IntervalMap<Integer> limits) {
     resumeConsumer();
     if (consumer == null || awaitsCheckpoint() || passedLoss) {
       passedLoss = false;
@@ -180,7 +180,7 @@ final class SliceReader {
     try {
       batch =
           new WorkerBatch(
-              createOrigin(startPositions, checkpoint), consumer.pollNow(maxRecordCount));
+              createOrigin(startPositions, checkpoint), consumer.pollNow(maxRecordCount, limits));
     } catch (RangelogException e) {
       recoverOrThrow(e, consumer.hasUnappliedMove());
       return createEmptyBatch();

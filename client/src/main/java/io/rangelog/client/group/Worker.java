@@ -30,6 +30,7 @@ final class Worker {
    *
    * @param maxSeenGeneration of all assignments, and of the checkpoints that refused a claim
    * @param hasReadToEnd the answer will tell whether keys were moving when the end was reached
+   * @param correctionCount as in {@link Worker#correctionCount}
    */
   record Progress(
       Assignment assignment,
@@ -41,7 +42,8 @@ final class Worker {
       boolean resetApplied,
       long replacedCursorHash,
       long storeId,
-      boolean hasReadToEnd) {}
+      boolean hasReadToEnd,
+      long correctionCount) {}
 
   /** The monotonic clock stops while the machine is suspended, and the wall clock may step back. */
   record ClockReading(long monotonicNanos, long wallClockNanos) {
@@ -88,6 +90,18 @@ final class Worker {
   private long replacedCursorHash;
   private long storeId;
 
+  /**
+   * Counts the claims that have found other positions in the store than this worker expected. It
+   * reads nothing until it has reported them: if a record kills each worker before its first
+   * periodic heartbeat, the cluster's copy of the cursor would otherwise stay wrong for good.
+   */
+  private long correctionCount;
+
+  private long reportedCorrectionCount;
+
+  /** The end of the records that exceeded the processing timeout of the last session, if any. */
+  private IntervalMap<Long> timedOutPositions = new IntervalMap<>();
+
   /** The coordinator has said, after the reader reached its end, that no key is moving here. */
   private boolean endConfirmed;
 
@@ -130,17 +144,21 @@ final class Worker {
         replacedCursorHash = claim.getReplacedCursorHash();
       }
       storeId = claim.getStoreId();
+      IntervalMap<Long> expectedPositions = reader.getCommittedPositions();
       reader.startAtCheckpoint(checkpoint);
+      if (!reader.getCommittedPositions().equals(expectedPositions)) {
+        correctionCount++;
+      }
     }
   }
 
   synchronized WorkerBatch readBatch(int maxRecordCount) {
     checkFailure();
-    if (!hasLease()) {
+    if (!hasLease() || hasUnreportedCorrection()) {
       return reader.createEmptyBatch();
     }
-    int limit = Math.min(batchSizeLimit.getMaxRecordCount(), batchFailures.getMaxRecordCount());
-    WorkerBatch batch = reader.readBatch(Math.min(maxRecordCount, limit));
+    int limit = Math.min(maxRecordCount, batchSizeLimit.getMaxRecordCount());
+    WorkerBatch batch = reader.readBatch(limit, batchFailures.getLimits());
     batchFailures.addPolledRecords(batch.getRecordCount());
     batchSizeLimit.startBatch(batch.getRecordCount(), loop.getMonotonicNanos());
     return batch;
@@ -174,8 +192,7 @@ final class Worker {
     boolean isCurrent = isCurrent(batch);
     if (isCurrent) {
       reader.markCommitted(reader.computePositions(batch));
-      batchSizeLimit.markCommitted();
-      batchFailures.markCommitted();
+      recordCommit();
       watchReadiness();
     }
     return isCurrent;
@@ -190,8 +207,7 @@ final class Worker {
   synchronized void markStored(WorkerBatch batch, Checkpoint expected, Checkpoint next) {
     if (reader.isCurrent(batch)) {
       reader.markStored(expected, next);
-      batchSizeLimit.markCommitted();
-      batchFailures.markCommitted();
+      recordCommit();
     }
   }
 
@@ -205,6 +221,10 @@ final class Worker {
 
   synchronized BatchFailures.@Nullable Report takeFailureReport() {
     return batchFailures.takeReport();
+  }
+
+  synchronized IntervalMap<Long> getTimedOutPositions() {
+    return timedOutPositions;
   }
 
   synchronized Set<Timeline> getUnknownTimelines() {
@@ -263,23 +283,24 @@ final class Worker {
         resetApplied,
         replacedCursorHash,
         storeId,
-        reader.isAtEnd());
+        reader.isAtEnd(),
+        correctionCount);
   }
 
   /** Returns whether the worker waits for the answer to a heartbeat that is not yet due. */
   synchronized boolean needsHeartbeat() {
     return reader.canRelease()
         || resetApplied
+        || hasUnreportedCorrection()
         || !unknownTimelines.isEmpty()
         || (reader.isAtEnd() && !awaitsKeys && !endConfirmed);
   }
 
   /** Returns whether the worker must stay out of the group, so that others get its keys. */
   synchronized boolean mustLeave() {
-    long nowNanos = pendingCommitCount > 0 ? commitWaitStartNanos : loop.getMonotonicNanos();
     boolean blocksMove = !reader.getAssignment().revokedKeys().isEmpty() && !reader.canRelease();
-    return (readiness == null && nowNanos - lastPollNanos > processingTimeoutNanos)
-        || (blocksMove && nowNanos - revocationStartNanos > processingTimeoutNanos);
+    return isPollOverdue()
+        || (blocksMove && readProcessingClock() - revocationStartNanos > processingTimeoutNanos);
   }
 
   /** Suspends the processing timeout until {@link #finishCommitWait}. */
@@ -305,6 +326,7 @@ final class Worker {
     awaitsKeys = assignment.getAwaitsKeys();
     maxSeenGeneration = Math.max(maxSeenGeneration, assignment.getGeneration());
     resetApplied &= !sent.resetApplied();
+    reportedCorrectionCount = sent.correctionCount();
     endConfirmed =
         sent.hasReadToEnd()
             && !awaitsKeys
@@ -315,6 +337,7 @@ final class Worker {
       }
       claimRefused = false;
       reader.setAssignment(Assignment.fromProto(assignment));
+      batchSizeLimit.startReplay(GroupId.decodePositions(assignment.getTimedOutCursor()));
     }
     if (loop.getMonotonicNanos() - lastPollNanos > IDLE_POLL_INTERVAL_NANOS) {
       loop.execute(this::signalReadiness);
@@ -325,6 +348,9 @@ final class Worker {
   /** Drops all keys. Earlier batches can no longer be committed. */
   synchronized void endSession() {
     recordBatchFailure();
+    IntervalMap<Long> endPositions = isPollOverdue() ? reader.findUncommittedEnd() : null;
+    timedOutPositions = endPositions == null ? new IntervalMap<>() : endPositions;
+    batchSizeLimit.startReplay(timedOutPositions);
     claimRefused = false;
     resetApplied = false;
     storeId = 0;
@@ -342,10 +368,27 @@ final class Worker {
     signalReadiness();
   }
 
+  private boolean isPollOverdue() {
+    return readiness == null && readProcessingClock() - lastPollNanos > processingTimeoutNanos;
+  }
+
+  private long readProcessingClock() {
+    return pendingCommitCount > 0 ? commitWaitStartNanos : loop.getMonotonicNanos();
+  }
+
+  private boolean hasUnreportedCorrection() {
+    return correctionCount != reportedCorrectionCount;
+  }
+
+  private void recordCommit() {
+    batchSizeLimit.markCommitted(reader.getCommittedPositions());
+    batchFailures.markCommitted(reader.getCommittedPositions());
+  }
+
   private void recordBatchFailure() {
     IntervalMap<Long> endPositions = reader.findUncommittedEnd();
     if (endPositions != null) {
-      batchFailures.markFailed(endPositions);
+      batchFailures.markFailed(reader.getCommittedPositions(), endPositions);
     }
   }
 
@@ -353,7 +396,7 @@ final class Worker {
     if (readiness == null) {
       return;
     }
-    Consumer consumer = reader.getReadableConsumer();
+    Consumer consumer = hasUnreportedCorrection() ? null : reader.getReadableConsumer();
     if (canClaim() || reader.needsRewind()) {
       loop.execute(this::signalReadiness);
     } else if (consumer != null && hasLease() && (isAtEnd() || !consumer.isAtEnd())) {

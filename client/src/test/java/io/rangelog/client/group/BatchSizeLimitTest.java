@@ -2,6 +2,8 @@ package io.rangelog.client.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,14 +58,21 @@ class BatchSizeLimitTest {
       limit.startBatch(endCount - committedCount, 0);
       if (seconds > TIMEOUT_SECONDS) {
         timeoutCount++;
+        limit.startReplay(createPositions(endCount));
       } else {
-        limit.markCommitted();
+        limit.markCommitted(createPositions(endCount));
         committedCount = endCount;
       }
       limit.finishBatch((long) (seconds * 1e9));
     }
 
     assertThat(timeoutCount).isEqualTo(1);
+  }
+
+  private static IntervalMap<Long> createPositions(long position) {
+    IntervalMap<Long> positions = new IntervalMap<>();
+    positions.put(HashInterval.ALL, position);
+    return positions;
   }
 
   /** Returns the processing time of the last batch, in seconds. */

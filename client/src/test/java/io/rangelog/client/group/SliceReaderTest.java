@@ -37,7 +37,7 @@ class SliceReaderTest {
             List.of(),
             Timeline.INITIAL));
 
-    assertThat(reader.readBatch(1).isEmpty()).isTrue();
+    assertThat(reader.readBatch(1, new IntervalMap<>()).isEmpty()).isTrue();
 
     assertThat(startLines).containsExactly(positionMap, positionMap);
   }

@@ -3,10 +3,13 @@ package io.rangelog.gateway.api;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.Cursor;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Futures;
 import io.rangelog.client.GroupAdmin;
+import io.rangelog.client.RangelogException;
 import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
+import io.rangelog.client.group.VisibleGroups;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.Response;
@@ -56,10 +59,23 @@ final class GroupEndpoints {
   }
 
   private Response exportMetrics(Request request, Session session) {
+    VisibleGroups visible =
+        Futures.awaitResult(session.getGatewayClient().listVisibleGroupsAsync());
+    if (visible.topicCount() == 0 && session.hasToken() && hasTopics(session)) {
+      // An empty scrape would look like one without lagging groups.
+      throw new RangelogException(
+          ErrorCode.PERMISSION_DENIED,
+          "the token has the consume or admin right on no topic, so it sees no group");
+    }
     return Response.createText(
         HttpResponseStatus.OK.code(),
         GroupMetrics.CONTENT_TYPE,
-        GroupMetrics.formatMetrics(getAdmin(session).listAllGroups()));
+        GroupMetrics.formatMetrics(visible));
+  }
+
+  private static boolean hasTopics(Session session) {
+    return session.getClient().getAdmin().getHealth().getShardsList().stream()
+        .anyMatch(shard -> shard.getTopicCount() > 0);
   }
 
   private Response listGroups(Request request, Session session) {
@@ -125,7 +141,8 @@ final class GroupEndpoints {
         createObject()
             .put("recordCount", skipped.recordCount())
             .put("cursor", skipped.start().encode())
-            .put("end", skipped.end().encode()));
+            .put("end", skipped.end().encode())
+            .put("mayIncludeCommitted", skipped.mayIncludeCommitted()));
   }
 
   private static ObjectNode createObject() {

@@ -1,6 +1,7 @@
 package io.rangelog.gateway.api;
 
 import io.rangelog.client.GroupDescription;
+import io.rangelog.client.group.VisibleGroups;
 import io.rangelog.gateway.json.GroupReports;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
@@ -10,6 +11,8 @@ final class GroupMetrics {
   static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private static final String STUCK_WORKER_NAME = "rangelog_group_stuck_worker";
+
+  private static final String TOPICS_NAME = "rangelog_group_listed_topics";
 
   private record Gauge(String name, String help, ToDoubleFunction<GroupDescription> getValue) {}
 
@@ -31,8 +34,11 @@ final class GroupMetrics {
   private GroupMetrics() {}
 
   /** No valid name of a topic or group has a character that a label would have to escape. */
-  static String formatMetrics(List<GroupDescription> groups) {
-    StringBuilder text = new StringBuilder();
+  static String formatMetrics(VisibleGroups visible) {
+    List<GroupDescription> groups = visible.groups();
+    StringBuilder text =
+        new StringBuilder(formatHeader(TOPICS_NAME, "The topics whose groups the token may list."))
+            .append(TOPICS_NAME + " " + visible.topicCount() + "\n");
     for (Gauge gauge : GAUGES) {
       text.append(formatHeader(gauge.name(), gauge.help()));
       for (GroupDescription group : groups) {

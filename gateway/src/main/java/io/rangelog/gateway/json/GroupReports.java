@@ -30,6 +30,7 @@ public final class GroupReports {
         summarizeGroup(group)
             .put("checkpointStore", group.usesCheckpointStore())
             .put("cursor", group.cursor().encode())
+            .put("cursorExact", !group.usesCheckpointStore())
             .put("pendingSkipCount", group.pendingSkipCount())
             .put(
                 "failedAttemptCount",

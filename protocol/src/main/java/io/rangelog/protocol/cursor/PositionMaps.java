@@ -56,6 +56,18 @@ public final class PositionMaps {
     return mergePositions(positionMap, restrictPositions(other, getKeys(positionMap)));
   }
 
+  /** Returns the part of {@code positionMap} that is above a position of {@code other}. */
+  public static IntervalMap<Long> selectHigherPositions(
+      IntervalMap<Long> positionMap, IntervalMap<Long> other) {
+    IntervalMap<Long> higher = new IntervalMap<>();
+    for (IntervalMap.Entry<Long> entry : positionMap.getEntries()) {
+      other.getEntries(entry.interval()).stream()
+          .filter(lower -> lower.value() < entry.value())
+          .forEach(lower -> higher.put(lower.interval(), entry.value()));
+    }
+    return higher;
+  }
+
   /** Returns the keys that have the same position in both position maps. */
   public static IntervalSet findEqualKeys(IntervalMap<Long> positionMap, IntervalMap<Long> other) {
     return IntervalSet.copyOf(

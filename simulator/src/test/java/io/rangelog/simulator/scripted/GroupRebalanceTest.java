@@ -2,6 +2,7 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
@@ -101,12 +102,37 @@ class GroupRebalanceTest {
   }
 
   @Test
-  void workersGetTheSlicesOfTheirNamesBackInAnyOrder() {
+  void workersThatCommitRarelyAndAtDifferentTimesGetEqualShares() {
+    Duration commitInterval = Duration.ofSeconds(24);
+    producer.startTraffic(KEYS, Duration.ofMillis(50));
+    for (int index = 0; index < 12; index++) {
+      var _ = new PollingWorker(DEFAULTS.withWorkerName("worker-" + index), commitInterval);
+      run.runFor(Duration.ofSeconds(index < 2 ? 8 : index == 2 ? 50 : 0));
+    }
+
+    run.runFor(commitInterval.multipliedBy(4));
+
+    GroupAdmin admin = run.createClient(config -> config).getSession().client().getGroupAdmin();
+    assertThat(
+            run.await(admin.describeGroupAsync(run.getTopic().name(), TestWorker.GROUP)).workers())
+        .hasSize(12)
+        .allSatisfy(worker -> assertThat(worker.keyShare() * 12).isBetween(0.875, 1.125));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void workersGetTheSlicesOfTheirNamesBackInAnyOrder(boolean restartsBrokers) {
     List<PollingWorker> stopped = startWorkers(5).subList(0, 4);
     List<Set<String>> expectedKeys = sampleKeys(stopped);
     for (PollingWorker worker : stopped) {
       worker.commitAndClose();
       run.runFor(Duration.ofMillis(500));
+    }
+
+    for (int brokerId = 0; restartsBrokers && brokerId < 3; brokerId++) {
+      run.getBroker(brokerId).crash();
+      run.getBroker(brokerId).start();
+      run.runFor(Duration.ofSeconds(10));
     }
 
     PollingWorker[] restarted = new PollingWorker[stopped.size()];
@@ -201,10 +227,16 @@ class GroupRebalanceTest {
     private final TestWorker worker;
     private final GroupConsumer consumer;
     private final EventLoop loop;
+    private final Duration commitInterval;
     private GroupBatch lastBatch;
     private boolean closed;
 
     PollingWorker(GroupOptions options) {
+      this(options, COMMIT_INTERVAL);
+    }
+
+    PollingWorker(GroupOptions options, Duration commitInterval) {
+      this.commitInterval = commitInterval;
       this.options = options;
       this.worker = new TestWorker(run, options);
       this.consumer = worker.getConsumer();
@@ -239,7 +271,7 @@ class GroupRebalanceTest {
     private void commitPeriodically() {
       if (!closed) {
         var _ = consumer.commitAsync(lastBatch);
-        loop.schedule(COMMIT_INTERVAL.toNanos(), this::commitPeriodically);
+        loop.schedule(commitInterval.toNanos(), this::commitPeriodically);
       }
     }
   }

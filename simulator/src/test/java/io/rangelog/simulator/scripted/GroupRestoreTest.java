@@ -427,6 +427,38 @@ class GroupRestoreTest {
     assertThat(startWorker(DEFAULTS).getGeneration()).isGreaterThan(generation);
   }
 
+  @Test
+  void skipThatARestoreHasCancelledDoesNotHideItsRecord() {
+    produceRecord();
+    cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
+    var _ = cluster.await(admin.skipBacklogAsync(TOPIC, GROUP, new byte[1]));
+    cluster.takeBackup().run();
+
+    Worker worker = startWorker(DEFAULTS);
+    for (int count = 0; count < 3; count++) {
+      assertThat(waitForBatch(worker)).hasSize(1);
+      worker.consumer().rewind();
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(describeGroup().pendingSkipCount()).isZero();
+    assertThat(describeGroup().failingBatch().orElseThrow().records()).hasSize(1);
+  }
+
+  @Test
+  void skipOfABacklogPassesTheLostSpanOfARestore() {
+    produceRecord();
+    cluster.await(startWorker(DEFAULTS).consumer().closeAsync());
+    cluster.takeBackup().run();
+    produceRecord();
+
+    assertThat(cluster.await(admin.skipBacklogAsync(TOPIC, GROUP, new byte[1])).recordCount())
+        .isEqualTo(2);
+
+    processBacklog();
+    assertThat(output).isEmpty();
+  }
+
   private Worker startWorker(GroupOptions options) {
     ClientHost host = cluster.createClient();
     return new Worker(

@@ -116,6 +116,30 @@ class GroupSkipTest {
   }
 
   @Test
+  void restartLoopOfAStoreWorkerReportsOnlyUncommittedRecords() {
+    usesStore = true;
+    List<SentRecord> sent =
+        IntStream.range(0, 20).mapToObj(_ -> producer.sendAndWait(Keys.LOWER)).toList();
+    for (int attemptCount = 0; attemptCount < 4; attemptCount++) {
+      TestWorker worker = startWorker();
+      GroupBatch batch = worker.waitForBatch();
+      while (!worker.toRecords(batch).contains(sent.getLast())) {
+        commitBatch(worker, batch);
+        batch = worker.waitForBatch();
+      }
+      worker.getHost().getProcess().crash();
+      run.runFor(Duration.ofSeconds(4));
+    }
+
+    assertThat(output).hasSize(16);
+    assertThat(getFailingRecords()).hasSize(4);
+    SkippedRecords skipped =
+        run.await(admin.skipBacklogAsync(topic, GROUP, Keys.LOWER.getBytes(UTF_8)));
+    assertThat(skipped.recordCount()).isEqualTo(4);
+    assertThat(skipped.mayIncludeCommitted()).isTrue();
+  }
+
+  @Test
   void resetCancelsASkipAndOnlyUncommittedRecordsCanBeSkipped() {
     SentRecord sent = producer.sendAndWait(Keys.LOWER);
     byte[] key = sent.getKey().getBytes(UTF_8);
@@ -157,17 +181,19 @@ class GroupSkipTest {
       List<SentRecord> records = worker.toRecords(batch);
       if (records.stream().anyMatch(fails)) {
         consumer.rewind();
-      } else if (usesStore) {
-        assertThat(
-                consumer.commit(
-                    batch,
-                    (_, _, expected, next) ->
-                        store.commitCheckpoint(expected, next, () -> output.addAll(records))))
-            .isTrue();
       } else {
-        assertThat(worker.commit(batch)).isTrue();
-        output.addAll(records);
+        commitBatch(worker, batch);
       }
+    }
+  }
+
+  private void commitBatch(TestWorker worker, GroupBatch batch) {
+    List<SentRecord> records = worker.toRecords(batch);
+    if (usesStore) {
+      assertThat(worker.commit(batch, store, () -> output.addAll(records))).isTrue();
+    } else {
+      assertThat(worker.commit(batch)).isTrue();
+      output.addAll(records);
     }
   }
 

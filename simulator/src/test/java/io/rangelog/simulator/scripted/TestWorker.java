@@ -6,6 +6,7 @@ import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.ClientHost;
+import io.rangelog.simulator.workload.MemoryCheckpointStore;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -46,6 +47,11 @@ final class TestWorker {
 
   boolean commit(GroupBatch batch) {
     return run.await(consumer.commitAsync(batch));
+  }
+
+  boolean commit(GroupBatch batch, MemoryCheckpointStore store, Runnable writeOutput) {
+    return consumer.commit(
+        batch, (_, _, expected, next) -> store.commitCheckpoint(expected, next, writeOutput));
   }
 
   List<SentRecord> toRecords(GroupBatch batch) {
