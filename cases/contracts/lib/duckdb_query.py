@@ -25,13 +25,13 @@ def copy_duckdb_driver(directory):
     shutil.copy(jar_path, directory / "duckdb.jar")
 
 
-def run_manual_query(directory, archive_directory, placeholders):
-    """Returns the column key of each row, and DuckDB's error. placeholders replaces upper-case segments of the query's path."""
-    query = read_code_blocks("docs/operate/archive.md", "sql")[0].replace(
+def run_manual_query(directory, archive_directory, placeholders, query_index=0):
+    """Returns the column key of each row, and DuckDB's error. placeholders replaces upper-case words of the query."""
+    query = read_code_blocks("docs/operate/archive.md", "sql")[query_index].replace(
         "/mnt/archive", str(archive_directory)
     )
     for name, value in placeholders.items():
-        query = re.sub(rf"(?<=/){name}(?=/)", value, query)
+        query = re.sub(rf"\b{name}\b", value, query)
     (directory / "RunQuery.java").write_text(RUNNER_SOURCE)
     result = subprocess.run(
         [
@@ -54,6 +54,11 @@ def run_manual_query(directory, archive_directory, placeholders):
 
 
 def find_placeholders(archive_directory, cluster):
-    """Returns the values that a corrected query may ask the reader to fill in."""
+    """Returns the values that the query asks the reader to fill in."""
     cluster_id = json.loads(cluster.run_command("cluster", "status", "--json").stdout)["clusterId"]
-    return {"CLUSTER": cluster_id, "CLUSTER_ID": cluster_id}
+    return {
+        "CLUSTER_ID": cluster_id,
+        "TOPIC_ID": json.loads(
+            cluster.run_command("topic", "describe", "parcels", "--json").stdout
+        )["id"],
+    }

@@ -1,0 +1,14 @@
+# The manual's DuckDB query returned foreign and repeated records, or failed
+
+Independent model testers found this (`contracts/07`, `contracts/08`, `trial/04`).
+
+**How it showed.** The query returned the records of drills and of deleted topics, returned resends twice after a restore, and failed on a value that is not UTF-8.
+
+**Cause.** Its pattern matched every cluster and topic ID, and `decode` throws.
+
+**Fix.** The query names both IDs, and escapes binary values. A second query for a restored cluster adds the source's records up to the printed time.
+
+**Tests.** `DuckDbQueryTest` runs both. The scripts of `contracts/07` and `contracts/08` filled in only the cluster's ID, so the project has versions that fill in the other values too.
+
+**Still open.** No file tells which objects the metadata names. The queries return expired records for a day, and records that an accepted loss or a restore of data directories has given up.
+The second can omit a stream that was closed and archived in the seconds between the printed time and its own shard's point. An exact answer needs a catalog of each topic's objects.
