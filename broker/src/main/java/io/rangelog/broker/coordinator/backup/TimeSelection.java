@@ -23,7 +23,10 @@ final class TimeSelection {
     while (startIndex < points.size() && points.get(startIndex).timeNanos() > maxTimeNanos) {
       startIndex++;
     }
-    for (int index = startIndex + 1; startIndex > 0 && index < points.size(); index++) {
+    if (startIndex == 0) {
+      return selectBeforeBackwardStep(points, maxTimeNanos);
+    }
+    for (int index = startIndex + 1; index < points.size(); index++) {
       long timeNanos = points.get(index).timeNanos();
       long nextTimeNanos = points.get(index - 1).timeNanos();
       if (timeNanos <= maxTimeNanos
@@ -34,5 +37,31 @@ final class TimeSelection {
       }
     }
     return points.stream().skip(startIndex).filter(point -> point.timeNanos() <= maxTimeNanos);
+  }
+
+  /**
+   * The last point precedes {@code maxTimeNanos}. If the clocks had reached that time and then went
+   * back, the later points are skipped. Nothing tells whether the clocks were right before or after
+   * that step, so the result has the lower of both times.
+   */
+  private static Stream<PointKey> selectBeforeBackwardStep(
+      List<PointKey> points, long maxTimeNanos) {
+    long stepNanos = 0;
+    for (int index = 1; index < points.size(); index++) {
+      long timeNanos = points.get(index).timeNanos();
+      long nextTimeNanos = points.get(index - 1).timeNanos();
+      if (timeNanos > nextTimeNanos) {
+        stepNanos += timeNanos - nextTimeNanos + MIN_CLOCK_STEP_NANOS;
+      } else if (timeNanos <= maxTimeNanos
+          && maxTimeNanos < nextTimeNanos
+          && nextTimeNanos - timeNanos < MIN_CLOCK_STEP_NANOS) {
+        long offsetNanos = stepNanos;
+        return points.stream()
+            .skip(index)
+            .filter(point -> point.timeNanos() <= maxTimeNanos)
+            .map(point -> new PointKey(point.key(), point.timeNanos() - offsetNanos));
+      }
+    }
+    return points.stream().filter(point -> point.timeNanos() <= maxTimeNanos);
   }
 }

@@ -6,8 +6,10 @@ import io.rangelog.broker.archive.BackupStore.PointKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimeSelectionTest {
   @ParameterizedTest(name = "{0}")
@@ -18,21 +20,51 @@ class TimeSelectionTest {
     "after a backward step,  1000 1003 9 12 1012 1015,        1013, 1012 12 9 1003 1000",
     "brief forward step,     1000 9003 9006 1109 1112,        1110, 1109 1000",
     "corrected fast clock,   2000 2003 1006 1999 2005,        2001, 1999 1006 2000",
-    "lost after correction,  2000 2003 1006 1009,             2001, 1009 1006 2000",
+    "lost after correction,  2000 2003 1006 1009,             1010, 1009 1006",
+    "lost after a fast step, 1000 9003 1006 1009,             1010, 1009 1006 1000",
+    "lost while set back,    2000 2003 1006 1009,             2001, 2000",
   })
   void selectionStartsAtThePointBeforeTheTime(
       String name, String writtenSeconds, long maxSeconds, String expectedSeconds) {
-    List<PointKey> points =
-        Arrays.stream(writtenSeconds.split(" "))
-            .map(
-                seconds -> new PointKey(seconds, TimeUnit.SECONDS.toNanos(Long.parseLong(seconds))))
-            .toList();
-
     List<String> keys =
-        TimeSelection.selectPoints(points.reversed(), TimeUnit.SECONDS.toNanos(maxSeconds))
+        TimeSelection.selectPoints(
+                createPoints(writtenSeconds), TimeUnit.SECONDS.toNanos(maxSeconds))
             .map(PointKey::key)
             .toList();
 
     assertThat(String.join(" ", keys)).as(name).isEqualTo(expectedSeconds);
+  }
+
+  /** The point "2000" was written at 1000 if the step has corrected a fast clock. */
+  @Test
+  void pointBeforeABackwardStepHasATimeThatHoldsForBothClocks() {
+    List<PointKey> points = createPoints("2000 2003 1006 1009");
+
+    assertThat(
+            TimeSelection.selectPoints(points, TimeUnit.SECONDS.toNanos(2001))
+                .findFirst()
+                .orElseThrow()
+                .timeNanos())
+        .isBetween(TimeUnit.SECONDS.toNanos(900), TimeUnit.SECONDS.toNanos(1000));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/time-selects-point-after-clock-step.md",
+      withExceptions = AssertionError.class)
+  void selectionSkipsABackwardStepOfLessThanAMinute() {
+    List<PointKey> points = createPoints("1000 1003 1006 979 982 1015");
+
+    assertThat(TimeSelection.selectPoints(points, TimeUnit.SECONDS.toNanos(1004)).findFirst())
+        .map(PointKey::key)
+        .contains("1003");
+  }
+
+  /** Returns the latest written first. */
+  private static List<PointKey> createPoints(String writtenSeconds) {
+    return Arrays.stream(writtenSeconds.split(" "))
+        .map(seconds -> new PointKey(seconds, TimeUnit.SECONDS.toNanos(Long.parseLong(seconds))))
+        .toList()
+        .reversed();
   }
 }
