@@ -24,8 +24,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A copy of the store has those markers too. A broker therefore starts a <i>round</i> at its own
  * start and periodically: it writes a {@link RoundMarker} above all that it knows, and asks for the
- * same in its gossip. The store is proven once it has such a marker of a majority. Half of the
- * brokers suffice to keep that proof while the others are down, since those are no majority either.
+ * same in its gossip. The store is proven once it has such a marker of a majority. The running
+ * brokers keep that proof while the others are down, and pass it on to one that restarts. Fewer
+ * than half could be cut off from a majority that uses another store, so they release no stream.
  */
 public final class ArchiveProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveProbe.class);
@@ -222,8 +223,15 @@ public final class ArchiveProbe {
       addConfirmations(result.listRoundMarkers(), hasPermanentMarker);
     }
     boolean hasMajority = hasLastMarker && isMajority(this::hasConfirmed);
-    hadMajority = hasMajority || (hadMajority && hasLastMarker && result.hadLastMarker());
-    confirmed = hasMajority || (hadMajority && isConfirmedByRunningHalf());
+    hadMajority =
+        hasMajority
+            || (hasLastMarker
+                && ((hadMajority && result.hadLastMarker())
+                    || hasProvenMarker(result.listRoundMarkers())));
+    confirmed =
+        hasMajority
+            || (hadMajority
+                && members.stream().filter(BrokerInfo::alive).allMatch(this::hasConfirmed));
     if (!confirmed && nowNanos - waitStartNanos >= REPEAT_REQUEST_NANOS) {
       requestedRound = Math.max(requestedRound, requiredRound);
     }
@@ -234,9 +242,21 @@ public final class ArchiveProbe {
     return confirmingIds.contains(broker.getBrokerId());
   }
 
-  private boolean isConfirmedByRunningHalf() {
-    return 2 * members.stream().filter(this::hasConfirmed).count() == members.size()
-        && members.stream().filter(BrokerInfo::alive).allMatch(this::hasConfirmed);
+  private boolean isConfirmedByHalf() {
+    return 2 * members.stream().filter(this::hasConfirmed).count() >= members.size();
+  }
+
+  /**
+   * Returns whether this store has a new marker that another broker has written to a proven one.
+   */
+  private boolean hasProvenMarker(List<RoundMarker> markers) {
+    return members.stream()
+        .filter(peer -> peer.alive() && peer.getBrokerId() != context.getBrokerId())
+        .map(
+            peer ->
+                new RoundMarker(
+                    peer.getBrokerId(), getCheck(peer).getProvenRound(), peer.incarnation()))
+        .anyMatch(marker -> marker.round() >= requiredRound && markers.contains(marker));
   }
 
   /** A broker of release 0.3.0 works without having asked for a round, and answers none. */
@@ -302,7 +322,10 @@ public final class ArchiveProbe {
     }
     finishProbe(
         new StoreVerdict(Access.ALL, lastMarker.formatKey(store), ""),
-        ArchiveCheck.newBuilder().setWorking(true),
+        ArchiveCheck.newBuilder()
+            .setWorking(true)
+            .setUnconfirmed(confirmed ? !isConfirmedByHalf() : check.getUnconfirmed())
+            .setProvenRound(confirmed ? lastMarker.round() : 0),
         confirmed ? nextRoundNanos - context.loop().getMonotonicNanos() : 2 * TICK_NANOS);
   }
 

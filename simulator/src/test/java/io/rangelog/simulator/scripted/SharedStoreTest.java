@@ -276,6 +276,46 @@ class SharedStoreTest {
   }
 
   @SeededTest
+  void backupContinuesAfterARestartWhileHalfOfTheBrokersAreDown(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 4);
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(5);
+    List<BrokerHost> stoppedBrokers = listBrokersOfFirstRack(cluster);
+    stoppedBrokers.forEach(BrokerHost::crash);
+    for (BrokerHost broker : cluster.getBrokers()) {
+      if (!stoppedBrokers.contains(broker)) {
+        cluster.runForSeconds(20);
+        restartBroker(broker);
+      }
+    }
+    cluster.runForSeconds(20);
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.runForSeconds(10);
+
+    assertThat(restoreAndRead(cluster)).containsExactly("0", "1");
+  }
+
+  @SeededTest
+  void minorityContinuesTheBackupAndReleasesNothing(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    List<Integer> memberIds = cluster.listShardMemberIds().subList(0, 3);
+    cluster.handOff(Keys.LOWER, memberIds);
+    cluster.handOff(Keys.UPPER, memberIds);
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(10);
+    cluster.getBrokers().stream()
+        .filter(broker -> !memberIds.contains(broker.getBrokerId()))
+        .forEach(BrokerHost::crash);
+    cluster.runForSeconds(30);
+    shortenLocalRetention(cluster);
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.runForSeconds(30);
+
+    assertThat(describeTopic(cluster).getReleasedSizeBytes()).isZero();
+    assertThat(restoreAndRead(cluster)).containsExactly("0", "1");
+  }
+
+  @SeededTest
   void halfOfTheBrokersDoNotProveAnOlderCopy(long seed) {
     UncheckedCluster cluster = startCluster(seed, 4);
     cluster.runForSeconds(5);
