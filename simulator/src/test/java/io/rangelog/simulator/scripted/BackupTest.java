@@ -23,12 +23,15 @@ import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
 import io.rangelog.simulator.workload.ClientHost;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -230,6 +233,34 @@ class BackupTest {
     assertThat(listKeys(cluster, "/backup/")).doesNotContainAnyElementsOf(oldKeys);
     restoreCluster(cluster, cluster.replaceCluster(3));
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @Test
+  void indexOfAnOpenStreamDoesNotGrowWithItsAge() throws IOException {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(ArchivePlan.FIRST_SEED + 1).setBrokerCount(3),
+            TopicSettings.getDefaultInstance());
+    SequencedProducer producer = cluster.createProducer(cluster.createHost());
+    int recordCount = 200;
+    for (int sequence = 0; sequence < recordCount; sequence++) {
+      cluster.await(UncheckedCluster.startSend(producer, sequence, Keys.LOWER));
+      cluster.runForSeconds(3);
+    }
+    cluster.runForSeconds(3);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
+    // The manifest of a restored tail names one object per entry of the index.
+    for (String key : listKeys(cluster, "-ffffffff")) {
+      String manifest =
+          new String(cluster.getArchive().getStore().getObject(key), StandardCharsets.ISO_8859_1);
+      assertThat(Pattern.compile("/data/").matcher(manifest).results().count()).isBetween(1L, 70L);
+    }
+    assertThat(listKeys(cluster, "-ffffffff")).isNotEmpty();
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .hasSize(recordCount + 1)
+        .doesNotHaveDuplicates();
   }
 
   @SeededTest

@@ -239,6 +239,8 @@ public final class BackupDriver {
         .confirmLeadership(
             () ->
                 runRound(
+                    // A merge reads older blocks, whose damage must not stop the backup.
+                    /* mergesParts= */ mayRepeat,
                     point -> {
                       if (countIncompleteTopics(point) == 0
                           || (!mayRepeat && isIncompletePointDue(point))) {
@@ -262,7 +264,7 @@ public final class BackupDriver {
         && services.getElapsedNanos() >= nextIncompleteWriteNanos;
   }
 
-  private void runRound(Consumer<RestorePoint.Builder> onFinished) {
+  private void runRound(boolean mergesParts, Consumer<RestorePoint.Builder> onFinished) {
     CompletableFuture<?> baseWrite = completedFuture(true);
     if (base.isOutgrown()) {
       base = new PointBase(services.metadata());
@@ -277,7 +279,8 @@ public final class BackupDriver {
             describeCluster(),
             base,
             tails,
-            topic -> snapshotsByTopic.computeIfAbsent(topic, SnapshotIndex::new));
+            topic -> snapshotsByTopic.computeIfAbsent(topic, SnapshotIndex::new),
+            mergesParts);
     jobs = new JobTracker(services);
     awaitResult(
         jobs.startJobs(series, round.getJobsByBrokerId())

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -33,6 +34,11 @@ final class BackupRound {
   private static final int MAX_CLOSED_STREAMS_PER_JOB = 256;
   private static final long MAX_CLOSED_BYTES_PER_JOB = 256 << 20;
 
+  /**
+   * Further streams have their small parts merged in later rounds, so that this one stays short.
+   */
+  private static final long MAX_MERGED_BYTES_PER_JOB = 8 << 20;
+
   private final CoordinatorContext services;
   private final TailIndex tails;
   private final RestorePoint.Builder point;
@@ -40,6 +46,9 @@ final class BackupRound {
   private final List<ClosedStream> unarchivedStreams;
   private final Map<Integer, BackupJob.Builder> jobsByBrokerId = new TreeMap<>();
   private final Map<Long, BackupJob.Stream> reportsByStreamId = new HashMap<>();
+  private final boolean mergesParts;
+  private final Set<Long> mergedStreamIds = new HashSet<>();
+  private final Map<Integer, Long> mergedBytesByBrokerId = new HashMap<>();
   private final Set<Long> incompleteTopicIds = new HashSet<>();
 
   /** The metadata must include every command that was committed before the last snapshot ended. */
@@ -48,7 +57,9 @@ final class BackupRound {
       RestorePoint.Builder point,
       PointBase base,
       TailIndex tails,
-      Function<Topic, SnapshotIndex> snapshots) {
+      Function<Topic, SnapshotIndex> snapshots,
+      boolean mergesParts) {
+    this.mergesParts = mergesParts;
     this.services = services;
     this.tails = tails;
     this.point = point.setShard(SnapshotEncoder.exportCounters(services.metadata()));
@@ -68,7 +79,11 @@ final class BackupRound {
 
   void addResult(BackupJob result) {
     for (BackupJob.Stream stream : result.getStreamsList()) {
-      tails.addTail(stream.getTail());
+      if (mergedStreamIds.contains(stream.getTail().getStreamId())) {
+        tails.replaceParts(stream.getTail());
+      } else {
+        tails.addTail(stream.getTail());
+      }
       if (stream.hasMarkers()
           && TailIndex.getEndPosition(stream.getTail()) >= stream.getThroughPosition()) {
         reportsByStreamId.put(stream.getTail().getStreamId(), stream);
@@ -119,9 +134,7 @@ final class BackupRound {
           || services.brokers().getIncarnation(leaderId) != stream.getLeaderIncarnation()) {
         continue;
       }
-      getJob(leaderId)
-          .addStreamsBuilder()
-          .setTail(tails.createContinuation(streamId, /* lossEpoch= */ 0));
+      getJob(leaderId).addStreamsBuilder().setTail(createRequest(streamId, leaderId));
       for (HashInterval keys :
           takesSnapshots ? snapshots.selectKeys(stream) : List.<HashInterval>of()) {
         snapshotsByBrokerId
@@ -132,6 +145,21 @@ final class BackupRound {
             .setInterval(keys.toProto());
       }
     }
+  }
+
+  /** Returns the empty tail that the leader of an open stream is to fill. */
+  private BackupTail createRequest(long streamId, int leaderId) {
+    BackupTail continuation = tails.createContinuation(streamId, /* lossEpoch= */ 0);
+    Optional<BackupTail> smallParts =
+        mergesParts && mergedBytesByBrokerId.getOrDefault(leaderId, 0L) < MAX_MERGED_BYTES_PER_JOB
+            ? tails.findSmallParts(streamId)
+            : Optional.empty();
+    if (smallParts.isEmpty()) {
+      return continuation;
+    }
+    mergedStreamIds.add(streamId);
+    mergedBytesByBrokerId.merge(leaderId, TailIndex.computeSizeBytes(smallParts.get()), Long::sum);
+    return smallParts.get().toBuilder().clearParts().build();
   }
 
   private void requestClosedStreams() {

@@ -7,10 +7,16 @@ import io.rangelog.protocol.MalformedDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Where a backup has the blocks of the streams that are not archived. */
 final class TailIndex {
+  /** A stream gains a part in each round in which it has records, however few. */
+  static final int MAX_SMALL_PART_COUNT = 64;
+
+  private static final int MAX_SMALL_PART_BYTES = 64 << 10;
+
   private final Map<Long, BackupTail> tailsByStreamId = new LinkedHashMap<>();
 
   static long getEndPosition(BackupTail tail) {
@@ -47,6 +53,55 @@ final class TailIndex {
         tailsByStreamId.merge(
             streamId, empty, (present, _) -> present.getLossEpoch() == lossEpoch ? present : empty);
     return empty.toBuilder().setAfterPosition(getEndPosition(usable)).build();
+  }
+
+  /**
+   * Returns the last parts of a stream's tail if they should be uploaded again as one. Each is at
+   * most as large as those after it together, so a block is uploaded a logarithmic number of times.
+   */
+  Optional<BackupTail> findSmallParts(long streamId) {
+    BackupTail tail = getTail(streamId);
+    int startIndex = tail.getPartsCount();
+    int smallCount = 0;
+    long laterBytes = 0;
+    for (int index = tail.getPartsCount() - 1;
+        index >= 0 && laterBytes < MAX_SMALL_PART_COUNT * MAX_SMALL_PART_BYTES;
+        index--) {
+      int sizeBytes = tail.getParts(index).getExtent().getExtent().getUncompressedBytes();
+      if (sizeBytes > MAX_SMALL_PART_BYTES) {
+        break;
+      }
+      startIndex = sizeBytes <= laterBytes ? index : startIndex;
+      laterBytes += sizeBytes;
+      smallCount++;
+    }
+    if (smallCount < MAX_SMALL_PART_COUNT || startIndex == tail.getPartsCount()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        BackupTail.newBuilder()
+            .setStreamId(streamId)
+            .setAfterPosition(startIndex == 0 ? 0 : tail.getParts(startIndex - 1).getLastPosition())
+            .addAllParts(tail.getPartsList().subList(startIndex, tail.getPartsCount()))
+            .build());
+  }
+
+  /** Takes a new upload of the parts from {@link #findSmallParts}, unless it has ended early. */
+  void replaceParts(BackupTail upload) {
+    BackupTail present = getTail(upload.getStreamId());
+    if (getEndPosition(upload) >= getEndPosition(present)) {
+      tailsByStreamId.put(
+          upload.getStreamId(),
+          present.toBuilder()
+              .clearParts()
+              .addAllParts(
+                  present.getPartsList().stream()
+                      .takeWhile(part -> part.getLastPosition() <= upload.getAfterPosition())
+                      .toList())
+              .mergeFrom(upload)
+              .setAfterPosition(0)
+              .build());
+    }
   }
 
   /** Takes a tail that starts at position 0, or at the end of the present one. */
