@@ -190,6 +190,33 @@ public final class ArchiveStore {
             });
   }
 
+  /**
+   * Deletes an archive whose topic only its manifest names, so the manifest goes last. It leaves
+   * one whose manifest is damaged or unreadable.
+   */
+  public CompletableFuture<Boolean> deleteByManifest(EventLoop loop, ArchiveRef archive) {
+    String manifestKey = getManifestKey(archive);
+    return ArchiveReader.openStream(createClient(loop), manifestKey)
+        .thenApply(reader -> reader.getManifest().getObjectPrefix())
+        .thenCompose(
+            objectPrefix ->
+                createClient(loop)
+                    .submit(
+                        store -> {
+                          if (objectPrefix.startsWith(getClusterPrefix())
+                              && objectPrefix.endsWith("/" + archive + "/")) {
+                            deleteKeys(store, objectPrefix);
+                          }
+                          store.deleteObject(manifestKey);
+                          return true;
+                        }))
+        .exceptionallyCompose(
+            failure ->
+                isDamage(failure) || isUnreadable(failure)
+                    ? completedFuture(false)
+                    : failedFuture(failure));
+  }
+
   /** Deletes the records of an archive, but not its manifest, which a restore point may name. */
   public CompletableFuture<Integer> deleteRecords(
       EventLoop loop, String topicName, long topicId, ArchiveRef archive) {

@@ -213,6 +213,33 @@ class RestoreCheckTest {
     assertThat(runRestore(cluster, request).getHasDamagedRecords()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAnOwnerDeletesWhatItsSourceArchivedAfterThePoint(boolean takesOwnership) {
+    UncheckedCluster cluster = startClusterWithOldHistory();
+    List<String> earlierKeys = cluster.getArchive().listStreamKeys();
+    long timeNanos = cluster.getWallClockNanos();
+    cluster.runForSeconds(1);
+    backUpRecord(cluster, 1);
+    cluster.await(cluster.getAdmin().forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 2));
+    cluster.runForSeconds(8);
+    List<String> laterKeys =
+        cluster.getArchive().listStreamKeys().stream()
+            .filter(key -> !earlierKeys.contains(key))
+            .toList();
+    assertThat(laterKeys).isNotEmpty();
+
+    restoreCluster(
+        cluster,
+        cluster.replaceCluster(3).setMaxTimeNanos(timeNanos).setTakeOwnership(takesOwnership));
+    cluster.runForSeconds(100);
+
+    assertThat(cluster.getArchive().listStreamKeys())
+        .filteredOn(laterKeys::contains)
+        .hasSize(takesOwnership ? 0 : laterKeys.size());
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
   /** Returns a cluster whose record 0 is archived in every pinned point. */
   private static UncheckedCluster startClusterWithOldHistory() {
     UncheckedCluster cluster = startCluster(1, 3);

@@ -7,6 +7,7 @@ import io.rangelog.broker.coordinator.backup.OwnershipGuard;
 import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveLedger;
 import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.RestoreSource;
@@ -21,6 +22,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Deletes the objects whose abandonment or expiry is committed.
@@ -175,6 +178,8 @@ final class ObjectDeleter {
     ArchiveStore writer = backups.getArchive().selectWriter(generations, archive.getGeneration());
     Optional<RestoreSource> source = generations.findWriter(archive.getGeneration());
     long series = ShardIds.getLocalId(archive.streamId());
+    Set<ArchiveRef> retainedArchives =
+        deletion.getTopicName().isEmpty() && series == 0 ? listNamedArchives() : Set.of();
     return ownership.runIfOwned(
         archive.getGeneration(),
         () ->
@@ -187,12 +192,24 @@ final class ObjectDeleter {
                         writer.deleteArchive(
                             store.loop(), deletion.getTopicName(), deletion.getTopicId(), archive);
                   } else if (series == 0) {
-                    result = OwnershipGuard.deleteBackup(store, source.orElseThrow());
+                    result =
+                        OwnershipGuard.deleteBackup(store, source.orElseThrow(), retainedArchives);
                   } else {
                     result = store.withArchive(writer).deleteSeries(series);
                   }
                   return result.thenApply(_ -> true);
                 }));
+  }
+
+  /** Includes the archives that wait for their deletion, which restore points may still pin. */
+  private Set<ArchiveRef> listNamedArchives() {
+    return Stream.concat(
+            services.metadata().getTopics().stream()
+                .flatMap(topic -> topic.getClosedStreams().stream())
+                .map(ClosedStream::getArchive),
+            services.metadata().getArchiveLedger().getDeletions().stream()
+                .map(ObjectDeleter::getArchive))
+        .collect(Collectors.toSet());
   }
 
   private void finishDeletion(ArchiveRef archive) {

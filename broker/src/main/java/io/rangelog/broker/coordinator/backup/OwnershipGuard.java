@@ -7,6 +7,7 @@ import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveGenerations;
+import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.protocol.ClusterIds;
@@ -14,6 +15,7 @@ import io.rangelog.protocol.proto.RestoreFromArchive;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -63,12 +65,21 @@ public final class OwnershipGuard {
   }
 
   /**
-   * Deletes the backup from which {@code source} was restored. Other clusters with the source's ID
-   * keep theirs.
+   * Deletes the backup from which {@code source} was restored, and the streams that only its later
+   * points name. Other clusters with the source's ID keep theirs.
    */
-  public static CompletableFuture<?> deleteBackup(BackupStore ownStore, RestoreSource source) {
+  public static CompletableFuture<?> deleteBackup(
+      BackupStore ownStore, RestoreSource source, Set<ArchiveRef> retainedArchives) {
     BackupStore store = ownStore.selectSource(source.getRequest());
     return SeriesGraph.loadGraph(store)
+        .thenCompose(
+            graph ->
+                // Clusters on images of the same machines share a generation.
+                graph.listChains(/* includesSuperseded= */ false).size() == 1
+                    ? new SourceSweep(store, source, retainedArchives)
+                        .deleteLaterArchives()
+                        .thenApply(_ -> graph)
+                    : completedFuture(graph))
         .thenCompose(
             graph ->
                 graph
