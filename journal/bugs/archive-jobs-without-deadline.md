@@ -12,6 +12,6 @@ Two leads were fixed with it: the deletion of a missing object succeeds although
 
 **Tests.** `ArchiveCheckTest#brokerWithAHungStoreIsNamedAndBlocksNoRelease`, `#deletionsThatAlwaysFailBlockNoOther`, `LocalBlockReaderTest`, `S3ResponseTest`, and `ObjectStoreContractTest#directoryStoreKeepsALinkToOtherObjects`.
 
-**Failed attempt.** A scripted test with a hung simulated disk passed without the fix, and was removed. Only `tiering/07` shows that the upload then moves to another broker.
+**Failed attempt.** A scripted test with a hung simulated disk passed without the fix, and was removed. `ArchiveCheckTest#uploadMovesFromABrokerThatHangs` hangs the uploader's requests instead, and shows that the upload moves to another broker.
 
 **Cost.** One timer per request. An S3 object must now arrive within 30 s, which needs about 5 to 11 Mbit/s, as its upload already did. The thread of a hung call stays blocked until the mount returns.

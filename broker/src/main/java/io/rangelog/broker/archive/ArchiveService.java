@@ -72,7 +72,14 @@ public final class ArchiveService implements ArchivedBlockReader {
     reportSender = new ReportSender(context);
     probe = new ArchiveProbe(context, store, runtime.probeIntervalNanos());
     servedStreams =
-        new ServedStreams(context, runtime, probe, delivery, accessControl, this::reportIfDamaged);
+        new ServedStreams(
+            context,
+            runtime,
+            probe,
+            delivery,
+            accessControl,
+            reportSender::send,
+            this::reportIfDamaged);
     transfers = new JobQueue(context.loop(), this::startTransfer, reportSender::send);
     replays = new JobQueue(context.loop(), this::startReplay, _ -> {});
     backupJobs = new BackupJobs(context, runtime.backups(), replicas, producerStates, reportSender);
@@ -99,6 +106,10 @@ public final class ArchiveService implements ArchivedBlockReader {
       case BACK_UP -> backupJobs.onCommand(command);
       case SERVE, SERVE_KEYS ->
           servedStreams.serveStream(command.getStream(), command.getArchive());
+      case STOP_SERVING ->
+          servedStreams.stopServing(
+              new ArchiveRef(
+                  command.getStream().getStreamId(), command.getArchive().getArchiveId()));
       case ACTION_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }

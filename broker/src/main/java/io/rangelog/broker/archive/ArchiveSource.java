@@ -30,6 +30,7 @@ final class ArchiveSource implements BlockSource {
   private final ArchiveRuntime runtime;
   private final List<ReadLoop> readLoops;
 
+  private final RecentResults recentResults;
   private final ArchiveGenerations generations;
   private final ArchiveRef archive;
   private final IntervalSet ownedIntervals;
@@ -44,6 +45,7 @@ final class ArchiveSource implements BlockSource {
   ArchiveSource(
       ArchiveRuntime runtime,
       List<ReadLoop> readLoops,
+      RecentResults recentResults,
       ArchiveGenerations generations,
       ArchiveRef archive,
       IntervalSet ownedIntervals,
@@ -51,6 +53,7 @@ final class ArchiveSource implements BlockSource {
     this.runtime = runtime;
     this.readLoops = readLoops;
 
+    this.recentResults = recentResults;
     this.generations = generations;
     this.archive = archive;
     this.ownedIntervals = ownedIntervals;
@@ -85,8 +88,14 @@ final class ArchiveSource implements BlockSource {
         .execute(
             () ->
                 ArchiveStore.deliverOutcome(
-                    openReader(loopIndex)
-                        .thenCompose(reader -> readRowGroups(readLoop, reader, request)),
+                    recentResults
+                        .findResult(archive, request)
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(
+                            () ->
+                                openReader(loopIndex)
+                                    .thenCompose(
+                                        reader -> readRowGroups(readLoop, reader, request))),
                     readLoop.getLoop(),
                     onResult,
                     failure -> {
@@ -151,13 +160,13 @@ final class ArchiveSource implements BlockSource {
                           .getManifest()
                           .getRowGroups(indexes.get(groups.size()))
                           .getAfterPosition();
-              List<Block> blocks =
-                  groups.stream()
-                      .flatMap(List::stream)
-                      .filter(block -> block.getLastPosition() > request.afterPosition())
-                      .filter(block -> block.getRecordPosition(0) <= throughPosition)
-                      .toList();
-              return new BlockSource.Result(blocks, request.afterPosition(), throughPosition);
+              BlockSource.Result result =
+                  RecentResults.createResult(
+                      groups.stream().flatMap(List::stream),
+                      request.afterPosition(),
+                      throughPosition);
+              recentResults.addResult(archive, request, result);
+              return result;
             });
   }
 

@@ -26,6 +26,11 @@ record KeyReadSource(
   }
 
   @Override
+  public boolean hasLocalCopy() {
+    return true;
+  }
+
+  @Override
   public <T> void readBlocks(
       BlockSource.Request request,
       Function<BlockSource.Result, T> converter,

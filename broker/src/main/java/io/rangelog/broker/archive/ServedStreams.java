@@ -6,6 +6,7 @@ import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.delivery.Ownership;
 import io.rangelog.broker.dataplane.delivery.StreamView;
 import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.broker.proto.StreamCommand;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,15 +32,20 @@ final class ServedStreams {
   /** A consumer that returns later is redirected, and its next lookup repeats the command. */
   private static final long IDLE_TIMEOUT_NANOS = JobQueue.COMMAND_TIMEOUT_NANOS;
 
+  /** No Delete reaches a broker without a copy, so it asks whether its streams still exist. */
+  private static final long REPORT_INTERVAL_NANOS = 1_000_000_000;
+
   private record Entry(StreamCommand.Archive command, ArchiveSource source) {}
 
   private final DataContext context;
   private final ArchiveRuntime runtime;
   private final List<ReadLoop> readLoops;
 
+  private final RecentResults recentResults;
   private final ArchiveProbe probe;
   private final DeliveryService delivery;
   private final @Nullable AccessControl accessControl;
+  private final Consumer<ArchiveStatus> statusSender;
   private final BiConsumer<ArchiveRef, Throwable> failureListener;
   private final Map<Long, Entry> entriesByStreamId = new LinkedHashMap<>();
 
@@ -49,6 +56,7 @@ final class ServedStreams {
       ArchiveProbe probe,
       DeliveryService delivery,
       @Nullable AccessControl accessControl,
+      Consumer<ArchiveStatus> statusSender,
       BiConsumer<ArchiveRef, Throwable> failureListener) {
     this.context = context;
     this.runtime = runtime;
@@ -58,10 +66,14 @@ final class ServedStreams {
             .map(loop -> new ReadLoop(loop, runtime.sizes().rowGroupBytes() * 5L / 2))
             .toList();
 
+    this.recentResults =
+        new RecentResults((long) runtime.sizes().rowGroupBytes() * readLoops.size());
     this.probe = probe;
     this.delivery = delivery;
     this.accessControl = accessControl;
+    this.statusSender = statusSender;
     this.failureListener = failureListener;
+    context.loop().scheduleRepeating(REPORT_INTERVAL_NANOS, this::reportStreams);
   }
 
   void serveStream(StreamDescriptor stream, StreamCommand.Archive command) {
@@ -84,12 +96,34 @@ final class ServedStreams {
             .filter(entry -> entry.getValue().source().getLastUseNanos() < minUseNanos)
             .map(Map.Entry::getKey)
             .toList();
-    for (long streamId : idleStreamIds) {
-      entriesByStreamId.remove(streamId);
-      delivery.overrideView(streamId, null);
-      if (accessControl != null && context.storage().findStream(streamId) == null) {
-        accessControl.removeStream(streamId);
-      }
+    idleStreamIds.forEach(this::removeStream);
+  }
+
+  void stopServing(ArchiveRef archive) {
+    Entry entry = entriesByStreamId.get(archive.streamId());
+    if (entry != null && entry.command().getArchiveId() == archive.archiveId()) {
+      removeStream(archive.streamId());
+    }
+  }
+
+  private void reportStreams() {
+    entriesByStreamId.forEach(
+        (streamId, entry) ->
+            statusSender.accept(
+                ArchiveStatus.newBuilder()
+                    .setStreamId(streamId)
+                    .setArchiveId(entry.command().getArchiveId())
+                    .setJobId(streamId)
+                    .setIsServed(true)
+                    .build()));
+  }
+
+  private void removeStream(long streamId) {
+    entriesByStreamId.remove(streamId);
+    recentResults.removeStream(streamId);
+    delivery.overrideView(streamId, null);
+    if (accessControl != null && context.storage().findStream(streamId) == null) {
+      accessControl.removeStream(streamId);
     }
   }
 
@@ -101,6 +135,7 @@ final class ServedStreams {
         new ArchiveSource(
             runtime,
             readLoops,
+            recentResults,
             ArchiveService.getGenerations(stream),
             archive,
             IntervalSet.fromProto(

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -302,6 +303,32 @@ class ArchiveCheckTest {
 
     assertThat(listKeys(cluster, ".parquet")).containsExactlyInAnyOrderElementsOf(lockedKeys);
     assertThat(listProblems(cluster)).anyMatch(row -> row.getError().contains("cannot be deleted"));
+  }
+
+  /** The broker keeps answering that its job runs, until the request's own timeout of 40 s. */
+  @SeededTest
+  void uploadMovesFromABrokerThatHangs(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    SimulatedArchive archive = cluster.getArchive();
+    AtomicBoolean hasHung = new AtomicBoolean();
+    for (int brokerId : List.of(0, 1, 2)) {
+      archive.setView(
+          brokerId,
+          new RoutedObjectStore(
+              (_, key) -> {
+                if (key.endsWith(".parquet") && !hasHung.getAndSet(true)) {
+                  archive.hangRequests(brokerId);
+                }
+                return archive.getStore();
+              }));
+    }
+
+    closeRecord(cluster, 0);
+    cluster.runForSeconds(28);
+
+    assertThat(hasHung).isTrue();
+    TopicState topic = describeTopic(cluster);
+    assertThat(topic.getArchivedSizeBytes()).isEqualTo(topic.getSizeBytes()).isPositive();
   }
 
   @SeededTest

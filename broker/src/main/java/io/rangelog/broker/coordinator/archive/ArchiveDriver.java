@@ -13,6 +13,7 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ArchiveUpload;
 import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayDeque;
@@ -143,6 +144,10 @@ public final class ArchiveDriver {
   }
 
   public void onStatus(int brokerId, ArchiveStatus status) {
+    if (status.getIsServed()) {
+      stopServingIfDeleted(brokerId, status);
+      return;
+    }
     backup.ifPresent(driver -> driver.onStatus(brokerId, status));
     ClosedStream stream = services.metadata().findClosedStream(status.getStreamId());
     ArchiveUpload upload = services.metadata().getArchiveLedger().findUpload(status.getStreamId());
@@ -194,6 +199,20 @@ public final class ArchiveDriver {
     ArchiveFindings findings = new ArchiveFindings(services, response.getHealth().toBuilder());
     findings.addStopFindings(verifier, stoppedIds);
     return response.toBuilder().setHealth(findings.health()).build();
+  }
+
+  /** A mistake of a deposed coordinator only makes the consumers locate the stream again. */
+  private void stopServingIfDeleted(int brokerId, ArchiveStatus status) {
+    ClosedStream stream = services.metadata().findClosedStream(status.getStreamId());
+    if (stream == null || stream.archiveId() != status.getArchiveId()) {
+      StreamCommand.Builder command = StreamCommand.newBuilder();
+      command.getStreamBuilder().setStreamId(status.getStreamId());
+      command
+          .getArchiveBuilder()
+          .setAction(StreamCommand.Archive.Action.STOP_SERVING)
+          .setArchiveId(status.getArchiveId());
+      services.sender().sendCommand(brokerId, command.build());
+    }
   }
 
   private boolean hasArchive() {

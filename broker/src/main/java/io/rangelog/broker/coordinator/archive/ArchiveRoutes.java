@@ -2,10 +2,14 @@ package io.rangelog.broker.coordinator.archive;
 
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ClosedStream;
+import io.rangelog.broker.metadata.Location;
+import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -36,6 +40,48 @@ public final class ArchiveRoutes {
     keyLocator.ifPresentOrElse(
         locator -> locator.skipStreams(topic, keyHash, position, callback),
         () -> callback.accept(position));
+  }
+
+  /**
+   * As {@link Topic#locate}, but passes the end of each run that has no further record and no local
+   * copy. A consumer that has read those runs therefore does not need the store.
+   */
+  public List<IntervalMap.Entry<Location>> locateRecords(
+      Topic topic, HashInterval interval, long position) {
+    List<IntervalMap.Entry<Location>> entries = topic.locate(interval, position);
+    if (topic.getArchivedStreamCount() == 0) {
+      return entries;
+    }
+    IntervalMap<Location> locations = new IntervalMap<>();
+    ArrayDeque<IntervalMap.Entry<Location>> uncheckedEntries = new ArrayDeque<>(entries);
+    while (!uncheckedEntries.isEmpty()) {
+      IntervalMap.Entry<Location> entry = uncheckedEntries.remove();
+      locations.put(entry.interval(), entry.value());
+      for (Run run : listExhaustedRuns(entry.interval(), entry.value())) {
+        uncheckedEntries.addAll(
+            topic.locate(run.interval().intersect(entry.interval()), run.endPosition()));
+      }
+    }
+    return locations.getEntries();
+  }
+
+  private List<Run> listExhaustedRuns(HashInterval interval, Location location) {
+    ClosedStream stream = services.metadata().findClosedStream(location.streamId());
+    if (stream == null
+        || !stream.isArchived()
+        || location.lost()
+        || !services.brokers().listHolderIds(stream).isEmpty()) {
+      return List.of();
+    }
+    return stream.runs().stream()
+        .filter(
+            run ->
+                !run.lost()
+                    && run.interval().overlaps(interval)
+                    && Math.max(run.startPosition(), run.lastRecordPosition())
+                        <= location.position()
+                    && location.position() < run.endPosition())
+        .toList();
   }
 
   /** Describes the damage of a stream that exists only in the archive. */

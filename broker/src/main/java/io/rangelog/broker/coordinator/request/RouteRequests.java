@@ -190,7 +190,8 @@ public final class RouteRequests {
     Map<Long, Integer> streamIndexes = new HashMap<>();
     for (IntervalPosition requested : request.getPositionsList()) {
       HashInterval interval = HashInterval.fromProto(requested.getInterval());
-      for (IntervalMap.Entry<Location> entry : topic.locate(interval, requested.getPosition())) {
+      for (IntervalMap.Entry<Location> entry :
+          archiveRoutes.locateRecords(topic, interval, requested.getPosition())) {
         Location location = entry.value();
         // No replica serves a lost run, so the consumer of a pending one locates it again.
         boolean isLost =

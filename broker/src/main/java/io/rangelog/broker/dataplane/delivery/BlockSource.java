@@ -36,6 +36,13 @@ public interface BlockSource {
   }
 
   /**
+   * Returns whether a read ends soon even if the remote store hangs, since a local copy takes over.
+   */
+  default boolean hasLocalCopy() {
+    return false;
+  }
+
+  /**
    * Calls {@code converter} exactly once, on any thread, and passes its result to {@code callback}
    * in a later task of {@code loop}. The blocks are valid only during the converter.
    */

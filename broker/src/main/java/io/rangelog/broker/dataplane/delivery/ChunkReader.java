@@ -71,6 +71,10 @@ final class ChunkReader {
   private final ReadQueue remoteReads =
       new ReadQueue(ReadQueue.MAX_ACTIVE_READ_COUNT, /* hasCachedWork= */ () -> false);
 
+  /** These must not wait for the slots of {@link #remoteReads}, which a hung store keeps. */
+  private final ReadQueue remoteReadsWithLocalCopy =
+      new ReadQueue(ReadQueue.MAX_ACTIVE_READ_COUNT, /* hasCachedWork= */ () -> false);
+
   ChunkReader(
       StreamReader storage,
       ChunkCache cache,
@@ -113,6 +117,7 @@ final class ChunkReader {
   void onTick(long diskTimeoutNanos) {
     diskReads.onTick(diskTimeoutNanos);
     remoteReads.onTick(REMOTE_TIMEOUT_NANOS);
+    remoteReadsWithLocalCopy.onTick(REMOTE_TIMEOUT_NANOS);
     cache.removeExpiredChunks();
   }
 
@@ -193,7 +198,7 @@ final class ChunkReader {
 
   /** Starts the read that a fast reader will soon need, unless other reads would wait for it. */
   void readAhead(Chunk sentChunk, Request request, long maxPosition) {
-    ReadQueue queue = request.isRemote() ? remoteReads : diskReads;
+    ReadQueue queue = selectQueue(List.of(request));
     if (maxReadBytes < MAX_CHUNKS_PER_READ * chunkBytes
         || !queue.canReadAhead(request.streamId(), request.afterPosition())
         || !sentChunk.claimReadAhead()) {
@@ -233,7 +238,7 @@ final class ChunkReader {
       Demand demand,
       Consumer<Chunks> callback,
       Runnable onTimeout) {
-    ReadQueue queue = requests.stream().anyMatch(Request::isRemote) ? remoteReads : diskReads;
+    ReadQueue queue = selectQueue(requests);
     int maxBytes =
         demand.isFirstRead()
             ? chunkBytes
@@ -258,6 +263,19 @@ final class ChunkReader {
                           releaseChunks(chunks);
                         })),
         onTimeout);
+  }
+
+  private ReadQueue selectQueue(List<Request> requests) {
+    ReadQueue queue = diskReads;
+    for (Request request : requests) {
+      if (request.isRemote()) {
+        if (!Objects.requireNonNull(request.view().remoteSource()).hasLocalCopy()) {
+          return remoteReads;
+        }
+        queue = remoteReadsWithLocalCopy;
+      }
+    }
+    return queue;
   }
 
   private void releaseChunks(Chunks chunks) {
@@ -307,12 +325,12 @@ final class ChunkReader {
     ChunkCache.Key key = request.createKey();
     long position = request.afterPosition();
     if (cache.joinRead(key, position, chunk -> loop.execute(() -> callback.accept(chunk)))) {
-      (request.isRemote() ? remoteReads : diskReads).countMiss();
+      selectQueue(List.of(request)).countMiss();
       BlockSource source =
           request.isRemote() ? Objects.requireNonNull(request.view().remoteSource()) : localSource;
       source.readBlocks(
           createSourceRequest(request, maxBytes),
-          result -> createChunks(result, position),
+          result -> createChunks(request, result),
           loop,
           chunks -> {
             counters.cacheMissCount.add(chunks.size());
@@ -330,14 +348,47 @@ final class ChunkReader {
         request.streamId(), key.intervals(), request.afterPosition(), throughPosition, maxBytes);
   }
 
-  /** Runs on the source's thread, so that a replay delays no live subscriber of this loop. */
-  private List<Chunk> createChunks(BlockSource.Result result, long requestedPosition) {
-    List<Chunk> chunks = new ArrayList<>();
-    if (result.throughPosition() <= requestedPosition) {
+  /**
+   * Runs on the source's thread, so that a replay delays no live subscriber of this loop.
+   *
+   * <p>A remote result can exceed the whole cache. Its first chunks therefore enter the cache one
+   * by one, which evicts others before more memory is allocated, and the rest is read again later.
+   */
+  private List<Chunk> createChunks(Request request, BlockSource.Result result) {
+    if (!request.isRemote()) {
+      List<Chunk> chunks = new ArrayList<>();
+      for (BlockSource.Result part :
+          divideResult(result, request.afterPosition(), Long.MAX_VALUE)) {
+        chunks.add(createChunk(part));
+      }
       return chunks;
+    }
+    List<BlockSource.Result> parts =
+        divideResult(result, request.afterPosition(), cache.getCapacityBytes() / 2);
+    // The first chunk is needed first, so it must be evicted last.
+    for (int index = parts.size() - 1; index > 0; index--) {
+      Chunk chunk = createChunk(parts.get(index));
+      cache.addChunk(request.createKey(), chunk);
+      chunk.release();
+      counters.cacheMissCount.increment();
+    }
+    return parts.isEmpty() ? List.of() : List.of(createChunk(parts.getFirst()));
+  }
+
+  private Chunk createChunk(BlockSource.Result part) {
+    return new Chunk(part.blocks(), part.afterPosition(), part.throughPosition(), loop);
+  }
+
+  /** Returns one part per chunk, and stops once they have {@code maxBytes}. */
+  private List<BlockSource.Result> divideResult(
+      BlockSource.Result result, long requestedPosition, long maxBytes) {
+    List<BlockSource.Result> parts = new ArrayList<>();
+    if (result.throughPosition() <= requestedPosition) {
+      return parts;
     }
     List<Block> blocks = result.blocks();
     long afterPosition = result.afterPosition();
+    long totalBytes = 0;
     int startIndex = 0;
     int sizeBytes = 0;
     for (int i = 0; i < blocks.size() - 1; i++) {
@@ -346,14 +397,20 @@ final class ChunkReader {
       if (sizeBytes >= chunkBytes
           && position > requestedPosition
           && position < result.throughPosition()) {
-        chunks.add(new Chunk(blocks.subList(startIndex, i + 1), afterPosition, position, loop));
+        parts.add(
+            new BlockSource.Result(blocks.subList(startIndex, i + 1), afterPosition, position));
+        totalBytes += sizeBytes;
+        if (totalBytes >= maxBytes) {
+          return parts;
+        }
         afterPosition = position;
         startIndex = i + 1;
         sizeBytes = 0;
       }
     }
-    List<Block> lastBlocks = blocks.subList(startIndex, blocks.size());
-    chunks.add(new Chunk(lastBlocks, afterPosition, result.throughPosition(), loop));
-    return chunks;
+    parts.add(
+        new BlockSource.Result(
+            blocks.subList(startIndex, blocks.size()), afterPosition, result.throughPosition()));
+    return parts;
   }
 }

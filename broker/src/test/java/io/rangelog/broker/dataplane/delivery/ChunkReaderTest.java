@@ -1,0 +1,118 @@
+package io.rangelog.broker.dataplane.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.Block;
+import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireWriter;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.storage.StreamReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ChunkReaderTest {
+  private static final int CHUNK_BYTES = 64 << 10;
+  private static final int CACHED_CHUNK_COUNT = 8;
+
+  /** The records, and their index. */
+  private static final int BUFFERS_PER_CHUNK = 2;
+
+  private final Scheduler scheduler = new Scheduler(1);
+  private final SimulatedProcess process = scheduler.createProcess("broker");
+  private final EventLoop loop = process.createLoop("delivery");
+  private final BlockBuilder builder = new BlockBuilder(1);
+  private final List<Block> blocks = Stream.generate(this::buildBlock).limit(100).toList();
+  private long maxBufferCount;
+
+  @Test
+  void remoteResultNeedsNoMoreMemoryThanTheCacheAndTwoChunks() {
+    ChunkReader reader =
+        new ChunkReader(
+            new EmptyStorage(),
+            new ChunkCache((long) CACHED_CHUNK_COUNT * CHUNK_BYTES, scheduler::getNowNanos),
+            new DeliveryCounters(),
+            loop,
+            CHUNK_BYTES,
+            /* hasCachedWork= */ () -> false);
+    long endPosition = builder.getLastPosition();
+    StreamView view =
+        new StreamView(
+            Ownership.NONE,
+            endPosition,
+            /* complete= */ true,
+            /* advancing= */ true,
+            new RowGroupSource());
+    List<Long> positions = new ArrayList<>(List.of(0L));
+
+    for (int index = 0; index < blocks.size(); index++) {
+      reader.readChunks(
+          List.of(new ChunkReader.Request(1, view, IntervalSet.ALL, positions.getLast())),
+          endPosition,
+          new ChunkReader.Demand(CHUNK_BYTES, /* isFirstRead= */ true, () -> false),
+          chunks -> positions.add(chunks.throughPosition()),
+          () -> {});
+      scheduler.runFor(Duration.ofMillis(10).toNanos());
+    }
+
+    assertThat(positions.stream().skip(1))
+        .isEqualTo(blocks.stream().map(Block::getLastPosition).toList());
+    assertThat(maxBufferCount).isBetween(1L, (CACHED_CHUNK_COUNT + 2L) * BUFFERS_PER_CHUNK);
+  }
+
+  private Block buildBlock() {
+    WireWriter writer = new WireWriter();
+    RecordView.write(writer, new byte[1], new byte[CHUNK_BYTES], new byte[0]);
+    builder.addRecord(0, writer.getArray(), 0, writer.getSize());
+    return builder.buildRecordBlock(builder.getLastPosition() + 1_000, List.of());
+  }
+
+  /** Returns all remaining blocks, as the archive returns a whole row group. */
+  private final class RowGroupSource implements BlockSource {
+    @Override
+    public <T> void readBlocks(
+        Request request,
+        Function<Result, T> converter,
+        EventLoop resultLoop,
+        Consumer<T> callback) {
+      List<Block> remaining =
+          blocks.stream()
+              .filter(block -> block.getLastPosition() > request.afterPosition())
+              .toList();
+      T chunks =
+          converter.apply(
+              new Result(remaining, request.afterPosition(), request.throughPosition()));
+      maxBufferCount = Math.max(maxBufferCount, process.getAllocatedBufferCount());
+      resultLoop.execute(() -> callback.accept(chunks));
+    }
+  }
+
+  private static final class EmptyStorage implements StreamReader {
+    @Override
+    public @Nullable List<Block> readCached(
+        long streamId, long afterPosition, long throughPosition, int maxBytes) {
+      return null;
+    }
+
+    @Override
+    public <T> void readConverted(
+        long streamId,
+        long afterPosition,
+        long throughPosition,
+        int maxBytes,
+        Function<List<Block>, T> converter,
+        EventLoop resultLoop,
+        Consumer<T> callback) {
+      throw new AssertionError("a remote read must not use the local storage");
+    }
+  }
+}
