@@ -97,8 +97,32 @@ final class LossDemandChecker {
             .mapToObj("shard %d,"::formatted);
     Stream<String> unknownStreams =
         Stream.of("unknown streams,")
+            .filter(_ -> mayAnyShardBeSilent())
             .filter(_ -> mayOtherBrokerLackWrites(brokerId) || isSoleFounder(brokerId));
     return Stream.of(topics, shards, unknownStreams).flatMap(subjects -> subjects).toList();
+  }
+
+  /** A shard reports its streams while a majority of its voters run on their verified disks. */
+  private boolean mayAnyShardBeSilent() {
+    return !isSettled()
+        || IntStream.range(0, cluster.getScenario().shardCount())
+            .anyMatch(
+                shard ->
+                    model.isReconciling(shard)
+                        || model.getRaftLogs().listMemberships(shard).stream()
+                            .anyMatch(this::lacksVerifiedMajority));
+  }
+
+  private boolean lacksVerifiedMajority(RaftMembership membership) {
+    long verifiedCount =
+        membership.getVotersList().stream()
+            .filter(voter -> cluster.getBroker(voter.getBrokerId()).getProcess() != null)
+            .filter(
+                voter ->
+                    model.isInCurrentDiskGeneration(
+                        voter.getBrokerId(), voter.getDiskGenerationId()))
+            .count();
+    return 2 * verifiedCount <= membership.getVotersCount();
   }
 
   /** Without its shard, no broker can tell whether a stream with one replica has been copied. */
