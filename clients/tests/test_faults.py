@@ -12,6 +12,7 @@ from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, NamedTuple
+from unittest import mock
 from urllib.parse import parse_qs, urlsplit
 
 import msgpack
@@ -46,6 +47,10 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
         with client:
             if call == "send":
                 return client.create_producer("parcels").send("k", "v").wait_for_result()
+            if call in ("key-to-end", "slice-to-end"):
+                selection: Any = {"key": b"k"} if call == "key-to-end" else {"cursor": "c"}
+                consumer = client.create_consumer("parcels", stop_at_end=True, **selection)
+                return consumer.poll().cursor
             if call == "backlog":
                 producer = client.create_producer("parcels")
                 deliveries = [producer.send("k", bytes(700_000)) for _ in range(2)]
@@ -62,9 +67,9 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
         return error.code
 
 
-def call_typescript(call: str, urls: str, ca_file: str, retry_timeout: float) -> str:
+def call_typescript(call: str, urls: str, ca_file: str, retry_timeout: float, *others: str) -> str:
     script = CLIENTS_DIRECTORY / "typescript/dist/tests/run-call.js"
-    command = ["node", str(script), call, urls, ca_file, str(retry_timeout)]
+    command = ["node", str(script), call, urls, ca_file, str(retry_timeout), *others]
     return str(json.loads(subprocess.check_output(command, timeout=120)))
 
 
@@ -118,7 +123,8 @@ class FaultTestCase(unittest.TestCase):
         ca_file: str = "",
         retry_timeout: float = 60,
     ) -> None:
-        for make_call in (call_python, call_typescript):
+        calls: list[Callable[[str, str, str, float], str]] = [call_python, call_typescript]
+        for make_call in calls:
             with self.subTest(make_call.__name__):
                 self.assertEqual(make_call(call, create_urls(), ca_file, retry_timeout), expected)
 
@@ -252,6 +258,21 @@ class SlowBrokerTest(FaultTestCase):
             test_end.set()
 
 
+class SelectionTest(FaultTestCase):
+    def test_key_or_slice_is_read_to_its_end_while_other_keys_are_unavailable(self) -> None:
+        def select_reply(target: str, _: bytes) -> Reply:
+            query = parse_qs(urlsplit(target).query)
+            if query.get("from") == ["latest"] and "keyBase64" not in query:
+                return Reply(504, {"code": "TIMEOUT", "message": "some keys are unavailable"})
+            cursor = query.get("end", ["c"])[0]
+            body = {"records": [], "cursor": cursor, "end": "selected end", "atEnd": False}
+            return Reply(200, msgpack.packb(body), "application/vnd.msgpack")
+
+        for call in ("key-to-end", "slice-to-end"):
+            start_broker = partial(self.start_routing_server, select_reply)
+            self.assert_result(call, start_broker, "selected end", retry_timeout=1)
+
+
 class SendTimeTest(FaultTestCase):
     def test_all_copies_of_a_batch_have_its_first_send_time(self) -> None:
         send_times: list[str] = []
@@ -368,6 +389,17 @@ class RevocationTest(FaultTestCase):
             "send", lambda: f"{refused_url},{accepted_url}", "APPENDED", str(ca_path)
         )
         self.assertEqual(bodies, [])
+
+    def test_ca_without_a_key_usage_is_trusted_with_the_defaults_of_python_3_13(self) -> None:
+        self.run_openssl(NEW_CERTIFICATE.format("plain"))
+        self.issue_certificate("broker", "plain", " -addext subjectAltName=IP:127.0.0.1")
+        url = self.start_server(lambda _: STORED, self.directory / "broker.key")
+        ca_file = str(self.directory / "plain.pem")
+        context = ssl.create_default_context(cafile=ca_file)
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+
+        with mock.patch("ssl.create_default_context", return_value=context):
+            self.assert_result("send", lambda: url, "APPENDED", ca_file)
 
     def test_revoked_broker_gets_no_request(self) -> None:
         self.assert_only_revoked_is_refused("direct", refused="direct", accepted="indirect")

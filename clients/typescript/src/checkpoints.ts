@@ -17,6 +17,9 @@ export interface CheckpointChanges {
 
 /** A table of checkpoints beside the application's output. The broker decides what its rows hold. */
 export interface CheckpointStore<Transaction> {
+  /** For how long a transaction may be idle. The worker gives one up after a slower broker. */
+  readonly stallTimeoutMillis?: number;
+
   /**
    * In one transaction, which excludes all other updates of `group`, applies the result of
    * `computeChanges`. If a row to delete has changed since it was read, applies nothing; the worker

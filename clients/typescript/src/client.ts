@@ -1,9 +1,13 @@
 import type { CheckpointStore } from "./checkpoints.js";
 import { Consumer } from "./consumer.js";
-import { Producer } from "./producer.js";
+import { CursorError, DataLostError } from "./errors.js";
+import { encodeBase64, Producer } from "./producer.js";
 import { formatStart, type Start } from "./records.js";
 import { type ClientOptions, type Request, Transport } from "./transport.js";
 import { type GroupOptions, TransactionalWorker, Worker } from "./worker.js";
+
+/** A broker waits this long for the records before an end, whatever the timeout of the poll is. */
+const END_POLL_TIMEOUT_MILLIS = 5000;
 
 export interface ConsumerOptions {
   /** By default, "earliest". */
@@ -40,11 +44,16 @@ export class Client {
   }
 
   async createConsumer(topic: string, options: ConsumerOptions = {}): Promise<Consumer> {
-    const cursor = options.cursor ?? (await this.resolveCursor(topic, options.start ?? "earliest"));
+    const { start = "earliest", key } = options;
+    const keyBase64 = key === undefined ? undefined : encodeBase64(key);
+    const cursor =
+      options.cursor ??
+      (await (start === "latest"
+        ? this.#resolveEnd(topic, undefined, keyBase64)
+        : this.resolveCursor(topic, start)));
     return new Consumer(this.#transport, topic, cursor, {
-      end: options.stopAtEnd ? await this.resolveCursor(topic, "latest") : undefined,
-      keyBase64:
-        options.key === undefined ? undefined : Buffer.from(options.key).toString("base64"),
+      end: options.stopAtEnd ? await this.#resolveEnd(topic, options.cursor, keyBase64) : undefined,
+      keyBase64,
       filter: options.filters,
     });
   }
@@ -96,6 +105,32 @@ export class Client {
     await Promise.allSettled(closures);
     await this.#transport.close();
     await Promise.all(closures);
+  }
+
+  /**
+   * Returns the present end of a key, or of a cursor's keys. No other key must be available. Only a
+   * poll can select keys. The consumer's own poll reports what is wrong with `cursor`.
+   */
+  async #resolveEnd(topic: string, cursor?: string, keyBase64?: string): Promise<string> {
+    if (keyBase64 !== undefined || cursor !== undefined) {
+      const start = keyBase64 === undefined ? { cursor } : { from: "latest" };
+      try {
+        const { end } = await this.#transport.sendToAnyBroker<{ end?: string }>({
+          method: "GET",
+          path: ["topics", topic, "records"],
+          query: { ...start, keyBase64, untilEnd: "true", maxRecords: 1, timeout: "0s" },
+          pollTimeoutMillis: END_POLL_TIMEOUT_MILLIS,
+        });
+        if (end !== undefined) {
+          return end;
+        }
+      } catch (error) {
+        if (!(error instanceof CursorError || error instanceof DataLostError)) {
+          throw error;
+        }
+      }
+    }
+    return this.resolveCursor(topic, "latest");
   }
 
   async #requestCursor(request: Request): Promise<string> {

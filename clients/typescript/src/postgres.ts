@@ -1,17 +1,9 @@
 import { randomBytes } from "node:crypto";
 import type { Checkpoint, CheckpointChanges, CheckpointStore, GroupId } from "./checkpoints.js";
+import { StalledSessionTerminator } from "./stalls.js";
+import { type PostgresConnection, type PostgresPool, runInTransaction } from "./transactions.js";
 
-/** What the store needs of a PoolClient of the package pg. */
-export interface PostgresConnection {
-  query(text: string, values?: unknown[]): Promise<{ rows: unknown[]; rowCount: number | null }>;
-  release(destroy?: boolean): void;
-  on(event: "error", listener: () => void): unknown;
-  off(event: "error", listener: () => void): unknown;
-}
-
-export interface PostgresPool<Connection> {
-  connect(): Promise<Connection>;
-}
+export type { PostgresConnection, PostgresPool };
 
 // The tables are those of the Java and Python stores, so all can share a group.
 const CREATE_TABLES = `
@@ -43,36 +35,29 @@ const UPDATE_CHECKPOINT = `UPDATE rangelog_checkpoints SET cursor_text = $5 ${WH
 const DELETE_CHECKPOINT = `DELETE FROM rangelog_checkpoints ${WHERE_CHECKPOINT}`;
 const SET_TIMEOUTS = `
   SELECT set_config('idle_in_transaction_session_timeout', $1, true),
-    set_config('lock_timeout', $1, true)`;
-
-// The idle timeout misses a worker that stalls within a statement. The column xmax of a locked row
-// is the ID of the transaction that has changed it.
-const TERMINATE_STALLED_OWNER = `
-  SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-  WHERE usename = current_user AND wait_event_type = 'Client'
-    AND state_change < clock_timestamp() - $5::interval
-    AND backend_xid IN (SELECT xmax FROM rangelog_checkpoints ${WHERE_CHECKPOINT})`;
+    set_config('lock_timeout', $1, true), pg_backend_pid() AS pid`;
 
 /** The SQLSTATEs of a lock timeout and of a deadlock. */
 const CONFLICT_STATES: unknown[] = ["55P03", "40P01"];
 
 /**
  * A CheckpointStore that takes a connection from `pool` for each transaction. PostgreSQL rolls a
- * transaction back once it has waited for its worker, or for a lock, for `stallTimeoutMillis`.
+ * transaction back once it has waited for its worker, or for a lock, for `stallTimeoutMillis`. A
+ * slow transaction takes a second connection, which ends the stalled workers that block it.
  */
 export class PostgresStore<Connection extends PostgresConnection>
   implements CheckpointStore<Connection>
 {
-  readonly #stallTimeout: string;
+  readonly #terminator: StalledSessionTerminator;
 
   constructor(
     private readonly pool: PostgresPool<Connection>,
-    stallTimeoutMillis = 3000,
+    readonly stallTimeoutMillis = 3000,
   ) {
     if (!(stallTimeoutMillis >= 1)) {
       throw new RangeError(`stallTimeoutMillis must be at least 1, but is ${stallTimeoutMillis}`);
     }
-    this.#stallTimeout = `${stallTimeoutMillis}ms`;
+    this.#terminator = new StalledSessionTerminator(pool, stallTimeoutMillis);
   }
 
   /** Creates the store's two tables unless they exist. Workers may call this concurrently. */
@@ -92,13 +77,12 @@ export class PostgresStore<Connection extends PostgresConnection>
     group: GroupId,
     computeChanges: (storeId: string, checkpoints: Checkpoint[]) => Promise<CheckpointChanges>,
   ): Promise<void> {
-    let changes: CheckpointChanges = { delete: [], insert: [] };
     try {
       await this.#runTransaction(async (connection) => {
         const storeId = await readOrInsertStoreId(connection);
         await connection.query(LOCK_GROUP, [group.topic, group.name]);
         const { rows } = await connection.query(SELECT_CHECKPOINTS, [group.topic, group.name]);
-        changes = await computeChanges(storeId, rows as Checkpoint[]);
+        const changes = await computeChanges(storeId, rows as Checkpoint[]);
         for (const checkpoint of changes.delete) {
           if (!(await findsRow(connection, DELETE_CHECKPOINT, listValues(group, checkpoint)))) {
             return false;
@@ -113,15 +97,6 @@ export class PostgresStore<Connection extends PostgresConnection>
       if (!CONFLICT_STATES.includes((error as { code?: unknown }).code)) {
         throw error;
       }
-      await this.#runTransaction(async (connection) => {
-        for (const checkpoint of changes.delete) {
-          await connection.query(TERMINATE_STALLED_OWNER, [
-            ...listValues(group, checkpoint),
-            this.#stallTimeout,
-          ]);
-        }
-        return true;
-      });
     }
   }
 
@@ -151,26 +126,12 @@ export class PostgresStore<Connection extends PostgresConnection>
   }
 
   /** Commits if `runStatements` returns true. */
-  async #runTransaction(
-    runStatements: (connection: Connection) => Promise<boolean>,
-  ): Promise<boolean> {
-    const connection = await this.pool.connect();
-    // Without a listener, a session that PostgreSQL ends would end the process. The next query fails.
-    const ignoreError = () => {};
-    connection.on("error", ignoreError);
-    try {
-      await connection.query("BEGIN ISOLATION LEVEL READ COMMITTED");
-      await connection.query(SET_TIMEOUTS, [this.#stallTimeout]);
-      const isCommitted = await runStatements(connection);
-      await connection.query(isCommitted ? "COMMIT" : "ROLLBACK");
-      connection.off("error", ignoreError);
-      connection.release();
-      return isCommitted;
-    } catch (error) {
-      // Closing the connection rolls its transaction back.
-      connection.release(true);
-      throw error;
-    }
+  #runTransaction(runStatements: (connection: Connection) => Promise<boolean>): Promise<boolean> {
+    return runInTransaction(this.pool, async (connection) => {
+      const { rows } = await connection.query(SET_TIMEOUTS, [`${this.stallTimeoutMillis}ms`]);
+      const stopWatch = this.#terminator.watchSession((rows[0] as { pid: number }).pid);
+      return runStatements(connection).finally(stopWatch);
+    });
   }
 }
 

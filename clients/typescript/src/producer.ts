@@ -316,6 +316,7 @@ export class Producer {
       if (failure.code === "STALE_SEQUENCE" && this.#hasOwnSequences) {
         // Keys that have lost their producer state accept only IDs that are newer.
         this.#producerId = createProducerId();
+        this.#lookupTimes.wallMillis = 0;
       }
     }
     return outcomes;
@@ -332,7 +333,7 @@ function encodeField(name: string, data: Bytes): string {
     : `"${name}Base64":"${encodeBase64(data)}"`;
 }
 
-function encodeBase64(data: Bytes): string {
+export function encodeBase64(data: Bytes): string {
   // Buffer.from would replace an unpaired surrogate, and truncate the elements of another array.
   if (typeof data === "string" ? !data.isWellFormed() : !types.isUint8Array(data)) {
     throw new TypeError("a key or value must be a Uint8Array or a well-formed string");

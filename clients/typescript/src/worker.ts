@@ -1,6 +1,6 @@
 import { hostname } from "node:os";
 import { types } from "node:util";
-import type { CheckpointStore, GroupId } from "./checkpoints.js";
+import type { CheckpointChanges, CheckpointStore, GroupId } from "./checkpoints.js";
 import { DataLostError, hasCode, RangelogError, UnavailableError } from "./errors.js";
 import {
   type ConsumerRecord,
@@ -262,7 +262,9 @@ export class TransactionalWorker<Transaction> extends BaseWorker {
         throw new TypeError("writeOutput has returned a generator, whose body has not run");
       }
       // Until a successor has claimed the keys, only this check fences a replaced worker.
-      return (await session.sendBatchRequest("checkpoint", batchId)) !== undefined;
+      const startMillis = performance.now();
+      const isOwner = (await session.sendBatchRequest("checkpoint", batchId)) !== undefined;
+      return isOwner && !this.#hasStalledSince(startMillis);
     };
     const expected = { generation, cursor: expectedCursor };
     const isCommitted = await this.store.commitOutput(this.group, expected, cursor, writeAsOwner);
@@ -286,7 +288,7 @@ export class TransactionalWorker<Transaction> extends BaseWorker {
           throw error;
         }
         await this.store.updateCheckpoints(this.group, (storeId, checkpoints) =>
-          session.sendRequest("claim", { body: { storeId, checkpoints } }),
+          this.#computeClaim(session, { storeId, checkpoints }),
         );
       }
     }
@@ -296,5 +298,20 @@ export class TransactionalWorker<Transaction> extends BaseWorker {
       this.getOrigin(batch).checkpoint = undefined;
     }
     return batch;
+  }
+
+  async #computeClaim(session: Session, body: object): Promise<CheckpointChanges> {
+    const startMillis = performance.now();
+    const changes = await session.sendRequest<CheckpointChanges>("claim", { body });
+    if (this.#hasStalledSince(startMillis)) {
+      const message = "a claim took longer than the store's stallTimeoutMillis";
+      throw new UnavailableError({ code: "TIMEOUT", message });
+    }
+    return changes;
+  }
+
+  /** The margin covers the round trips to the database. */
+  #hasStalledSince(startMillis: number): boolean {
+    return performance.now() - startMillis >= 0.9 * (this.store.stallTimeoutMillis ?? Infinity);
   }
 }

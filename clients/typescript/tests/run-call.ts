@@ -1,13 +1,31 @@
 // Makes the call of clients/tests/test_faults.py, and prints its result as that file describes it.
 
 import { readFileSync } from "node:fs";
-import { Client, RangelogError, SendError } from "rangelog";
+import pg from "pg";
+import { Client, PostgresStore, RangelogError, SendError } from "rangelog";
 
-const [call, urls = "", caFile, retryTimeoutSeconds] = process.argv.slice(2);
+const [call, urls = "", caFile, retryTimeoutSeconds, connectionString] = process.argv.slice(2);
 const client = new Client(urls, {
   retryTimeoutMillis: 1000 * Number(retryTimeoutSeconds),
   ca: caFile && readFileSync(caFile),
 });
+
+async function commitBatch(pool: pg.Pool): Promise<string> {
+  const store = new PostgresStore<pg.PoolClient>(pool, 2000);
+  const worker = await client.joinGroup("parcels", "billing", { store });
+  const addCharge = (connection: pg.PoolClient) =>
+    connection.query("UPDATE account SET charge_count = charge_count + 1");
+  for (let attemptCount = 0; attemptCount < 5; attemptCount++) {
+    try {
+      return (await worker.commit(await worker.poll(), addCharge)) ? "committed" : "outdated";
+    } catch (error) {
+      if ((error as { code?: string }).code !== "55P03") {
+        throw error;
+      }
+    }
+  }
+  return "blocked";
+}
 
 async function makeCall(): Promise<string> {
   if (call === "send") {
@@ -16,6 +34,14 @@ async function makeCall(): Promise<string> {
   if (call === "backlog") {
     const producer = client.createProducer("parcels");
     return (await Promise.all([0, 1].map(() => producer.send("k", Buffer.alloc(700_000))))).join();
+  }
+  if (call === "key-to-end" || call === "slice-to-end") {
+    const selection = call === "key-to-end" ? { key: "k" } : { cursor: "c" };
+    const consumer = await client.createConsumer("parcels", { ...selection, stopAtEnd: true });
+    return (await consumer.poll()).cursor;
+  }
+  if (call === "commit") {
+    return await commitBatch(new pg.Pool({ connectionString, allowExitOnIdle: true }));
   }
   if (call === "exit") {
     client.createProducer("parcels").send("k", "v");

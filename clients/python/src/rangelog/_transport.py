@@ -9,8 +9,9 @@ from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
 from typing import Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
+import httpcore
 import httpx
 
 from rangelog._pools import ConnectionPools
@@ -31,6 +32,11 @@ _MAX_BACKOFF = 1.0
 # deadline with long timeouts. A slow network needs longer probes, so their timeout doubles too.
 _FIRST_PROBE_TIMEOUT = 2.0
 _MAX_PROBE_COUNT_PER_TIMEOUT = 8
+_MAX_URL_LENGTH = 60_000
+# An older httpcore ignores the extension, and would send the request without its parameters.
+_SUPPORTS_TARGET = (
+    httpcore.Request("GET", "http://localhost/", extensions={"target": b"/a"}).url.target == b"/a"
+)
 # One broker's refusal with such a code is not the cluster's answer.
 BROKER_REFUSAL_CODES = {"TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"}
 _CONCLUSIVE_ACCESS_REFUSAL_COUNT = 3
@@ -55,6 +61,9 @@ def _is_untrusted_certificate(error: BaseException | None) -> bool:
 
 def _create_tls_context(ca_file: str | PathLike[str] | None) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=ca_file)
+    if ca_file is not None:
+        # From Python 3.13, it would refuse a CA without a key usage, which brokers accept.
+        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     if ca_file is not None and context.cert_store_stats()["crl"] > 0:
         # Most CA files have no list, and need not load its library.
         from rangelog._revocation import apply_revocation_lists
@@ -219,7 +228,7 @@ class Transport:
         response = self._fetch_response(
             method,
             url,
-            params=_omit_none(query),
+            **_encode_query(url, _omit_none(query)),
             content=body if isinstance(body, bytes) else None,
             json=_omit_none(body) if isinstance(body, Mapping) else None,
             timeout=timeout,
@@ -272,6 +281,14 @@ class Transport:
 
     def _get_cluster_id(self) -> str | None:
         return self._cluster_ids[0] if self._cluster_ids else None
+
+
+def _encode_query(url: str, query: Mapping[str, Any]) -> dict[str, Any]:
+    """Returns arguments for httpx, which refuses a URL of over 64 KiB, but not such a target."""
+    text = urlencode(query, doseq=True)
+    if len(url) + len(text) < _MAX_URL_LENGTH or not _SUPPORTS_TARGET:
+        return {"params": query}
+    return {"extensions": {"target": httpx.URL(url).raw_path + b"?" + text.encode()}}
 
 
 def _omit_none(fields: Mapping[str, Any]) -> dict[str, Any]:

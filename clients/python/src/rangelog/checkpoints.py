@@ -24,7 +24,11 @@ class CheckpointChanges(NamedTuple):
 
 
 class CheckpointStore(Protocol[Transaction_co]):
-    """A table of checkpoints. The broker decides what its rows hold."""
+    """A table of checkpoints. The broker decides what its rows hold.
+
+    If the database ends a transaction that is idle for some seconds, the optional attribute
+    `stall_timeout` tells the worker not to continue one after a slower response of its broker.
+    """
 
     def update_checkpoints(
         self, group: GroupId, compute_changes: Callable[[int, list[Checkpoint]], CheckpointChanges]

@@ -5,16 +5,20 @@ import socket
 import threading
 from base64 import b64encode
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Any, Self, TypeAlias, overload
 
 from rangelog._process import ProcessLocal
 from rangelog._transport import Transport, format_duration, format_path
 from rangelog.checkpoints import CheckpointStore, GroupId
 from rangelog.consumer import Consumer
+from rangelog.errors import CursorError, DataLostError
 from rangelog.producer import Producer
 from rangelog.records import Start, format_start
 from rangelog.worker import DataLostHandler, Transaction, TransactionalWorker, Worker
+
+# A broker waits this long for the records before an end, whatever the timeout of the poll is.
+_END_POLL_TIMEOUT = 5.0
 
 _Resource: TypeAlias = Producer | Worker | TransactionalWorker[Any]
 
@@ -73,12 +77,16 @@ class Client:
             key: Selects the records of one key. The consumer's cursors then cover only that key.
             filters: Header conditions such as "country=de,fr", which must all match.
         """
+        key_text = None if key is None else b64encode(key).decode()
+        if cursor is None and start == "latest":
+            start_cursor = self._resolve_end(topic, None, key_text)
+        else:
+            start_cursor = self.resolve_cursor(topic, start) if cursor is None else cursor
         selection = {
-            "end": self.resolve_cursor(topic, "latest") if stop_at_end else None,
-            "keyBase64": None if key is None else b64encode(key).decode(),
+            "end": self._resolve_end(topic, cursor, key_text) if stop_at_end else None,
+            "keyBase64": key_text,
             "filter": _list_filters(filters),
         }
-        start_cursor = self.resolve_cursor(topic, start) if cursor is None else cursor
         return Consumer(self._transport, topic, start_cursor, selection)
 
     @overload
@@ -184,6 +192,23 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    def _resolve_end(self, topic: str, cursor: str | None, key_text: str | None) -> str:
+        """Returns the present end of a key, or of a cursor's keys. No other key must be available.
+
+        Only a poll can select keys. The consumer's own poll reports what is wrong with `cursor`.
+        """
+        if key_text is not None or cursor is not None:
+            start = {"cursor": cursor} if key_text is None else {"from": "latest"}
+            query = {**start, "keyBase64": key_text, "untilEnd": "true", "maxRecords": 1}
+            path = format_path("topics", topic, "records")
+            with suppress(CursorError, DataLostError):
+                response = self._transport.send_to_any_broker(
+                    "GET", path, query={**query, "timeout": "0s"}, poll_timeout=_END_POLL_TIMEOUT
+                )
+                if "end" in response:
+                    return str(response["end"])
+        return self.resolve_cursor(topic, "latest")
 
     def _add_resource(self, resource: _Resource) -> None:
         with self._lock.get_value():

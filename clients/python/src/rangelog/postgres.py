@@ -10,6 +10,7 @@ from typing import Any, Self
 import psycopg
 
 from rangelog._process import ProcessLocal
+from rangelog._stalls import StalledSessionTerminator
 from rangelog._transport import LOGGER, format_duration
 from rangelog.checkpoints import Checkpoint, CheckpointChanges, GroupId
 
@@ -43,21 +44,15 @@ _UPDATE_CHECKPOINT = "UPDATE rangelog_checkpoints SET cursor_text = %s" + _WHERE
 _DELETE_CHECKPOINT = "DELETE FROM rangelog_checkpoints" + _WHERE_CHECKPOINT
 _SET_TIMEOUTS = """
     SELECT set_config('idle_in_transaction_session_timeout', %(timeout)s, true),
-      set_config('lock_timeout', %(timeout)s, true)"""
-
-# The idle timeout misses a worker that stalls within a COPY or a pipeline. The column xmax of a
-# locked row is the ID of the transaction that has changed it.
-_TERMINATE_STALLED_OWNER = f"""
-    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-    WHERE usename = current_user AND wait_event_type = 'Client'
-      AND state_change < clock_timestamp() - %s::interval
-      AND backend_xid IN (SELECT xmax FROM rangelog_checkpoints {_WHERE_CHECKPOINT})"""
+      set_config('lock_timeout', %(timeout)s, true), pg_backend_pid()"""
 
 
 @dataclass
 class _ConnectionState:
     connection: Connection | None = None
-    lock: threading.Lock = field(default_factory=threading.Lock)
+    lock: Any = field(default_factory=threading.RLock)
+    is_in_transaction: bool = False
+    has_deferred_close: bool = False
 
 
 class PostgresStore:
@@ -66,14 +61,16 @@ class PostgresStore:
     the child opens a connection of its own.
 
     PostgreSQL rolls a transaction back once it has waited for its worker, or for a lock, for
-    `stall_timeout` seconds.
+    `stall_timeout` seconds. A slow transaction opens a second connection, which ends the stalled
+    workers that block it.
     """
 
     def __init__(self, conninfo: str, *, stall_timeout: float = 3.0) -> None:
         if stall_timeout < 0.001:
             raise ValueError(f"stall_timeout must be at least 0.001, but is {stall_timeout}")
         self._conninfo = conninfo
-        self._stall_timeout = format_duration(stall_timeout)
+        self.stall_timeout = stall_timeout
+        self._terminator = StalledSessionTerminator(conninfo, stall_timeout)
         self._state = ProcessLocal(_ConnectionState)
 
     def create_tables(self) -> None:
@@ -88,7 +85,6 @@ class PostgresStore:
     def update_checkpoints(
         self, group: GroupId, compute_changes: Callable[[int, list[Checkpoint]], CheckpointChanges]
     ) -> None:
-        changes = CheckpointChanges([], [])
         try:
             with self._open_transaction() as connection:
                 store_id = _read_or_insert_store_id(connection)
@@ -102,10 +98,6 @@ class PostgresStore:
                     connection.execute(_INSERT_CHECKPOINT, group + checkpoint)
         except (psycopg.errors.LockNotAvailable, psycopg.errors.DeadlockDetected) as error:
             LOGGER.warning("A claim in %s is repeated after a conflict: %s", group, error)
-            with self._open_transaction() as connection:
-                for checkpoint in changes.deleted:
-                    parameters = (self._stall_timeout, *group, *checkpoint)
-                    connection.execute(_TERMINATE_STALLED_OWNER, parameters)
 
     def commit_output(
         self,
@@ -128,9 +120,11 @@ class PostgresStore:
         return is_committed
 
     def close(self) -> None:
+        """In a signal handler, it lets the interrupted transaction finish first."""
         state = self._state.get_value()
         with state.lock:
-            if state.connection is not None:
+            state.has_deferred_close = state.is_in_transaction
+            if state.connection is not None and not state.is_in_transaction:
                 state.connection.close()
 
     def __enter__(self) -> Self:
@@ -140,16 +134,33 @@ class PostgresStore:
         self.close()
 
     @contextmanager
-    def _open_transaction(self) -> Iterator[Connection]:
+    def _lock_state(self) -> Iterator[_ConnectionState]:
         state = self._state.get_value()
         with state.lock:
+            if state.is_in_transaction:
+                raise psycopg.ProgrammingError("this thread is within a transaction of the store")
+            try:
+                state.is_in_transaction = True
+                yield state
+            finally:
+                state.is_in_transaction = False
+                if state.has_deferred_close:
+                    self.close()
+
+    @contextmanager
+    def _open_transaction(self) -> Iterator[Connection]:
+        with self._lock_state() as state:
             if state.connection is None or state.connection.closed:
                 state.connection = psycopg.connect(self._conninfo)
                 state.connection.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
             # Rollback escapes the transaction if PostgreSQL has already ended the session.
             with suppress(psycopg.Rollback), state.connection.transaction():
-                state.connection.execute(_SET_TIMEOUTS, {"timeout": self._stall_timeout})
-                yield state.connection
+                timeout = format_duration(self.stall_timeout)
+                ((_, _, process_id),) = state.connection.execute(
+                    _SET_TIMEOUTS, {"timeout": timeout}
+                )
+                with self._terminator.watch_session(process_id):
+                    yield state.connection
 
 
 def _read_or_insert_store_id(connection: Connection) -> int:

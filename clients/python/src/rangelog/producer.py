@@ -312,6 +312,7 @@ class Producer:
                 if entry["code"] == "STALE_SEQUENCE" and self._has_own_sequences:
                     # Keys that have lost their producer state accept only IDs that are newer.
                     self._producer_id = _create_producer_id()
+                    self._lookup_times = (0.0, 0.0)
         except RangelogError as error:
             outcome = "UNKNOWN" if error.code == "UNEXPECTED_RESPONSE" else "NOT_STORED"
             fail_lines(all_lines, error.code, error.message, outcome)

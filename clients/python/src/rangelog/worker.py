@@ -1,8 +1,10 @@
 """The workers of a consumer group."""
 
 import inspect
+import math
 import queue
 import threading
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
@@ -303,7 +305,9 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
                 "write_output", write_output(transaction, batch.records[:record_count])
             )
             # Until a successor has claimed the keys, only this check fences a replaced worker.
-            return batch._send_request("checkpoint", None) is not None
+            start_time = time.monotonic()
+            is_owner = batch._send_request("checkpoint", None) is not None
+            return is_owner and not self._has_stalled_since(start_time)
 
         expected = Checkpoint(int(checkpoint["generation"]), checkpoint["expectedCursor"])
         if self._store.commit_output(self._group, expected, checkpoint["cursor"], write_as_owner):
@@ -327,10 +331,18 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
         self.commit(batch, lambda transaction, records: None)
         return replace(batch, _checkpoint=None)
 
+    def _has_stalled_since(self, start_time: float) -> bool:
+        """The margin covers the round trips to the database."""
+        stall_timeout: float = getattr(self._store, "stall_timeout", math.inf)
+        return time.monotonic() - start_time >= 0.9 * stall_timeout
+
     def _compute_claim(self, store_id: int, checkpoints: list[Checkpoint]) -> CheckpointChanges:
         rows = [{"generation": str(row.generation), "cursor": row.cursor} for row in checkpoints]
         body = {"storeId": str(store_id), "checkpoints": rows}
+        start_time = time.monotonic()
         response = self._session.send_request("claim", body=body)
+        if self._has_stalled_since(start_time):
+            raise UnavailableError("TIMEOUT", "a claim took longer than the store's stall_timeout")
         deleted, inserted = (
             [Checkpoint(int(row["generation"]), row["cursor"]) for row in response[name]]
             for name in ("delete", "insert")

@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** A listening socket and the one thread that serves its connections. */
 public final class HttpServer implements AutoCloseable {
   /**
-   * Of the request line, and of the headers. Either may hold a cursor, and the 65,536 intervals to
-   * which a consumer may subscribe take about 16 characters each.
+   * Of the request line, and of the headers. The line may hold two cursors, and the 65,536
+   * intervals to which a consumer may subscribe take up to 27 characters each.
    */
-  static final int MAX_HEAD_BYTES = 1 << 20;
+  static final int MAX_HEAD_BYTES = 4 << 20;
 
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest {
@@ -375,9 +374,6 @@ class HttpServerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/http-refuses-own-cursor.md",
-      withExceptions = AssertionError.class)
   void acceptsAHeadWithTheLargestCursorOfAConsumer() throws Exception {
     startServer(LONG_TIMEOUT, MAX_CONNECTION_COUNT);
     String cursor = "A".repeat(65_536 * 27);

@@ -9,7 +9,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -134,8 +137,11 @@ public record TopicCursor(
    */
   public List<TopicCursor> split(int sliceCount) {
     IntervalSet intervals = getIntervals();
+    // The key is the count of the cursor's hashes below the value.
+    NavigableMap<BigInteger, Long> firstHashesByRank = new TreeMap<>();
     BigInteger hashCount = BigInteger.ZERO;
     for (HashInterval interval : intervals) {
+      firstHashesByRank.put(hashCount, interval.first());
       hashCount = hashCount.add(countHashes(interval));
     }
     int maxSliceCount = hashCount.min(BigInteger.valueOf(MAX_SLICE_COUNT)).intValueExact();
@@ -150,7 +156,9 @@ public record TopicCursor(
     long first = 0;
     for (int i = 1; i < sliceCount; i++) {
       BigInteger rank = hashCount.multiply(BigInteger.valueOf(i)).divide(divisor);
-      long next = findHash(intervals, rank.shiftRight(zeroBitCount).shiftLeft(zeroBitCount));
+      BigInteger roundedRank = rank.shiftRight(zeroBitCount).shiftLeft(zeroBitCount);
+      Map.Entry<BigInteger, Long> start = firstHashesByRank.floorEntry(roundedRank);
+      long next = start.getValue() + roundedRank.subtract(start.getKey()).longValue();
       slices.add(restrictTo(new HashInterval(first, next - 1)));
       first = next;
     }
@@ -189,18 +197,6 @@ public record TopicCursor(
 
   private TopicCursor restrictTo(HashInterval interval) {
     return withPositions(PositionMaps.restrictPositions(positions, IntervalSet.of(interval)));
-  }
-
-  /** Returns the member of {@code intervals} that has {@code rank} members below it. */
-  private static long findHash(IntervalSet intervals, BigInteger rank) {
-    BigInteger remaining = rank;
-    for (HashInterval interval : intervals) {
-      if (remaining.compareTo(countHashes(interval)) < 0) {
-        return interval.first() + remaining.longValue();
-      }
-      remaining = remaining.subtract(countHashes(interval));
-    }
-    throw new IllegalStateException("rank " + rank + " is outside " + intervals);
   }
 
   private static BigInteger countHashes(HashInterval interval) {

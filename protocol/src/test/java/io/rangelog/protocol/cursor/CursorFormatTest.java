@@ -3,11 +3,13 @@ package io.rangelog.protocol.cursor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireWriter;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -106,6 +108,21 @@ class CursorFormatTest {
       HashInterval interval = slice.getIntervals().getIntervals().get(0);
       assertThat((interval.last() - interval.first()) / 0x1p64 * 600).isBetween(0.999, 1.001);
     }
+  }
+
+  @Test
+  void splitAllocatesInProportionToItsCursor() {
+    IntervalMap<Long> positions = new IntervalMap<>();
+    for (long index = 0; index < 8192; index++) {
+      positions.put(new HashInterval(index << 40, (index << 40) + 1000), 5L);
+    }
+    TopicCursor cursor = new TopicCursor(1, 1, positions, Timeline.INITIAL);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(cursor.split(1024)).hasSize(1024);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(64 << 20);
   }
 
   @Test
