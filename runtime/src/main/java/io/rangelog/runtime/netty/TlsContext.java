@@ -49,24 +49,30 @@ public final class TlsContext {
   /** Null for a client, which is anonymous itself. */
   private final @Nullable TlsContext anonymousContext;
 
-  private TlsContext(Contexts contexts, @Nullable TlsContext anonymousContext) {
+  /** Null unless this is a client with a CA file. */
+  private final @Nullable CaFileWatcher caWatcher;
+
+  private TlsContext(
+      Contexts contexts, @Nullable TlsContext anonymousContext, @Nullable CaFileWatcher caWatcher) {
+    this.caWatcher = caWatcher;
     this.contexts = contexts;
     this.anonymousContext = anonymousContext;
   }
 
   /**
-   * Creates a context that only connects.
+   * Creates a context that only connects. It reloads {@code caFile} seconds after a change.
    *
    * @param caFile the trusted certificates, or null for those of the JDK
    * @throws IllegalArgumentException if the file is unreadable or invalid
    */
   public static TlsContext createForClient(@Nullable Path caFile) {
-    return createAnonymous(caFile == null ? null : readCaFile(caFile));
+    CaFileWatcher watcher = caFile == null ? null : new CaFileWatcher(caFile);
+    return createAnonymous(caFile == null ? null : readCaFile(caFile), watcher);
   }
 
-  private static TlsContext createAnonymous(@Nullable CaFile ca) {
+  private static TlsContext createAnonymous(@Nullable CaFile ca, @Nullable CaFileWatcher watcher) {
     return new TlsContext(
-        new Contexts(buildContext(SslContextBuilder.forClient(), ca), null, ca), null);
+        new Contexts(buildContext(SslContextBuilder.forClient(), ca), null, ca), null, watcher);
   }
 
   private static CaFile readCaFile(Path file) {
@@ -93,7 +99,8 @@ public final class TlsContext {
     TlsContext context =
         new TlsContext(
             new Contexts(buildContext(connecting, ca), buildContext(listening, ca), ca),
-            createAnonymous(ca));
+            createAnonymous(ca, /* watcher= */ null),
+            /* caWatcher= */ null);
     try {
       context.runHandshakeInMemory(advertisedAddress);
     } catch (DecoderException e) {
@@ -194,6 +201,10 @@ public final class TlsContext {
     SslHandler handler = createConnectingHandler(channel.alloc(), target);
     channel.pipeline().addLast(handler);
     watchForRevocation(channel, handler);
+    if (caWatcher != null) {
+      caWatcher.watchWhileOpen(
+          channel, ca -> replaceCertificates(createAnonymous(ca, /* watcher= */ null)));
+    }
   }
 
   private SslHandler createConnectingHandler(ByteBufAllocator allocator, HostAndPort target) {

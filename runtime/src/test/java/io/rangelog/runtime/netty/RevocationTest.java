@@ -86,6 +86,27 @@ class RevocationTest {
     assertThat(earlier.takeEvent()).startsWith("closed");
   }
 
+  @Test
+  void runningClientClosesItsConnectionToARevokedBroker() throws Exception {
+    Node revoked = new Node("revoked");
+    try (NettyRuntime client =
+        new NettyRuntime(
+            "client",
+            fatalErrors::add,
+            TlsContext.createForClient(directory.resolve("ca.pem")),
+            ClientLimits.createDefault())) {
+      EventLoop loop = client.createLoop("loop");
+      Events events = new Events();
+      Hello hello = Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
+      loop.execute(() -> client.getNetwork().connect(loop, revoked.address, hello, events));
+      assertThat(events.takeEvent()).isEqualTo(OPENED);
+
+      revokeCertificate("revoked");
+
+      assertThat(events.takeEvent()).startsWith("closed");
+    }
+  }
+
   private void assertRevocation(Node broker, Node revoked, String listedName, String expectedError)
       throws Exception {
     Node other = new Node("other");

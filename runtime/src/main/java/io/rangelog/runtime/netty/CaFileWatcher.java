@@ -1,0 +1,81 @@
+package io.rangelog.runtime.netty;
+
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reloads a client's CA file while the client has channels. It has no thread of its own, so it
+ * needs no closing. Thread-safe.
+ */
+final class CaFileWatcher {
+  private static final long POLL_INTERVAL_NANOS = 2_000_000_000L;
+  private static final long MAX_FILE_BYTES = 16 << 20;
+
+  private final Path file;
+  private CompletableFuture<?> lastPoll = CompletableFuture.allOf();
+  private long nextPollNanos = System.nanoTime() + POLL_INTERVAL_NANOS;
+
+  // Only one poll at a time uses these.
+  private byte[] loadedBytes;
+  private byte[] previousBytes;
+
+  /** Must precede the first load of {@code file}, so that it misses no change. */
+  CaFileWatcher(Path file) {
+    this.file = file;
+    loadedBytes = readFile();
+    previousBytes = loadedBytes;
+  }
+
+  void watchWhileOpen(Channel channel, Consumer<CaFile> installer) {
+    Future<?> polls =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                () -> startPollIfDue(installer), 0, POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    channel.closeFuture().addListener(ignored -> polls.cancel(false));
+  }
+
+  /** A slow file system must not block an event loop. */
+  private synchronized void startPollIfDue(Consumer<CaFile> installer) {
+    if (lastPoll.isDone() && System.nanoTime() - nextPollNanos >= 0) {
+      nextPollNanos = System.nanoTime() + POLL_INTERVAL_NANOS / 2;
+      lastPoll = CompletableFuture.runAsync(() -> pollFile(installer));
+    }
+  }
+
+  private void pollFile(Consumer<CaFile> installer) {
+    byte[] bytes = readFile();
+    // Two equal reads in a row keep a partly written file from dropping a revocation list.
+    if (bytes.length > 0
+        && Arrays.equals(bytes, previousBytes)
+        && !Arrays.equals(bytes, loadedBytes)) {
+      loadedBytes = bytes;
+      try {
+        installer.accept(new CaFile(file));
+      } catch (IllegalArgumentException e) {
+        LoggerFactory.getLogger(CaFileWatcher.class)
+            .warn("The previous contents of {} stay in use: {}", file, e.getMessage());
+      }
+    }
+    previousBytes = bytes;
+  }
+
+  /** Returns no bytes if the file is unreadable. An application may delete it after the start. */
+  private byte[] readFile() {
+    try {
+      return Files.isRegularFile(file) && Files.size(file) <= MAX_FILE_BYTES
+          ? Files.readAllBytes(file)
+          : new byte[0];
+    } catch (IOException e) {
+      return new byte[0];
+    }
+  }
+}
