@@ -212,15 +212,26 @@ final class RouteTable {
                 route.address(), Phase.BOUND, acknowledged ? Failures.NONE : route.failures()));
   }
 
-  /** Forgets old failures of the routes that work, or of all routes if no record waits. */
-  void expireFailures(long nowNanos, boolean hasWaitingRecords) {
+  /**
+   * Forgets old failures of the routes that work, and of those for which no record waits. Only a
+   * record can show that a route works again, and the new records of an unavailable one are shed.
+   */
+  void expireFailures(long nowNanos, List<HashInterval> waitingIntervals) {
     if (hasFailures) {
+      Predicate<Route> hasOldFailures =
+          route -> nowNanos - route.failures().lastNanos() > FAILURE_MEMORY_NANOS;
+      UnaryOperator<Route> clearFailures =
+          route -> new Route(route.address(), route.phase(), Failures.NONE);
       updateRoutes(
           HashInterval.ALL,
-          route ->
-              (route.phase() == Phase.BOUND || !hasWaitingRecords)
-                  && nowNanos - route.failures().lastNanos() > FAILURE_MEMORY_NANOS,
-          route -> new Route(route.address(), route.phase(), Failures.NONE));
+          hasOldFailures.and(route -> route.phase() == Phase.BOUND),
+          clearFailures);
+      // A probe that has no answer is not among the waiting records.
+      Predicate<Route> isIdle =
+          route -> route.phase() != Phase.PROBING || waitingIntervals.isEmpty();
+      for (HashInterval interval : IntervalSet.copyOf(waitingIntervals).getComplement()) {
+        updateRoutes(interval, hasOldFailures.and(isIdle), clearFailures);
+      }
       hasFailures = !routes.findIntervals(route -> route.failures().count() > 0).isEmpty();
     }
   }

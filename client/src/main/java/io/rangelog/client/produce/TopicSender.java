@@ -262,7 +262,7 @@ final class TopicSender {
   }
 
   void onTick(long nowNanos) {
-    routes.expireFailures(nowNanos, !waitingRecords.isEmpty());
+    routes.expireFailures(nowNanos, waitingRecords.listIntervals());
     // Only a record can show that a route works again, so an idle route must get one.
     unavailableKeys =
         waitingRecords.isEmpty()

@@ -1,0 +1,62 @@
+package io.rangelog.client;
+
+import static io.rangelog.client.ClientSimulation.LOWER_HALF;
+import static io.rangelog.client.ClientSimulation.LOWER_KEY;
+import static io.rangelog.client.ClientSimulation.UPPER_KEY;
+import static io.rangelog.client.ClientSimulation.toBytes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One key returns from its outage, while the records of another fill half of the send buffer. */
+class RecoveredKeyTest {
+  private static final int VALUE_BYTES = 1000;
+
+  private final ClientSimulation simulation =
+      new ClientSimulation(1, builder -> builder.setSendBufferBytes(1 << 20));
+  private final Producer producer = simulation.createProducer();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveredKeyIsNotShed(boolean isIdle) {
+    long keyHash = Hashes.hashKey(toBytes(UPPER_KEY));
+    HashInterval keyInterval = new HashInterval(keyHash, keyHash);
+    simulation.topic.stalledIntervals.put(LOWER_HALF, true);
+    sendUnavailableRecords(600);
+    simulation.topic.stalledIntervals.put(keyInterval, true);
+    CompletableFuture<SendResult> firstSend = sendRecords(UPPER_KEY, 1).get(0);
+    simulation.runForMillis(5000);
+    // The buffer fills up, and only its oldest half remains, which has no record of this key.
+    sendRecords(UPPER_KEY, 50);
+    assertThat(simulation.awaitFailure(firstSend).getCode()).isEqualTo(ErrorCode.KEY_UNAVAILABLE);
+
+    simulation.topic.stalledIntervals.put(keyInterval, null);
+    sendRecords(isIdle ? LOWER_KEY : UPPER_KEY, 40);
+
+    assertThat(sendRecords(UPPER_KEY, 10))
+        .allSatisfy(
+            send -> assertThat(simulation.awaitResult(send)).isEqualTo(SendResult.APPENDED));
+  }
+
+  private void sendUnavailableRecords(int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      var unused = producer.trySend(toBytes(LOWER_KEY), new byte[VALUE_BYTES]);
+    }
+  }
+
+  private List<CompletableFuture<SendResult>> sendRecords(String key, int recordCount) {
+    List<CompletableFuture<SendResult>> sends = new ArrayList<>();
+    for (int index = 0; index < recordCount; index++) {
+      sends.add(producer.trySend(toBytes(key), new byte[4 * VALUE_BYTES]));
+      sendUnavailableRecords(10);
+      simulation.runForMillis(100);
+    }
+    return sends;
+  }
+}
