@@ -206,6 +206,10 @@ final class ConsumeConnection implements ConnectionHandler {
   }
 
   private void onSubscribe(Subscribe request) {
+    if (subscriptionCount == 0) {
+      // A new session waits for the bytes that its token already owes.
+      quotaPauseNanos = connection.chargeQuota(0);
+    }
     positionsOnly |= request.getPositionsOnly();
     setFilter(request.getFilter());
     Map<Long, List<HashInterval>> intervalsByPosition = new TreeMap<>();

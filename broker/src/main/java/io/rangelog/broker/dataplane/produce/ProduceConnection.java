@@ -226,12 +226,17 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private void onProduce(byte[] payload) {
     PendingRequest request = new PendingRequest(this, payload, nextSerial);
     startRequest(request.getAttempt());
-    long pauseNanos = connection.chargeQuota(payload.length);
+    addRecentTopic(request.getTopicId());
+    service.getAdmissionQueue().admitRecords(request);
+    // A pause for a dropped request would outdate the send times of those behind it too.
+    boolean isDropped =
+        request.isFinished()
+            && appendedEndSerial <= nextSerial
+            && precedesCorrection(request.getTopicId(), request.getAttempt());
+    long pauseNanos = isDropped ? 0 : connection.chargeQuota(payload.length);
     if (pauseNanos > 0) {
       startQuotaPause(pauseNanos);
     }
-    addRecentTopic(request.getTopicId());
-    service.getAdmissionQueue().admitRecords(request);
     nextSerial = request.computeEndSerial();
     if (!request.isFinished() && service.canQueueRequest(request.getTopicId())) {
       queuedRequests.add(request);

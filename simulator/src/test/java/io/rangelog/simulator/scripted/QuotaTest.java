@@ -1,0 +1,138 @@
+package io.rangelog.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.broker.security.TokenTable;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ClientSecurity;
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Producer;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.Tokens;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.Scheduler;
+import io.rangelog.simulated.SimulatedNetwork;
+import io.rangelog.simulator.cluster.SimulatedCluster;
+import io.rangelog.simulator.history.History;
+import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.scenario.SimulationScenario;
+import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A token gets its rate on one broker: no less, and no more than the burst above it. */
+class QuotaTest {
+  private static final int BYTES_PER_SECOND = 100_000;
+  private static final int DURATION_SECONDS = 150;
+  private static final byte[] KEY = {1};
+
+  private final SimulationScenario scenario = new RunBuilder(1).setBrokerCount(1).createScenario();
+  private final Scheduler scheduler = new Scheduler(scenario.seed());
+  private final SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
+  private final byte[] value = new byte[5 * BYTES_PER_SECOND];
+  private RangelogClient unlimited;
+  private RangelogClient limited;
+
+  @BeforeEach
+  void startCluster() {
+    new Random(1).nextBytes(value);
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            scheduler, network, new ClusterModel(new History(), scheduler::getNowNanos), scenario);
+    cluster.disableObservation();
+    cluster.requireTokens(
+        TokenTable.parse(
+            """
+            %s
+            unlimited %s admin=* produce=*
+            limited %s produce=* consume=* produce-rate=%d consume-rate=%4$d
+            """
+                .formatted(
+                    Tokens.VERSION_2_HEADER_PREFIX + "0".repeat(64),
+                    Tokens.hashToken("unlimited"),
+                    Tokens.hashToken("limited"),
+                    BYTES_PER_SECOND)));
+    cluster.addBroker();
+    scheduler.runFor(Duration.ofSeconds(2).toNanos());
+    unlimited = createClient("unlimited");
+    limited = createClient("limited");
+  }
+
+  @Test
+  void newConsumersShareTheRate() {
+    createTopic("parcels");
+    waitForResult(waitForResult(unlimited.createProducerAsync("parcels")).trySend(KEY, value));
+    long endNanos = scheduler.getNowNanos() + Duration.ofSeconds(DURATION_SECONDS).toNanos();
+    int recordCount = 0;
+
+    for (; scheduler.getNowNanos() < endNanos && recordCount < 100; recordCount++) {
+      Consumer consumer =
+          waitForResult(
+              limited.createConsumerAsync(
+                  "parcels", StartPosition.earliest(), ConsumerOptions.createDefault()));
+      while (consumer.pollNow().isEmpty()) {
+        assertThat(scheduler.getNowNanos()).isLessThan(2 * endNanos);
+        scheduler.runFor(Duration.ofMillis(50).toNanos());
+      }
+      consumer.close();
+    }
+
+    assertRateIsReached(recordCount);
+  }
+
+  @Test
+  void producersOfManyTopicsReachTheRate() {
+    List<Producer> producers = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      createTopic("topic-" + index);
+      producers.add(waitForResult(limited.createProducerAsync("topic-" + index)));
+    }
+    List<CompletableFuture<SendResult>> sends = new ArrayList<>();
+
+    producers.forEach(producer -> sendRepeatedly(producer, sends));
+    scheduler.runFor(Duration.ofSeconds(DURATION_SECONDS).toNanos());
+
+    assertThat(sends).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertRateIsReached((int) sends.stream().filter(CompletableFuture::isDone).count());
+  }
+
+  private void sendRepeatedly(Producer producer, List<CompletableFuture<SendResult>> sends) {
+    CompletableFuture<SendResult> send = producer.trySend(KEY, value);
+    sends.add(send);
+    var _ = send.thenRun(() -> sendRepeatedly(producer, sends));
+  }
+
+  private void assertRateIsReached(int recordCount) {
+    int expectedCount = DURATION_SECONDS * BYTES_PER_SECOND / value.length;
+    assertThat(recordCount).isBetween(expectedCount - 3, expectedCount + 2);
+  }
+
+  private void createTopic(String topic) {
+    waitForResult(
+        unlimited.getAdmin().createTopicAsync(topic, 1, TopicSettings.getDefaultInstance()));
+  }
+
+  private RangelogClient createClient(String token) {
+    return new ClientHost(
+            scheduler,
+            network,
+            token,
+            ClientConfig.createBuilder(scenario.getSeedAddresses())
+                .setSecurity(ClientSecurity.createTls(null).withToken(token)))
+        .getSession()
+        .client();
+  }
+
+  private <T> T waitForResult(CompletableFuture<T> future) {
+    assertThat(scheduler.runUntil(future::isDone, Duration.ofSeconds(90).toNanos())).isTrue();
+    return future.join();
+  }
+}
