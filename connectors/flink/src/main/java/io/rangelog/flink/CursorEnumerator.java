@@ -55,7 +55,7 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
     this.context = context;
     this.settings = settings;
     this.restoredSplits = restoredSplits;
-    client = RangelogClient.connect(settings.clientConfig().get());
+    client = settings.connectClient();
   }
 
   @Override

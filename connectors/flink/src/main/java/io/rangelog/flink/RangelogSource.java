@@ -4,7 +4,6 @@ import static org.apache.flink.util.Preconditions.checkArgument;
 
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ConsumerOptions;
-import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.cursor.TopicCursor;
 import java.time.Duration;
@@ -67,7 +66,7 @@ public final class RangelogSource<T>
   public SourceReader<T, CursorSplit> createReader(SourceReaderContext context) throws Exception {
     deserializer.open(new DeserializerContext(context));
     return new CursorReader<>(
-        RangelogClient.connect(settings.clientConfig().get()),
+        settings.connectClient(),
         settings,
         deserializer,
         context.metricGroup().getIOMetricGroup().getNumRecordsInCounter(),

@@ -2,7 +2,9 @@ package io.rangelog.flink;
 
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.runtime.netty.Transport;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.UUID;
@@ -24,4 +26,10 @@ record SourceSettings(
     int splitCount,
     @Nullable Duration watermarkDelay,
     boolean continuesAfterDataLoss)
-    implements Serializable {}
+    implements Serializable {
+  /** Flink loads each job's classes again, and can unload them only if nothing refers to them. */
+  RangelogClient connectClient() {
+    Transport.allowClassUnloading();
+    return RangelogClient.connect(clientConfig.get());
+  }
+}

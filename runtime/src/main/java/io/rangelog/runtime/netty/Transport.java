@@ -22,6 +22,8 @@ public enum Transport {
 
   private static final long MAX_UNSENT_BYTES = 128 << 10;
 
+  private static volatile boolean allowsClassUnloading;
+
   /**
    * Keeps a client that stops reading from filling a send buffer of several MiB in the kernel.
    * Unlike a smaller buffer, this does not limit the bytes in flight. It has no effect on NIO
@@ -38,8 +40,17 @@ public enum Transport {
     }
   }
 
+  /**
+   * Turns off the native library and Netty's JFR events, each of which keeps this class loader
+   * alive. It must precede the first client. Shading relocates the property's name with Netty.
+   */
+  public static void allowClassUnloading() {
+    allowsClassUnloading = true;
+    System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+  }
+
   public static Transport selectBest() {
-    return isNativeAccessEnabled() && Epoll.isAvailable() ? EPOLL : NIO;
+    return !allowsClassUnloading && isNativeAccessEnabled() && Epoll.isAvailable() ? EPOLL : NIO;
   }
 
   /** Loading a native library without {@code --enable-native-access} would print a warning. */
