@@ -41,7 +41,7 @@ final class ChangeLog {
   /** A URI may hold credentials, and a record's key is the topic's data. */
   private static ControlRequest selectLoggedFields(ControlRequest request) {
     ControlRequest.Builder logged =
-        request.toBuilder().clearRequestId().clearIdempotencyKey().clearTicket();
+        request.toBuilder().clearRequestId().clearIdempotencyKey().clearTicket().clearRevocable();
     if (request.hasRestoreFromArchive()) {
       logged.getRestoreFromArchiveBuilder().clearUri();
     }

@@ -116,7 +116,7 @@ public final class TokenTable {
         // The invalid line may be the rest of this one.
         uncertainWords.add(entry.getKey());
       } else {
-        editedByHash.put(entry.getKey(), entry.getValue());
+        editedByHash.merge(entry.getKey(), entry.getValue(), Grant::intersectRights);
       }
     }
     TokenTable table = new TokenTable(header);
