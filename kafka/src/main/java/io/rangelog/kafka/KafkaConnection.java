@@ -264,20 +264,21 @@ final class KafkaConnection {
       case CreateTopicsRequestData request -> openSession.topics().createTopics(request);
       case CreatePartitionsRequestData request -> openSession.topics().createPartitions(request);
       case DescribeConfigsRequestData request -> openSession.topics().describeConfigs(request);
-      case InitProducerIdRequestData request -> createProducerId(request);
+      case InitProducerIdRequestData request -> createProducerId(request, openSession);
       case FindCoordinatorRequestData request -> KafkaErrors.refuseCoordinator(request);
       case FetchRequestData request -> KafkaErrors.refuseFetch(new FetchRequest(request, version));
       default -> throw new InvalidRequestException("API " + body.apiKey() + " has no handler");
     };
   }
 
-  private InitProducerIdResponseData createProducerId(InitProducerIdRequestData request) {
+  private InitProducerIdResponseData createProducerId(
+      InitProducerIdRequestData request, Session openSession) {
     if (request.transactionalId() != null) {
       return new InitProducerIdResponseData().setErrorCode(Errors.INVALID_REQUEST.code());
     }
     return new InitProducerIdResponseData()
         .setProducerId(
-            context.config().isFeatureEnabled().test(FeatureVersion.V0_4)
+            openSession.metadata().isFeatureEnabled(FeatureVersion.V0_4)
                 ? ProducerIds.createFingerprintedId(software.hasExactRetries())
                 : ProducerIds.createPlainId());
   }

@@ -4,6 +4,7 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.HostAndPort;
 import java.time.Duration;
 import java.util.AbstractList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -102,6 +104,20 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
       response.topics().add(topic);
     }
     return response;
+  }
+
+  /**
+   * A broker that has not joined its cluster, or has missed the finalization, knows too low a
+   * version, so only the cluster can deny a feature. Throws if that has never answered.
+   */
+  boolean isFeatureEnabled(FeatureVersion feature) {
+    if (context.config().isFeatureEnabled().test(feature)) {
+      return true;
+    }
+    String release =
+        cache.readStatus(Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT)).getFeatureVersion();
+    return Stream.of(FeatureVersion.values())
+        .anyMatch(version -> version.getRelease().equals(release) && version.isAtLeast(feature));
   }
 
   private MetadataResponseBroker describeBroker(int nodeId, HostAndPort nativeAddress) {

@@ -10,6 +10,7 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +110,17 @@ class MetadataHandlerTest {
     assertThat(redirect.brokers())
         .extracting(broker -> broker.port())
         .containsExactly(9400, 9401, 9402);
+  }
+
+  @Test
+  void clusterDecidesAFeatureThatTheBrokerDoesNotKnow() {
+    for (FeatureVersion finalized : List.of(FeatureVersion.V0_3, FeatureVersion.V0_4)) {
+      ClusterStatus status = STATUS.toBuilder().setFeatureVersion(finalized.getRelease()).build();
+      answerCall = _ -> CompletableFuture.completedFuture(status);
+
+      assertThat(handler.isFeatureEnabled(FeatureVersion.V0_4))
+          .isEqualTo(finalized == FeatureVersion.V0_4);
+    }
   }
 
   @Test

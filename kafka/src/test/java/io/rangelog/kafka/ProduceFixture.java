@@ -49,7 +49,7 @@ abstract class ProduceFixture {
             2000,
             null,
             MemoryBudgets.createForSizes(1 << 30, 1 << 30),
-            null,
+            _ -> false,
             null),
         new SequenceConflicts(conflictTimeout),
         _ -> {});
