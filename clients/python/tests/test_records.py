@@ -52,18 +52,20 @@ class ProducerTest(TopicTestCase):
                 producer.send("k", "v", sequence=sequence)
 
     def test_temporary_producer_repeats_a_large_batch_through_each_broker(self) -> None:
-        """Each leader gets thousands of separate sequences, which it must all keep."""
+        """The sequences have gaps, and a leader must keep them all although it has stored them."""
         path = f"/v1/topics/{self.topic}/records"
         offer = self.cluster.http.post(self.cluster.urls[0] + path, content=b"").json()
         query = {name: offer[name] for name in ("topicId", "sendTime")}
-        query.update(producerId=str(uuid.uuid4()), firstSequence=0)
-        body = b"".join(b'{"key": "%d", "value": ""}\n' % index for index in range(100_000))
+        query.update(producerId=str(uuid.uuid4()))
+        body = b"".join(
+            b'{"sequence": %d, "key": "k", "value": ""}\n' % (2 * index) for index in range(140_000)
+        )
         responses = [
             self.cluster.http.post(url + path, params=query, content=body).json()
             for url in self.cluster.urls
         ]
         counts = [(response["appended"], response["duplicates"]) for response in responses]
-        self.assertEqual(counts, [(100_000, 0), (0, 100_000), (0, 100_000)])
+        self.assertEqual(counts, [(140_000, 0), (0, 140_000), (0, 140_000)])
 
     def test_header_name_that_is_no_string_is_refused(self) -> None:
         headers: Any = {b"type": "delivered"}
@@ -86,7 +88,7 @@ class ProducerTest(TopicTestCase):
             self.assertEqual(sorted(record[:3] for record in self.read_records()), expected)
 
     def test_more_than_the_buffer_keeps_its_order(self) -> None:
-        pairs = [(key, value.ljust(2000)) for key, value in create_pairs(0, 10_000)]
+        pairs = [(key, value.ljust(2000)) for key, value in create_pairs(0, 140_000)]
         self.produce_pairs(pairs)
         self.assertTrue(sort_by_key(self.read_records()) == sort_by_key(pairs))
 
