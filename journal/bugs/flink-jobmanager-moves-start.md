@@ -4,7 +4,7 @@ Found by an independent model tester, as the remainder of `connectors/06`.
 
 ## How it showed
 
-By reading: a job that starts at `latest` skips records if its JobManager is replaced before the first checkpoint. The end of a bounded job moves in the same way.
+A job started at `latest` on a cluster with ZooKeeper, and its JobManager was replaced before the first checkpoint. Its state then had 10 of 20 records. The end of a bounded job moves in the same way.
 
 ## Cause
 
@@ -19,7 +19,7 @@ Resolving the cursors at submission was rejected, because the submitting process
 
 ## Tests
 
-`RangelogSourceIT.newJobManagerBeforeFirstCheckpointKeepsTheCursors` clears the JobManager's memory at a restart.
+`RangelogSourceIT.newJobManagerBeforeFirstCheckpointKeepsTheCursors` clears the JobManager's memory at a restart. `cases/frontends/new-job-manager-moves-start` kills the process.
 
 ## Cost
 

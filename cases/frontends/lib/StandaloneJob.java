@@ -1,5 +1,6 @@
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
+import io.rangelog.client.StartPosition;
 import io.rangelog.flink.RangelogSource;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -49,6 +50,9 @@ public final class StandaloneJob {
                             .setSecurity(ClientSecurity.createTls(Path.of(caPath)).withToken(token))
                             .build())
             .setBounded(options.containsKey("bounded"));
+    if (options.containsKey("latest")) {
+      builder.setStart(StartPosition::latest);
+    }
     if (options.containsKey("splitCount")) {
       builder.setSplitCount(Integer.parseInt(options.get("splitCount")));
     }
