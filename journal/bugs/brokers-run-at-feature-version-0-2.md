@@ -11,6 +11,7 @@ Raising straight to 0.4 was rejected: one old disk in a cluster of 0.3 would the
 
 **Test.** Four tests of `FinalizationTest`, and `ReleasedFormatsIT`. The `verify` scripts in `cases/upgrade` replace `Q04`, `Q10` and `02`, which rolled from 0.2.0. They roll from 0.3.0, and one restores a backup of 0.2.0 itself.
 They have lost the two ways to pass without a fix, which were a refused restore and a sentence in the manual.
+The unfinalized variants of the scripted restores now run at version 0.3, so they no longer create the forks of version 0.2.
 
 **Cost.** A cluster of 0.3.0 that was never finalized needs that step first, or a stop of all brokers.
 
@@ -25,6 +26,6 @@ A restore or an accepted loss in that time therefore has more conditions.
 | Condition | Otherwise |
 |---|---|
 | The brokers' clocks do not go back. | A cursor can skip new records after an accepted loss, or after its fifth restore. With a client of 0.2.0, two restores of one backup suffice. A retry can be stored twice. |
-| All named producers and groups are restarted or reset within a week, and you check the retention of rebuilt topics and the rows of checkpoint stores at once. | The [refusals](../operate/lost-disks.md#acknowledging-a-loss) end without an acknowledgement, so a retry can be stored twice and a group can skip records. |
+| All named producers and groups are restarted or reset within a week, and you check the retention of rebuilt topics and the rows of checkpoint stores at once. | The [refusals](../../docs/operate/lost-disks.md#acknowledging-a-loss) end without an acknowledgement, so a retry can be stored twice and a group can skip records. |
 | No second loss follows the first. | A group without a checkpoint store can repeat a batch, and a record that a failover had discarded can return unreported. |
 | The surviving member of a shard was not deposed as its coordinator before the loss. | A broker with an intact disk can exit with `MEMBERSHIP_REFUSED`. Keep that disk. |

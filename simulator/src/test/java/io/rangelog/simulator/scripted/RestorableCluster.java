@@ -53,7 +53,7 @@ final class RestorableCluster {
     this(/* finalized= */ true);
   }
 
-  /** Unless {@code finalized}, brokers of release 0.2.0 form the cluster, and are then upgraded. */
+  /** Unless {@code finalized}, brokers of release 0.3.0 form the cluster, and are then upgraded. */
   RestorableCluster(boolean finalized) {
     runsPreviousRelease = !finalized;
     startBrokers().forEach(Broker::requestFormation);
@@ -143,7 +143,7 @@ final class RestorableCluster {
       SimulatedProcess process = scheduler.createProcess(Hosts.formatBrokerHost(brokerId));
       process.setWallClockOffsetNanos(clockOffset.toNanos());
       if (runsPreviousRelease) {
-        process.setMaxWireVersion(WireVersion.V0_2);
+        process.setMaxWireVersion(WireVersion.V0_3);
       }
       processes.add(process);
       BrokerRuntime runtime =

@@ -42,7 +42,6 @@ class TimelineRestoreTest {
   private static final String TOPIC = "topic";
   private static final int KEY_COUNT = 8;
 
-  private final boolean finalized;
   private final RestorableCluster cluster;
   private final ClientHost host;
   private final RangelogClient client;
@@ -51,7 +50,6 @@ class TimelineRestoreTest {
   private Runnable restoreBackup = () -> {};
 
   TimelineRestoreTest(boolean finalized) {
-    this.finalized = finalized;
     cluster = new RestorableCluster(finalized);
     host = cluster.createClient();
     client = host.getSession().client();
@@ -114,13 +112,7 @@ class TimelineRestoreTest {
     Cursor present = resolveCursor(StartPosition.latest());
     produceRecords("unread");
 
-    if (finalized) {
-      assertThatThrownBy(() -> abandoned.merge(present)).hasMessageContaining("INVALID_ARGUMENT");
-    } else {
-      // Forks can be compared offline.
-      assertThat(readToEnd(abandoned.merge(present)))
-          .containsExactlyInAnyOrderElementsOf(listValues("unread"));
-    }
+    assertThatThrownBy(() -> abandoned.merge(present)).hasMessageContaining("INVALID_ARGUMENT");
     assertThat(readToEnd(resolveCursor(StartPosition.after(abandoned)).merge(present)))
         .containsExactlyInAnyOrderElementsOf(listValues("unread"));
   }
