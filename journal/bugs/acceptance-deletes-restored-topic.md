@@ -11,7 +11,7 @@ The same guess could override the operator. If `cluster restore` was interrupted
 
 ## Fix
 
-- A rebuild deletes no topic on the archive's evidence alone (`RebuildPlanner.Plan.replacedTopicNames`). If a topic that no disk knows has the name of one that no disk knows as deleted, the shard proposes nothing, and names `cluster restore`.
+- A rebuild deletes no topic on the archive's evidence alone (`RebuildPlanner.listReplacedTopicNames`). If a topic that no disk knows has the name of one that no disk knows as deleted, the shard proposes nothing, and names `cluster restore`.
   This reads no evidence of a restore, so it holds for crashed brokers, damaged backups and feature version 0.3 alike.
 - The first log entry declares the restore whenever the operator has declared one to a restored disk (`Ballot.createFirstEntry`).
 

@@ -2,6 +2,7 @@ package io.rangelog.broker;
 
 import io.rangelog.broker.archive.ArchiveRuntime;
 import io.rangelog.broker.archive.ArchiveService;
+import io.rangelog.broker.archive.TailCopier;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.link.ClusterClock;
@@ -27,6 +28,7 @@ import io.rangelog.broker.dataplane.replica.ReplicaStore;
 import io.rangelog.broker.dataplane.replica.StreamReplica;
 import io.rangelog.broker.dataplane.replica.TransferScheduler;
 import io.rangelog.broker.dataplane.replica.TransferServer;
+import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
@@ -62,6 +64,7 @@ final class DataNode {
   private final ForwardingService forwarding;
   private final LoadSampler loadSampler;
   private Optional<ArchiveService> archive = Optional.empty();
+  private Optional<TailCopier> tailCopier = Optional.empty();
 
   DataNode(
       DataContext context,
@@ -117,6 +120,7 @@ final class DataNode {
             new ArchiveService(
                 context, runtime, delivery, replicas, producerStates, accessControl));
     archive.ifPresent(producerStates::setArchive);
+    tailCopier = Optional.of(new TailCopier(context, runtime.backups()));
   }
 
   /** Any thread may call this. */
@@ -287,6 +291,12 @@ final class DataNode {
         // The fetched blocks may have open markers that are later than the stored topic record.
         replica.updateTopic(stream.getTopic());
         replica.copyThrough(command.getCopy().getThroughPosition());
+        BackupTail tail = command.getCopy().getBackupTail();
+        if (tail.getPartsCount() > 0) {
+          tailCopier.ifPresentOrElse(
+              copier -> copier.startCopy(replica, tail),
+              () -> replica.finishTailCopy(tail.getPartsList().getLast().getLastPosition()));
+        }
       }
       case CLOSE -> {
         replica.close(stream, command.getClose().getClosure());

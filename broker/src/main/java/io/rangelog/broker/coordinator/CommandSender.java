@@ -11,6 +11,7 @@ import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ProducerScope;
 import io.rangelog.broker.proto.Replica;
@@ -126,6 +127,24 @@ public final class CommandSender {
     StreamCommand.Copy.Builder copy =
         StreamCommand.Copy.newBuilder().setThroughPosition(throughPosition);
     send(brokerId, stream, StreamCommand.newBuilder().setCopy(copy));
+  }
+
+  public void sendTailCopy(int brokerId, OpenStream stream, BackupTail tail) {
+    send(brokerId, stream, createTailCopy(tail));
+  }
+
+  public void sendTailCopy(int brokerId, ClosedStream stream, BackupTail tail) {
+    sendClose(brokerId, stream);
+    sendForClosedStream(brokerId, stream, createTailCopy(tail));
+  }
+
+  /** Sends for a stream that the metadata may have forgotten. */
+  public void sendTailCopy(int brokerId, StreamDescriptor stream, BackupTail tail) {
+    sendCommand(brokerId, createTailCopy(tail).setStream(stream).build());
+  }
+
+  private static StreamCommand.Builder createTailCopy(BackupTail tail) {
+    return StreamCommand.newBuilder().setCopy(StreamCommand.Copy.newBuilder().setBackupTail(tail));
   }
 
   public void sendClose(int brokerId, ClosedStream stream) {

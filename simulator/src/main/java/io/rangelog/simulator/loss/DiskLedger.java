@@ -32,6 +32,9 @@ final class DiskLedger implements StorageObserver {
     }
   }
 
+  /** One broker's append of a block with records. */
+  private record Append(long afterPosition, long lastPosition, long nanos) {}
+
   private final History history;
   private final LongSupplier clock;
   private final LongPredicate isArchived;
@@ -41,6 +44,7 @@ final class DiskLedger implements StorageObserver {
   private final Map<Long, Long> deletedEndsByStreamId = new HashMap<>();
   private final Map<Long, Long> topicIdsByStreamId = new HashMap<>();
   private final Map<Long, Map<SealedRun, LostRun>> lostRunsByTopicId = new HashMap<>();
+  private final Map<Long, List<Append>> appendsByStreamId = new HashMap<>();
   private long latestStreamId;
 
   DiskLedger(History history, LongSupplier clock) {
@@ -97,6 +101,16 @@ final class DiskLedger implements StorageObserver {
     return getHeldPositions(brokerId).containsKey(latestStreamId);
   }
 
+  /** Returns whether a broker has appended a copy of {@code stored} between the two times. */
+  boolean wasCopiedBetween(StoredRecord stored, long afterNanos, long beforeNanos) {
+    return appendsByStreamId.getOrDefault(stored.streamId(), List.of()).stream()
+        .filter(append -> append.nanos() > afterNanos && append.nanos() < beforeNanos)
+        .anyMatch(
+            append ->
+                append.afterPosition() < stored.position()
+                    && stored.position() <= append.lastPosition());
+  }
+
   void addAppearance(SentRecord record, long streamId, long position) {
     List<StoredRecord> appearances =
         appearancesByRecord.computeIfAbsent(record, _ -> new ArrayList<>(1));
@@ -137,6 +151,13 @@ final class DiskLedger implements StorageObserver {
   @Override
   public void recordAppend(int brokerId, Block encoded) {
     getHeldPositions(brokerId).put(encoded.getStreamId(), encoded.getLastPosition());
+    if (encoded.getRecordCount() > 0) {
+      appendsByStreamId
+          .computeIfAbsent(encoded.getStreamId(), _ -> new ArrayList<>())
+          .add(
+              new Append(
+                  encoded.getPreviousPosition(), encoded.getLastPosition(), clock.getAsLong()));
+    }
     RecordView view = new RecordView();
     for (int index = 0; index < encoded.getRecordCount(); index++) {
       int offset = encoded.getRecordOffset(index);

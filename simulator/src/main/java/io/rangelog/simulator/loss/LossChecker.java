@@ -278,7 +278,9 @@ record LossChecker(
                   case Incident.DiskLoss loss ->
                       loss.hasDestroyed(stored)
                           && !loss.wasArchived(stored)
-                          && !mayHaveExpired(stored, loss.getEndNanos());
+                          && !mayHaveExpired(stored, loss.getEndNanos())
+                          // Only the backup can supply a block that no disk holds.
+                          && !ledger.wasCopiedBetween(stored, loss.getStartNanos(), nanos);
                 });
   }
 

@@ -129,6 +129,11 @@ public final class ArchiveInventory {
     return requestCount == 0;
   }
 
+  /** Returns the latest restore point of this history, once the inventory is complete. */
+  public Optional<RecordedHistory> findRecordedHistory() {
+    return recorded;
+  }
+
   /** Returns the rest of a sentence about the topics, if a request has failed. */
   public Optional<String> describeWait() {
     return Optional.ofNullable(error).map(text -> "wait for the archive: " + text);

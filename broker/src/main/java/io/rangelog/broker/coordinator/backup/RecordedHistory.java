@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.cluster.BrokerInfo;
@@ -14,6 +15,7 @@ import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.TopicRecord;
+import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.Messages;
@@ -42,6 +44,9 @@ public final class RecordedHistory {
 
   private final ArchiveGenerations generations;
   private final Snapshot counters;
+  private final TailIndex tails;
+  private final ByteString groups;
+  private final long committedElapsedNanos;
   private final Map<Long, Entry> entriesByStreamId = new LinkedHashMap<>();
   private final Set<Long> deletedTopicIds = new HashSet<>();
 
@@ -51,6 +56,9 @@ public final class RecordedHistory {
       BiFunction<Snapshot.ClosedStream, IntervalMap<Long>, Snapshot.ClosedStream> conversion) {
     this.generations = generations;
     counters = loaded.point().getShard();
+    tails = loaded.tails();
+    groups = loaded.point().getGroups();
+    committedElapsedNanos = loaded.point().getCommittedElapsedNanos();
     loaded.deletions().stream().map(ArchiveDeletion::getTopicId).forEach(deletedTopicIds::add);
     for (RestorePoint.Topic topic : loaded.point().getTopicsList()) {
       long topicId = topic.getHeader().getTopicId();
@@ -143,6 +151,19 @@ public final class RecordedHistory {
 
   public Collection<Entry> getEntries() {
     return entriesByStreamId.values();
+  }
+
+  /** Returns a tail without parts if the point has no block of the stream. */
+  public BackupTail getTail(long streamId) {
+    return tails.getTail(streamId);
+  }
+
+  /**
+   * Returns the point's consumer groups if it follows a command that is later than {@code
+   * elapsedNanos}. A log that ends there cannot have deleted any of them.
+   */
+  public Optional<ByteString> findGroupsAfter(long elapsedNanos) {
+    return Optional.of(groups).filter(_ -> committedElapsedNanos > elapsedNanos);
   }
 
   public Optional<Entry> findEntry(long streamId) {

@@ -43,6 +43,11 @@ public final class CopyInventory {
     return true;
   }
 
+  /** Discards all pages, so that the brokers list their copies again. */
+  void clearPages() {
+    pagesByDisk.clear();
+  }
+
   public List<CopyList.Copy> listCopies(List<Integer> brokerIds) {
     return brokerIds.stream()
         .flatMap(id -> getPages(id).stream())

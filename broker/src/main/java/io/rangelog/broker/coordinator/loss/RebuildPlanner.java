@@ -57,15 +57,11 @@ public final class RebuildPlanner {
   private final Set<Long> deletedTopicIds = new HashSet<>();
   private final List<Change.Builder> changes = new ArrayList<>();
 
-  /**
-   * The outcome of the planning.
-   *
-   * @param changes in the order in which they must apply; empty if a topic is replaced
-   * @param replacedTopicNames of the topics that only the archive knows to have been deleted and
-   *     created again. Disks that were restored on purpose look the same, so no rebuild deletes
-   *     them.
-   */
-  record Plan(List<Change.Builder> changes, List<String> replacedTopicNames) {}
+  /** The topics that the metadata or a broker's copy names. */
+  private final Set<Long> localTopicIds = new TreeSet<>();
+
+  private final Map<Long, TopicRecord> recordsByTopicId = new TreeMap<>();
+  private final Map<String, Long> topicIdsByName = new HashMap<>();
 
   private RebuildPlanner(
       CoordinatorContext services, List<Integer> brokerIds, long forgottenPosition) {
@@ -76,13 +72,13 @@ public final class RebuildPlanner {
   }
 
   /**
-   * Plans the rebuild of all topics of the shard.
+   * Collects the evidence for all topics of the shard.
    *
    * @param brokerIds whose copies count; at least one
    * @param forgottenPosition the highest position of any stream of the shard
    * @param copiesByStream of the streams that the metadata holds open
    */
-  static Plan planChanges(
+  static RebuildPlanner createPlanner(
       CoordinatorContext services,
       CopyInventory inventory,
       Collection<CopyList.Copy> archivedCopies,
@@ -108,11 +104,19 @@ public final class RebuildPlanner {
     for (int brokerId : brokerIds) {
       inventory.getPages(brokerId).forEach(page -> planner.addPage(brokerId, page));
     }
-    Set<Long> localTopicIds = new TreeSet<>(planner.streamsByTopicId.keySet());
+    planner.localTopicIds.addAll(planner.streamsByTopicId.keySet());
     planner.addPage(
         StreamEvidence.ARCHIVE_HOLDER_ID,
         CopyList.newBuilder().addAllCopies(archivedCopies).build());
-    return planner.planTopics(localTopicIds);
+    planner.assignNames();
+    return planner;
+  }
+
+  /** Takes a position through which the backup has the stream, so that it was committed. */
+  void setBackedUpPosition(long streamId, long position) {
+    streamsByTopicId.values().stream()
+        .flatMap(streams -> Stream.ofNullable(streams.get(streamId)))
+        .forEach(stream -> stream.setBackedUpPosition(position));
   }
 
   private NavigableMap<Long, StreamEvidence> getStreams(long topicId) {
@@ -144,11 +148,8 @@ public final class RebuildPlanner {
     }
   }
 
-  /** {@code localTopicIds} has the topics that the metadata or a broker's copy names. */
-  private Plan planTopics(Set<Long> localTopicIds) {
-    // A name is free only after a deletion, so only its topic with the latest stream can exist.
-    Map<Long, TopicRecord> recordsByTopicId = new TreeMap<>();
-    Map<String, Long> topicIdsByName = new HashMap<>();
+  /** A name is free only after a deletion, so only its topic with the latest stream can exist. */
+  private void assignNames() {
     for (long topicId : streamsByTopicId.keySet()) {
       TopicRecord record = selectRecord(topicId);
       recordsByTopicId.put(topicId, record);
@@ -157,19 +158,26 @@ public final class RebuildPlanner {
           topicId,
           (first, second) -> getLastStreamId(first) > getLastStreamId(second) ? first : second);
     }
+  }
+
+  /**
+   * Returns the names of the topics that only the archive knows to have been deleted and created
+   * again. Disks that were restored on purpose look the same, so no rebuild may delete them.
+   */
+  List<String> listReplacedTopicNames() {
+    return localTopicIds.stream()
+        .filter(topicId -> !deletedTopicIds.contains(topicId))
+        .map(topicId -> requireNonNull(recordsByTopicId.get(topicId)).getName())
+        .filter(name -> !deletedTopicIds.contains(topicIdsByName.get(name)))
+        .filter(name -> !localTopicIds.contains(topicIdsByName.get(name)))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the changes in the order in which they must apply. It may be called once. */
+  List<Change.Builder> planChanges() {
     Set<Long> liveTopicIds = new HashSet<>(topicIdsByName.values());
     liveTopicIds.removeAll(deletedTopicIds);
-    List<String> replacedNames =
-        localTopicIds.stream()
-            .filter(topicId -> !deletedTopicIds.contains(topicId))
-            .map(topicId -> requireNonNull(recordsByTopicId.get(topicId)).getName())
-            .filter(name -> liveTopicIds.contains(topicIdsByName.get(name)))
-            .filter(name -> !localTopicIds.contains(topicIdsByName.get(name)))
-            .distinct()
-            .toList();
-    if (!replacedNames.isEmpty()) {
-      return new Plan(List.of(), replacedNames);
-    }
     for (Topic topic : metadata.getTopics()) {
       if (!liveTopicIds.contains(topic.getTopicId())) {
         LOG.warn("Deleting topic {}, whose deletion was in a lost log entry", topic.getName());
@@ -184,7 +192,7 @@ public final class RebuildPlanner {
             planTopic(topicId, record);
           }
         });
-    return new Plan(changes, List.of());
+    return changes;
   }
 
   private long getLastStreamId(long topicId) {

@@ -1,5 +1,7 @@
 package io.rangelog.broker.coordinator.loss;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
@@ -11,6 +13,7 @@ import io.rangelog.broker.coordinator.Responses;
 import io.rangelog.broker.coordinator.TermLoop;
 import io.rangelog.broker.coordinator.archive.ArchiveInventory;
 import io.rangelog.broker.coordinator.sealing.SurvivingCopies;
+import io.rangelog.broker.coordinator.sealing.TailCopyDriver;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -30,6 +33,7 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -68,7 +72,13 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
   private final Set<Integer> fencedBrokerIds = new HashSet<>();
   private final CopyInventory inventory;
   private final ArchiveInventory archives;
+
+  /** The elapsed time of the last command that has survived. */
+  private final long survivingElapsedNanos;
+
   private @Nullable MajorityCopier copier;
+  private @Nullable RebuildTailCopier tailCopier;
+  private boolean isCopyingTails;
   private long forgottenPosition;
   private boolean isFloorChecked;
   private boolean proposed;
@@ -87,6 +97,7 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     this.services =
         CoordinatorContext.createServices(context, config, loop, metadata, rangeBudget, _ -> {});
     this.successorFactory = successorFactory;
+    this.survivingElapsedNanos = metadata.getElapsedNanos();
     this.archives = new ArchiveInventory(services, context, backups);
     // The loss then contains the position to which a restore lowers the cursors that are ahead.
     this.forgottenPosition = metadata.getRestorePosition();
@@ -147,6 +158,9 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     }
     services.brokers().onHeard(sender);
     for (ReplicaStatus status : reports.getReplicaStatusesList()) {
+      if (tailCopier != null) {
+        tailCopier.onReplicaStatus(ReplicaId.fromIdentity(sender), status);
+      }
       SurvivingCopies copies =
           copiesByStream.get(services.metadata().findOpenStream(status.getStreamId()));
       if (Long.compareUnsigned(status.getRestoredStreamId(), services.metadata().getLastStreamId())
@@ -235,6 +249,10 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     if (proposed || brokerIds.isEmpty() || !brokerIds.stream().allMatch(inventory::isComplete)) {
       return;
     }
+    if (isCopyingTails) {
+      advanceTailCopies();
+      return;
+    }
     if (copier == null) {
       copier = new MajorityCopier(services, inventory, brokerIds);
     }
@@ -246,20 +264,24 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     if (!archives.advanceInventory(localCopies)) {
       return;
     }
+    replacedTopicNames = createPlanner(brokerIds).listReplacedTopicNames();
+    if (replacedTopicNames.isEmpty() && startTailCopies(brokerIds)) {
+      return;
+    }
     proposed = true;
-    RebuildPlanner.Plan plan =
-        RebuildPlanner.planChanges(
-            services,
-            inventory,
-            archives.getCopies(),
-            brokerIds,
-            forgottenPosition,
-            copiesByStream);
-    replacedTopicNames = plan.replacedTopicNames();
     if (!replacedTopicNames.isEmpty()) {
       return;
     }
-    Stream.of(archives.planLosses(brokerIds.getFirst()), plan.changes(), archives.planAdoptions())
+    if (context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
+      archives
+          .findRecordedHistory()
+          .flatMap(point -> point.findGroupsAfter(survivingElapsedNanos))
+          .ifPresent(groups -> context.importGroups(groups, () -> {}));
+    }
+    Stream.of(
+            archives.planLosses(brokerIds.getFirst()),
+            createPlanner(brokerIds).planChanges(),
+            archives.planAdoptions())
         .flatMap(List::stream)
         .forEach(services.proposer()::propose);
     services
@@ -271,6 +293,50 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
               loop.stop();
               successor = successorFactory.get();
             });
+  }
+
+  private RebuildPlanner createPlanner(List<Integer> brokerIds) {
+    RebuildPlanner planner =
+        RebuildPlanner.createPlanner(
+            services,
+            inventory,
+            archives.getCopies(),
+            brokerIds,
+            forgottenPosition,
+            copiesByStream);
+    if (tailCopier != null) {
+      tailCopier.getCommittedPositions().forEach(planner::setBackedUpPosition);
+    }
+    return planner;
+  }
+
+  /** Returns false if the backup has no further block, or has been used already. */
+  private boolean startTailCopies(List<Integer> brokerIds) {
+    if (tailCopier == null) {
+      tailCopier =
+          archives
+              .findRecordedHistory()
+              .map(
+                  point ->
+                      new RebuildTailCopier(
+                          services,
+                          new TailCopyDriver(services, context),
+                          point,
+                          inventory,
+                          brokerIds,
+                          archives.getCopies()))
+              .orElse(null);
+      isCopyingTails = tailCopier != null && tailCopier.hasTargets();
+    }
+    return isCopyingTails;
+  }
+
+  private void advanceTailCopies() {
+    if (requireNonNull(tailCopier).advanceCopies()) {
+      isCopyingTails = false;
+      inventory.clearPages();
+      copier = null;
+    }
   }
 
   /** A forgotten stream may be on any broker that has not been decommissioned. */

@@ -37,6 +37,7 @@ final class StreamEvidence {
   private final Map<Integer, Copy> copiesByBrokerId = new LinkedHashMap<>();
   private long maxEndPosition = Long.MAX_VALUE;
   private long maxCommittedPosition = Long.MAX_VALUE;
+  private long backedUpPosition;
 
   StreamEvidence(long streamId, @Nullable OpenStream openStream) {
     this.streamId = streamId;
@@ -58,6 +59,10 @@ final class StreamEvidence {
   /** Excludes the blocks above {@code position}, unless a copy has a closure that includes them. */
   void setMaxCommittedPosition(long position) {
     maxCommittedPosition = position;
+  }
+
+  void setBackedUpPosition(long position) {
+    backedUpPosition = position;
   }
 
   Stream<StreamDescriptor> listDescriptors() {
@@ -94,10 +99,14 @@ final class StreamEvidence {
 
   /**
    * Returns the highest position that is known to be committed: by a process that saw the commit,
-   * because a majority holds it, or because an end marker is at one of the {@code startPositions}
-   * of the topic's runs.
+   * because the backup or a majority holds it, or because an end marker is at one of the {@code
+   * startPositions} of the topic's runs.
    */
   long computeCommittedPosition(Set<Long> startPositions) {
+    return Math.max(backedUpPosition, computeLocalCommit(startPositions));
+  }
+
+  private long computeLocalCommit(Set<Long> startPositions) {
     return LongStream.concat(
             copiesByBrokerId.values().stream().mapToLong(Copy::getCommittedPosition),
             listSpans().stream().mapToLong(Run::endPosition).filter(startPositions::contains))
@@ -135,11 +144,12 @@ final class StreamEvidence {
 
   /**
    * Returns the starts of the spans that the stream is taken to own still. A single copy on a
-   * restarted broker gives none, because that broker may have been down for any time.
+   * restarted broker gives none, because that broker may have been down for any time. Neither does
+   * the backup, which may have stalled.
    */
   IntervalMap<Long> getOpenStarts() {
     IntervalMap<Long> starts = new IntervalMap<>();
-    if (hasUndecidedEnd() && computeCommittedPosition(Set.of()) > 0) {
+    if (hasUndecidedEnd() && computeLocalCommit(Set.of()) > 0) {
       listSpans().stream()
           .filter(span -> span.endPosition() == OPEN_END)
           .forEach(span -> starts.put(span.interval(), span.startPosition()));

@@ -3,9 +3,11 @@ package io.rangelog.broker.coordinator.loss;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.backup.LatestTails;
 import io.rangelog.broker.coordinator.sealing.ChangeFactory;
 import io.rangelog.broker.coordinator.sealing.DiskWaits;
 import io.rangelog.broker.coordinator.sealing.SurvivingCopies;
+import io.rangelog.broker.coordinator.sealing.TailCopyDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * has accepted the loss. If intact blocks follow damaged ones, only those are given up. The stream
  * then stops blocking consumers and producer state. Every listed disk must have replied or be
  * declared lost, so a broker that is only down loses nothing. All other brokers are searched for a
- * copy too, and a longer one is listed instead.
+ * copy too, and a longer one is listed instead. So is one that a broker makes from the backup.
  */
 public final class TruncationDriver {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationDriver.class);
@@ -40,6 +42,8 @@ public final class TruncationDriver {
           ReplicaStatus.State.ABSENT, ReplicaStatus.State.INCOMPLETE, ReplicaStatus.State.COMPLETE);
 
   private final CoordinatorContext services;
+  private final LatestTails latestTails;
+  private final TailCopyDriver tailCopies;
   private final Map<Long, SurvivingCopies> copiesByStreamId = new LinkedHashMap<>();
 
   /** The listed copies that have reported an end below that of their stream. */
@@ -47,8 +51,11 @@ public final class TruncationDriver {
 
   private DeclaredLosses scannedLosses = DeclaredLosses.NONE;
 
-  public TruncationDriver(CoordinatorContext services) {
+  public TruncationDriver(
+      CoordinatorContext services, LatestTails latestTails, TailCopyDriver tailCopies) {
     this.services = services;
+    this.latestTails = latestTails;
+    this.tailCopies = tailCopies;
   }
 
   /**
@@ -234,6 +241,19 @@ public final class TruncationDriver {
         || losses.isKnownDamage(DeclaredLosses.computeOpenDamageId(stream.streamId(), endPosition));
   }
 
+  /** Returns whether a broker has each block that the backup can supply. */
+  private boolean copyBackupTail(ClosedStream stream, SurvivingCopies copies) {
+    return latestTails
+        .findTail(stream)
+        .filter(
+            tail ->
+                tailCopies.advanceCopy(
+                    tail,
+                    copies.describeForTailCopy(),
+                    (id, parts) -> services.sender().sendTailCopy(id, stream, parts)))
+        .isPresent();
+  }
+
   private void truncateIfDecided(ClosedStream stream) {
     SurvivingCopies copies = getCopies(stream);
     long endPosition = copies.getEndPosition();
@@ -248,6 +268,9 @@ public final class TruncationDriver {
     List<Integer> unsearchedIds = copies.getUnsearchedBrokerIds();
     if (!unsearchedIds.isEmpty()) {
       unsearchedIds.forEach(brokerId -> services.sender().sendCloseIfPresent(brokerId, stream));
+      return;
+    }
+    if (tailCopies.isEnabled() && !copyBackupTail(stream, copies)) {
       return;
     }
     long resumePosition =

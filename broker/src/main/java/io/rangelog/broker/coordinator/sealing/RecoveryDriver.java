@@ -6,6 +6,7 @@ import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.SealConfig;
+import io.rangelog.broker.coordinator.backup.LatestTails;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.End;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Undecided;
@@ -86,6 +87,7 @@ public final class RecoveryDriver {
     long sentNanos;
     long copyPosition;
     boolean leadershipConfirmed;
+    boolean usesBackup;
     boolean proposed;
 
     Recovery(OpenStream stream, long startNanos) {
@@ -95,6 +97,8 @@ public final class RecoveryDriver {
   }
 
   private final CoordinatorContext services;
+  private final LatestTails latestTails;
+  private final TailCopyDriver tailCopies;
   private final SealConfig config;
   private final PollTimer pollTimer;
   private final long termStartNanos;
@@ -103,8 +107,11 @@ public final class RecoveryDriver {
   private long lastEndNanos = -BACKLOG_NANOS;
   private long failoverStartNanos = -2 * MAX_FAILOVER_NANOS;
 
-  public RecoveryDriver(CoordinatorContext services) {
+  public RecoveryDriver(
+      CoordinatorContext services, LatestTails latestTails, TailCopyDriver tailCopies) {
     this.services = services;
+    this.latestTails = latestTails;
+    this.tailCopies = tailCopies;
     this.termStartNanos = services.getElapsedNanos();
     this.config = services.config().seal();
     this.pollTimer = new PollTimer(services.loop(), config.resendIntervalNanos() / 2, this::poll);
@@ -276,12 +283,19 @@ public final class RecoveryDriver {
         .removeIf(
             reply -> services.brokers().isDeclaredLost(ReplicaId.fromIdentity(reply.sender())));
     if (!(decideEnd(recovery)
-        instanceof End(ReplicaStatus longest, boolean possibleLoss, boolean proven))) {
+        instanceof End(ReplicaStatus longest, boolean mayLackBlocks, boolean proven))) {
       return;
     }
     if (!proven && !confirmReplies(recovery)) {
       return;
     }
+    // Blocks from the backup can hide the evidence of a loss, and do not end it.
+    recovery.usesBackup |= mayLackBlocks && tailCopies.isEnabled();
+    if (recovery.usesBackup && !copyBackupTail(recovery, longest.getLastPosition())) {
+      return;
+    }
+    Optional<ReplicaStatus> tailCopy = tailCopies.findResult(recovery.stream.getStreamId());
+    boolean possibleLoss = mayLackBlocks || tailCopy.isPresent();
     recordStep(recovery, Step.END_DECIDED);
     long endPosition = longest.getLastPosition();
     long holderCount =
@@ -308,6 +322,8 @@ public final class RecoveryDriver {
           possibleLoss && mayLackAcknowledgedBlocks(recovery)
               ? findIntactSuffixEnd(recovery, endPosition)
               : 0;
+      // A broker that is no replica may hold these blocks. The closed stream then lists it.
+      ReplicaStatus copied = tailCopy.orElse(ReplicaStatus.getDefaultInstance());
       services
           .proposer()
           .propose(
@@ -316,15 +332,36 @@ public final class RecoveryDriver {
                       change
                           .get()
                           .setStreamId(recovery.stream.getStreamId())
-                          .setEndPosition(Math.max(endPosition, suffixEnd))
+                          .setEndPosition(
+                              Math.max(Math.max(endPosition, suffixEnd), copied.getLastPosition()))
                           .setLastRecordPosition(
-                              Math.max(longest.getLastRecordPosition(), suffixEnd))
+                              Math.max(
+                                  Math.max(longest.getLastRecordPosition(), suffixEnd),
+                                  copied.getLastRecordPosition()))
                           .setPossibleLoss(possibleLoss || needsLossReport(recovery.stream))));
     } else if (recovery.copyPosition != endPosition
         && holderCount < recovery.repliesByBrokerId.size()) {
       recovery.copyPosition = endPosition;
       sendCommands(recovery);
     }
+  }
+
+  /** Returns whether a broker has each block that the backup can supply after {@code position}. */
+  private boolean copyBackupTail(Recovery recovery, long position) {
+    OpenStream stream = recovery.stream;
+    TailCopyDriver.Copies copies =
+        TailCopyDriver.Copies.fromStatuses(
+            position,
+            recovery.repliesByBrokerId.values().stream()
+                .map(reply -> Map.entry(reply.getBrokerId(), reply.status()))
+                .toList());
+    return latestTails
+        .findTail(stream)
+        .filter(
+            tail ->
+                tailCopies.advanceCopy(
+                    tail, copies, (id, parts) -> services.sender().sendTailCopy(id, stream, parts)))
+        .isPresent();
   }
 
   /**

@@ -207,6 +207,14 @@ public final class SurvivingCopies {
                     .selectReplicas(brokerIds, ReplicaId.getBrokerIds(replicas), List.of())));
   }
 
+  public TailCopyDriver.Copies describeForTailCopy() {
+    return TailCopyDriver.Copies.fromStatuses(
+        getEndPosition(),
+        listSurvivors().stream()
+            .map(replica -> Map.entry(replica.brokerId(), getStatus(replica)))
+            .toList());
+  }
+
   /** Lists the copies that have replied, the one that decides the end first. */
   private List<ReplicaId> listSurvivors() {
     Comparator<ReplicaStatus> order =

@@ -10,6 +10,7 @@ import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.Responses;
 import io.rangelog.broker.coordinator.TermLoop;
 import io.rangelog.broker.coordinator.archive.ArchiveDriver;
+import io.rangelog.broker.coordinator.backup.LatestTails;
 import io.rangelog.broker.coordinator.history.ClosureDriver;
 import io.rangelog.broker.coordinator.history.DeletionDriver;
 import io.rangelog.broker.coordinator.history.RepairDriver;
@@ -30,6 +31,7 @@ import io.rangelog.broker.coordinator.request.TopicDescriber;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.FailureDetector;
 import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
+import io.rangelog.broker.coordinator.sealing.TailCopyDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.OpenStream;
@@ -58,6 +60,7 @@ final class TopicCoordinator implements ShardCoordinator {
   private final TermLoop loop;
   private final ShardMetadata metadata;
   private final CoordinatorContext services;
+  private final TailCopyDriver tailCopies;
   private final RecoveryDriver recoveries;
   private final AssignmentDriver assignments;
   private final FailureDetector detector;
@@ -91,14 +94,16 @@ final class TopicCoordinator implements ShardCoordinator {
     services =
         CoordinatorContext.createServices(
             context, config, loop, metadata, rangeBudget, this::onEffects);
-    recoveries = new RecoveryDriver(services);
+    tailCopies = new TailCopyDriver(services, context);
+    LatestTails latestTails = new LatestTails(services, context, backups);
+    recoveries = new RecoveryDriver(services, latestTails, tailCopies);
     assignments = new AssignmentDriver(services, recoveries);
     detector = new FailureDetector(services, assignments, recoveries);
     closures = new ClosureDriver(services);
     diskGenerationChecks = new DiskGenerationCheckDriver(services);
     settings = new SettingsDriver(services);
     deletions = new DeletionDriver(services);
-    truncations = new TruncationDriver(services);
+    truncations = new TruncationDriver(services, latestTails, tailCopies);
     retention = new RetentionDriver(services, assignments);
     planner = new Planner(services, assignments);
     loadReports = new DeferredLoadReports(loop, recoveries, this::readLoad);
@@ -217,6 +222,7 @@ final class TopicCoordinator implements ShardCoordinator {
   }
 
   private void onReplicaStatus(BrokerIdentity sender, ReplicaStatus status) {
+    tailCopies.onReplicaStatus(ReplicaId.fromIdentity(sender), status);
     OpenStream stream = metadata.findOpenStream(status.getStreamId());
     if (stream == null) {
       deletions.onReplicaStatus(sender, status);
@@ -283,6 +289,7 @@ final class TopicCoordinator implements ShardCoordinator {
     assignments.onStreamEnded(streamId);
     replacer.onStreamEnded(streamId);
     truncations.onStreamChanged(streamId);
+    tailCopies.onStreamChanged(streamId);
   }
 
   /** Starts the plans that someone is waiting for. */

@@ -57,6 +57,7 @@ public final class StreamReplica implements RepairTarget {
   private @Nullable LastRecordTracker lastRecords;
 
   private long fenceRoundId;
+  private long copiedTailPosition;
   private int runningReplayCount;
   private boolean syncRequested;
 
@@ -242,6 +243,21 @@ public final class StreamReplica implements RepairTarget {
     requestSync();
   }
 
+  /** Appends a committed block of the backup if it continues this fenced or closed copy. */
+  public void appendIfNext(Block block) {
+    if (block.getStreamId() == streamId
+        && block.getPreviousPosition() == lastPosition
+        && (!isClosed() || block.getLastPosition() <= getEndPosition())) {
+      append(block);
+    }
+  }
+
+  /** Reports that the backup has supplied all that it can through {@code position}. */
+  public void finishTailCopy(long position) {
+    copiedTailPosition = position;
+    reportStatus();
+  }
+
   /** Precedes each copied block, so that none is durable without this position. */
   private void recordCopyStart() {
     positionBeforeCopy = Math.min(positionBeforeCopy, lastPosition);
@@ -394,6 +410,9 @@ public final class StreamReplica implements RepairTarget {
       surplusBrokerIds.clear();
     }
     status.setLastRecordPosition(Math.min(position, durableRecordPosition));
+    if (durablePosition == lastPosition) {
+      status.setCopiedTailPosition(copiedTailPosition);
+    }
     nanosSinceReport = 0;
     services.reportSender().send(status.build());
   }

@@ -1,0 +1,187 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
+import static io.rangelog.simulator.scripted.BackupSteps.loseDisks;
+import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.scenario.ArchivePlan;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** An accepted loss gives up no record that the continuous backup holds. */
+class BackedUpLossTest {
+  private UncheckedCluster cluster;
+  private List<Integer> memberIds;
+  private List<Integer> otherIds;
+
+  @SeededTest
+  void openStreamOfEmptiedDisksKeepsItsBackedUpRecords(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(otherIds);
+
+    loseDisks(cluster, otherIds);
+
+    requireBackedUpRecords();
+  }
+
+  @SeededTest
+  void openStreamOfDestroyedMachinesKeepsItsBackedUpRecords(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(otherIds);
+
+    cluster.destroyAndAccept(otherIds);
+
+    requireBackedUpRecords();
+  }
+
+  @SeededTest
+  void closedStreamWithoutAnArchiveKeepsItsBackedUpRecords(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(otherIds);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    // No upload is verified, so the stream is not archived.
+    store.setPutListener(key -> store.setUnreadable(key, key.endsWith(".parquet")));
+    cluster.handOff(Keys.LOWER, memberIds.subList(0, 3));
+
+    cluster.destroyAndAccept(otherIds);
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readKey()).containsSubsequence("0", "1");
+  }
+
+  @SeededTest
+  void rebuildKeepsTheBackedUpRecordsOfAStreamThatItKnows(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(memberIds.subList(0, 3));
+
+    loseDisks(cluster, memberIds.subList(0, 3));
+
+    requireBackedUpRecords();
+  }
+
+  @SeededTest
+  void rebuildKeepsTheBackedUpRecordsOfAForgottenStream(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(memberIds.subList(0, 3));
+
+    loseDisks(cluster, memberIds);
+
+    requireBackedUpRecords();
+  }
+
+  @SeededTest
+  void closedStreamKeepsItsBackedUpRecordsAfterARebuild(long seed) {
+    startCluster(seed);
+    List<Integer> replicaIds = memberIds.subList(0, 3);
+    backUpRecordsOn(replicaIds);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    store.setPutListener(key -> cluster.getArchive().listStreamKeys().forEach(store::deleteObject));
+    cluster.handOff(Keys.LOWER, otherIds);
+    cluster.getBrokers(replicaIds).forEach(BrokerHost::crash);
+    store.setPutListener(_ -> {});
+    cluster.getArchive().listStreamKeys().forEach(store::deleteObject);
+
+    loseDisks(cluster, replicaIds);
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readKey()).containsSubsequence("0", "1");
+  }
+
+  @SeededTest
+  void rebuildKeepsTheBackedUpGroupsWithTheirCursors(long seed) {
+    startCluster(seed);
+    int shardCount = cluster.await(cluster.getAdmin().getClusterStatusAsync()).getShardsCount();
+    int shard = ShardIds.getShardOfTopic(TOPIC, shardCount);
+    String group =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "group" + index)
+            .filter(name -> ShardIds.getShardOfGroup(TOPIC, name, shardCount) == shard)
+            .findFirst()
+            .orElseThrow();
+    cluster.handOff(Keys.LOWER, otherIds);
+    backUpRecord(cluster, 0);
+    GroupOptions options = GroupOptions.createDefault().withStart(StartPosition.latest());
+    GroupConsumer creator =
+        cluster.await(cluster.createClient().joinGroupAsync(TOPIC, group, options));
+    cluster.await(creator.closeAsync());
+    backUpRecord(cluster, 1);
+
+    loseDisks(cluster, memberIds);
+
+    GroupConsumer worker =
+        cluster.await(cluster.createClient().joinGroupAsync(TOPIC, group, options));
+    cluster.runForSeconds(5);
+    assertThat(ResumingConsumer.pollPastLosses(worker))
+        .extracting(record -> new String(record.getValue(), StandardCharsets.UTF_8))
+        .containsExactly("1");
+  }
+
+  @SeededTest
+  void damagedPartOfTheBackupEndsItsRecords(long seed) {
+    startCluster(seed);
+    cluster.handOff(Keys.LOWER, otherIds);
+    backUpRecord(cluster, 0);
+    List<String> earlierKeys = BackupSteps.listKeys(cluster, "/data/");
+    backUpRecord(cluster, 1);
+    cluster.getBrokers(otherIds).forEach(BrokerHost::crash);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    BackupSteps.listKeys(cluster, "/data/").stream()
+        .filter(key -> !earlierKeys.contains(key))
+        .forEach(store::deleteObject);
+
+    cluster.destroyAndAccept(otherIds);
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(readKey()).containsExactly("0", DATA_LOST, "1");
+  }
+
+  private void startCluster(long seed) {
+    // A short local retention would close and archive the streams.
+    cluster =
+        new UncheckedCluster(
+            new RunBuilder(ArchivePlan.FIRST_SEED + seed)
+                .setBrokerCount(8)
+                .setRepairDelay(Duration.ofSeconds(5)),
+            TopicSettings.getDefaultInstance());
+    memberIds = cluster.listShardMemberIds();
+    otherIds = cluster.selectNonMemberIds();
+  }
+
+  private void backUpRecordsOn(List<Integer> brokerIds) {
+    cluster.handOff(Keys.LOWER, brokerIds);
+    backUpRecord(cluster, 0);
+    backUpRecord(cluster, 1);
+  }
+
+  private void requireBackedUpRecords() {
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(2, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    // A rebuild also reports the span of an earlier stream that has no copy, although it was empty.
+    assertThat(readKey().stream().dropWhile(DATA_LOST::equals))
+        .containsExactly("0", "1", DATA_LOST, "2");
+    cluster.runForSeconds(30);
+    assertThat(cluster.getHealth().getFindingsList()).isEmpty();
+  }
+
+  private List<String> readKey() {
+    return new ResumingConsumer(
+            cluster.createHost(),
+            TOPIC,
+            StartPosition.earliest(),
+            ConsumerOptions.createDefault().withKey(Keys.LOWER.getBytes(StandardCharsets.UTF_8)))
+        .pollValues();
+  }
+}
