@@ -18,7 +18,10 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
+import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 
 /** Which series a restore from the archive follows. */
@@ -59,6 +62,54 @@ class BackupChainTest {
     cluster.replaceCluster(3);
     restoreCluster(cluster, request.setBranch(branches.getLast()));
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "2", DATA_LOST);
+  }
+
+  /** A needless restore keeps the disk generations, as a drill on snapshots with memory does. */
+  @SeededTest
+  void seriesThatContinuesAfterTheRestoreOfADrillIsNotSuperseded(long seed) throws IOException {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    List<String> earlierKeys = listKeys(cluster, "/points/");
+    backUpRecord(cluster, 1);
+    List<String> laterKeys =
+        listKeys(cluster, "/points/").stream().filter(key -> !earlierKeys.contains(key)).toList();
+    cluster.declareRestore();
+    backUpRecord(cluster, 2);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    // The original has written these points while the drill ran.
+    for (String key : laterKeys) {
+      long timeNanos = HexFormat.fromHexDigitsToLong(key, key.length() - 16, key.length());
+      store.putObject(
+          key.substring(0, key.length() - 16) + "%016x".formatted(timeNanos + 12_000_000_000L),
+          store.getObject(key));
+      store.deleteObject(key);
+    }
+
+    assertThat(listOfferedBranches(catchThrowable(() -> restoreCluster(cluster, request))))
+        .hasSize(2)
+        .contains(0L);
+    restoreCluster(cluster, request.setBranch(0));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void seriesWithoutHeadersKeepTheirOrderAfterACorrectedClockStep(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.getBrokers().forEach(broker -> broker.stepClock(3_600_000_000_000L));
+    cluster.runForSeconds(8);
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    cluster.getBrokers().forEach(broker -> broker.stepClock(-3_600_000_000_000L));
+    cluster.getBrokers().forEach(BrokerHost::start);
+    backUpRecord(cluster, 1);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    removeHeadersExcept(cluster, List.of());
+
+    restoreCluster(cluster, request);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
   }
 
   @SeededTest

@@ -97,7 +97,10 @@ final class HistoryFilter {
       if (!isPresent(archive) || archive.isRestoredTail()) {
         return entry.map(inherited -> describeInheritedCopy(manifest, inherited));
       }
-      return recorded.get().isTopicDeleted(topicId) && !isKnown(streamId)
+      return (recorded.get().isTopicDeleted(topicId) && !isKnown(streamId))
+              || entry
+                  .filter(own -> !isRecorded(archive) && endsEarlier(manifest, own.stream()))
+                  .isPresent()
           ? Optional.empty()
           : Optional.of(entry.map(own -> applyLaterLoss(manifest, own.stream())).orElse(manifest));
     }
@@ -129,7 +132,8 @@ final class HistoryFilter {
     return metadata.findClosedStream(streamId) != null || metadata.findOpenStream(streamId) != null;
   }
 
-  private boolean isRecorded(ArchiveRef archive) {
+  /** Returns whether the restore point names {@code archive} as that of its stream. */
+  boolean isRecorded(ArchiveRef archive) {
     return recorded
         .flatMap(history -> history.findEntry(archive.streamId()))
         .filter(entry -> entry.stream().getArchiveId() == archive.archiveId())
@@ -159,6 +163,16 @@ final class HistoryFilter {
         .setTopicId(entry.topicId())
         .setTopic(entry.topic());
     return copy.build();
+  }
+
+  /**
+   * Only an accepted loss shortens what a point has of a stream. Without one, the upload is that of
+   * a drill on machine snapshots, which shares the generation until its {@code cluster restore}.
+   */
+  private static boolean endsEarlier(CopyList.Copy manifest, Snapshot.ClosedStream stream) {
+    return manifest.getClosure().getEndPosition() < stream.getEndPosition()
+        && manifest.getClosure().getLossEpoch() <= stream.getLossEpoch()
+        && stream.getRunsList().stream().noneMatch(Snapshot.Run::getLost);
   }
 
   /** The manifest may be that of an upload from before an accepted loss in its stream. */

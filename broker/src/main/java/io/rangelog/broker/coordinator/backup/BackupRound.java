@@ -102,7 +102,14 @@ final class BackupRound {
       if (incompleteTopicIds.contains(topic.getHeader().getTopicId())
           || !reportsByStreamId.keySet().containsAll(cut.listStreamIds())) {
         // A rebuild takes an unlisted stream for one that was given up.
-        cut.listStreamIds().forEach(id -> topic.addChangedStreamsBuilder().setStreamId(id));
+        cut.listStreamIds()
+            .forEach(
+                id ->
+                    topic
+                        .addChangedStreamsBuilder()
+                        .setStreamId(id)
+                        .setEndPosition(TailIndex.getEndPosition(tails.getTail(id)))
+                        .setLossEpoch(topic.getHeader().getLossEpoch()));
         topic.setIsIncomplete(true);
       } else {
         topic

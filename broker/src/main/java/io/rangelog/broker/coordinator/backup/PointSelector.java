@@ -36,27 +36,33 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
     return SeriesGraph.loadGraph(store)
         .thenCompose(
             graph -> {
-              Chain chain =
-                  ChainSelection.selectChain(
-                          graph.listChains(
-                              /* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE),
-                          request)
-                      .orElseThrow(() -> createMissingPointError(graph));
-              Search search = new Search(chain.getEnd().getLatestTimeNanos());
-              return AsyncSteps.runForEach(
-                      TimeSelection.selectPoints(chain.listPoints().toList(), maxTimeNanos)
-                          .toList(),
-                      1,
-                      search::visitPoint)
+              List<Chain> chains =
+                  graph.listChains(/* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE);
+              return ChainSelection.selectChain(store, chains, request)
                   .thenCompose(
-                      _ ->
-                          checkSource(
-                              search
-                                  .createSource()
-                                  .orElseThrow(() -> createMissingPointError(graph))
-                                  .setLatestPointTimeNanos(graph.getLatestTimeNanos(_ -> true))
-                                  .build()));
+                      chain ->
+                          searchChain(
+                              graph,
+                              chain.orElseThrow(() -> createMissingPointError(graph)),
+                              maxTimeNanos));
             });
+  }
+
+  private CompletableFuture<RestorePlan> searchChain(
+      SeriesGraph graph, Chain chain, long maxTimeNanos) {
+    Search search = new Search(chain.getEnd().getLatestTimeNanos());
+    return AsyncSteps.runForEach(
+            TimeSelection.selectPoints(chain.listPoints().toList(), maxTimeNanos).toList(),
+            1,
+            search::visitPoint)
+        .thenCompose(
+            _ ->
+                checkSource(
+                    search
+                        .createSource()
+                        .orElseThrow(() -> createMissingPointError(graph))
+                        .setLatestPointTimeNanos(graph.getLatestTimeNanos(_ -> true))
+                        .build()));
   }
 
   /** Loads and checks the points that {@code source} names, as each later coordinator does. */

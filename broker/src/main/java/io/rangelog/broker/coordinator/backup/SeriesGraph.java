@@ -22,6 +22,12 @@ import java.util.stream.Stream;
 final class SeriesGraph {
   private static final int MAX_CONCURRENT_READ_COUNT = 8;
 
+  /** Two coordinators of one cluster may disagree on the time by this much. */
+  private static final long CLOCK_SKEW_NANOS = 2_000_000_000L;
+
+  /** Series numbers rise by less within an epoch, and skip by far more between two. */
+  private static final long MAX_EPOCH_DISTANCE = 1 << 24;
+
   /**
    * A series that no other continues, and the series from which it descends.
    *
@@ -151,9 +157,7 @@ final class SeriesGraph {
 
   private List<Chain> linkChains(List<SeriesNode> branch) {
     List<SeriesNode> ends = branch.stream().filter(node -> !isContinued(node, branch)).toList();
-    Comparator<SeriesNode> timeOrder =
-        Comparator.comparingLong(SeriesNode::getLatestTimeNanos)
-            .thenComparingLong(SeriesNode::getNumber);
+    Comparator<SeriesNode> timeOrder = createTimeOrder(branch);
     List<Chain> chains = new ArrayList<>();
     for (SeriesNode end : ends) {
       if (ends.stream()
@@ -175,6 +179,26 @@ final class SeriesGraph {
       }
     }
     return chains;
+  }
+
+  /** Numbers order the series of one epoch, whatever the clocks did. Times order the others. */
+  private static Comparator<SeriesNode> createTimeOrder(List<SeriesNode> branch) {
+    TreeMap<Long, Long> timesByNumber = new TreeMap<>();
+    for (SeriesNode node :
+        branch.stream().sorted(Comparator.comparingLong(SeriesNode::getNumber)).toList()) {
+      Map.Entry<Long, Long> previous = timesByNumber.lastEntry();
+      boolean isSameEpoch =
+          previous != null && node.getNumber() - previous.getKey() < MAX_EPOCH_DISTANCE;
+      timesByNumber.put(
+          node.getNumber(),
+          Math.max(node.getLatestTimeNanos(), isSameEpoch ? previous.getValue() : Long.MIN_VALUE));
+    }
+    return Comparator.<SeriesNode>comparingLong(
+            node ->
+                node.hasHeader()
+                    ? node.getLatestTimeNanos()
+                    : timesByNumber.getOrDefault(node.getNumber(), 0L))
+        .thenComparingLong(SeriesNode::getNumber);
   }
 
   /** A series without a header follows each of {@code members} that does not name it. */
@@ -217,9 +241,21 @@ final class SeriesGraph {
         .isPresent();
   }
 
+  /** A series that went on after the restore belongs to another copy of the cluster. */
   private boolean isSuperseded(SeriesNode node) {
     return nodes.stream()
-        .anyMatch(other -> other.header().getSupersededSeriesList().contains(node.getNumber()));
+        .filter(other -> other.header().getSupersededSeriesList().contains(node.getNumber()))
+        .map(other -> other.series().branch())
+        .anyMatch(
+            branch -> node.getLatestTimeNanos() - CLOCK_SKEW_NANOS <= getStartTimeNanos(branch));
+  }
+
+  private long getStartTimeNanos(long branch) {
+    return nodes.stream()
+        .filter(node -> node.series().branch() == branch && !node.points().isEmpty())
+        .min(Comparator.comparingLong(node -> node.header().getDepth()))
+        .map(node -> node.points().getLast().timeNanos())
+        .orElse(Long.MAX_VALUE);
   }
 
   /** A restored shard may write a point before its coordinator has learned the new branch. */

@@ -89,10 +89,10 @@ record SeriesHeaders(List<SeriesNode> published, Map<Long, Long> unloggedLimitsB
         limitsBySeries.merge(node.getNumber(), limitNanos, Math::max);
       }
     }
-    // A rollback starts a disk generation, so these series were written after it.
+    // A rollback starts a disk generation, so these series were written after it. A snapshot with
+    // memory starts none, and its original may go on, so only the restore's first series adds any.
     published.stream()
-        .filter(node -> !isSameHistory(node.series(), series))
-        .filter(node -> node.sharesDiskGeneration(incarnations))
+        .filter(node -> sameHistory.isEmpty() && node.sharesDiskGeneration(incarnations))
         .forEach(node -> supersededNumbers.add(node.getNumber()));
     supersededNumbers.retainAll(publishedNumbers);
 

@@ -1,0 +1,16 @@
+# A restore hid the original behind a drill, took an old series of 0.3.0, or refused the offered `--branch`
+
+An independent model tester found all three (`operator-01`, `operator-05`, `operator-03`). They came with the series headers, and were never released.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a drill on machine snapshots with memory, `--branch 0` failed, and a restore without it silently took the drill. | Such a drill keeps the original's disk generations, so its first series superseded the original's. | A series that has a point after the start of the superseding branch is not superseded. Only the first series of a restore adds superseded ones. |
+| After a corrected clock step, a restore from a backup of 0.3.0 took an old state and printed a future time. | Series without a header were ordered by their times alone. | Their numbers order them within one epoch. |
+| The value of `--branch` that one shard offered matched no chain of another. | A header lists only the disk generations at its start, and a broker had rebooted. | If a value matches nothing, `ChainSelection` adds the disk generations that share a header with it in any shard. |
+
+**Tests.** `BackupChainTest#seriesThatContinuesAfterTheRestoreOfADrillIsNotSuperseded`, `#seriesWithoutHeadersKeepTheirOrderAfterACorrectedClockStep` and `ChainSelectionTest`.
+
+**Cost.** A restore with such a value reads the headers of all shards. If the clocks go back by more than 2 s during a `cluster restore`, a later restore from the archive can ask for `--branch`.
+
+**What remains.** A drill on snapshots with memory is still taken for its original until it runs `cluster restore`, and both write to the same series meanwhile. If the original had stopped before that command, the drill hides it.
+Series of 0.3.0 on both sides of a reboot of most brokers are still ordered by time.
