@@ -141,12 +141,22 @@ final class ObjectDeleter {
         });
   }
 
-  /** The latest point may need the replaced archive of a stream that still exists. */
+  /**
+   * The latest point may need the replaced archive of a stream that still exists, and any series
+   * that a later loss of log entries has retired.
+   */
   private boolean isDeletableWhilePinned(ArchiveDeletion deletion, ArchiveRef archive) {
-    return archive.getGeneration() == services.metadata().getArchiveLedger().getGeneration()
-        && (deletion.getTopicName().isEmpty()
-            || (services.metadata().findClosedStream(archive.streamId()) == null
-                && !archivesWithoutRecords.contains(archive)));
+    ArchiveLedger ledger = services.metadata().getArchiveLedger();
+    if (archive.getGeneration() != ledger.getGeneration()) {
+      return false;
+    }
+    return deletion.getTopicName().isEmpty()
+        ? ledger
+            .findBackupTime()
+            .filter(time -> time.getElapsedNanos() < deletion.getElapsedNanos())
+            .isEmpty()
+        : services.metadata().findClosedStream(archive.streamId()) == null
+            && !archivesWithoutRecords.contains(archive);
   }
 
   private boolean hasFreeSlot(int generation) {

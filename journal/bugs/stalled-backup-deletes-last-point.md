@@ -1,0 +1,13 @@
+# A backup that stalled after an accepted loss deleted its last restore point
+
+An independent model tester found this by reading.
+
+**How it showed.** In the simulation, a shard that wrote no point for `backup-retention` after a loss of log entries had no usable point left, so the whole cluster could not be restored.
+
+**Cause.** That loss retires all series. While the backup is stalled, `ObjectDeleter` deletes retired series by the present time, so that a full store recovers. It assumed that a later point had replaced each.
+
+**Fix.** It keeps a series that was retired after the latest counted point.
+
+**Test.** `RebuildFromArchiveTest#lastPointOutlastsABackupThatStallsAfterARebuild`.
+
+**Cost.** A full store can keep one more series per shard.
