@@ -12,4 +12,4 @@ Found by an independent model tester. It came with [http-clients-lack-identity.m
 
 **Cost.** About 45 bytes per poll.
 
-**Limit.** The checksum stops mistakes, and is no secret. A program that forges it, writes invented rows into its checkpoint store, or speaks the native protocol can still report any generation.
+**Open.** The checksum stops mistakes, and is no secret. A program that forges it, writes invented rows into its checkpoint store, or speaks the native protocol can still report any generation. `ForgedGenerationTest` is expected to fail.

@@ -3,6 +3,7 @@ package io.rangelog.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -13,13 +14,17 @@ public final class TestRequests {
 
   /** Returns a connected request without headers, parameters or a body. */
   public static Request createEmpty() {
+    return createWithBody("");
+  }
+
+  public static Request createWithBody(String body) {
     return new Request(
         new DefaultHttpHeaders(),
         Map.of(),
         new Request.Source() {
           @Override
           public ByteBuf takeBody() {
-            return Unpooled.EMPTY_BUFFER;
+            return Unpooled.copiedBuffer(body, StandardCharsets.UTF_8);
           }
 
           @Override
