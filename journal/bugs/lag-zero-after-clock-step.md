@@ -27,3 +27,4 @@ of the topic. A group without one still reports an exact 0. The coordinator's cl
 
 While append times are ahead, lag alerts also fire for groups that are only slightly behind. A record that is still uncommitted
 when real time reaches its append time is aged from that time, which understates its lag: nothing records when it was really appended.
+`WrongClockTest#lagIsNotUnderstatedOnceRealTimeHasReachedTheAppendTimes` shows that, and is expected to fail.

@@ -50,8 +50,9 @@ This was not diagnosed, or compared with the code before the fix.
 **Cost.** A shard's members are replaced only after its election. By reading: a ballot that needs every broker of the placement (`GroupWitnesses`) now waits for a stopped one
 until it returns or is declared lost, also if that broker has not become a voter yet. Before, that wait ended after 60 s.
 
-**Limit.** By reading: if all voters stop after a change of the placement and before the shard has followed it, a restarted broker still names the new placement.
-So does a placement that an earlier version has already moved.
+**A placement that the shard had not yet followed.** If all voters stopped just after a change of the placement, a restarted broker still named the new placement: a running broker that never held the shard, and not the replaced voter.
+The registry now keeps the announced voters beside such a placement until the shard has followed it. A broker without a leader hint takes them for voters, and also each new member unless that reports an empty log on its first disk.
+`MemberlessShardTest.restartedBrokersNameVotersThatStoppedBeforeFollowingANewPlacement` failed without that. It costs one more registry entry per move, and starts with feature version 0.4.
 
 **Rejected.** Voters stored with `AnnouncedTerms` would be missing on a new disk, and outdated on a broker that was down. Keeping only a placement whose members have all failed
 would miss members that fail at different times, and would never move a shard that other brokers have rebuilt after an accepted loss.

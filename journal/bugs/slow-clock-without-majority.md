@@ -52,3 +52,5 @@ affected streams, also one before the jump. A group cannot be created at a time 
   `StartInOutageTest#startByTimeSelectsByAppendTimeOnUnavailableKeysWhoseClocksWereAhead` gets a record from before its start, and is expected to fail.
 - If two brokers both start while the third is down, neither has a median. A wrong clock then sets append times. Reads by time are refused while the
   positions are behind the time or ahead of the coordinator's clock, but afterwards nothing marks those records.
+  `WrongClockTest#twoBrokersThatStartWithoutTheThirdDoNotUseTheWrongOneOfTheirClocks` is expected to fail. The two brokers see the same whether one clock is ahead or the other is behind, so no choice of a time is right in both runs.
+  Delaying appends until they agree would turn one wrong clock and one stopped broker into an outage, against the guarantee that nothing else depends on clocks. Marking such records needs a new format. Neither was built.

@@ -35,6 +35,28 @@ class MemberlessShardTest {
     assertThat(run.listAwaitedBrokerIds()).isEmpty();
   }
 
+  @Test
+  void restartedBrokersNameVotersThatStoppedBeforeFollowingANewPlacement() {
+    List<Integer> otherIds =
+        IntStream.range(0, run.getScenario().brokerCount())
+            .filter(brokerId -> !memberIds.contains(brokerId))
+            .boxed()
+            .toList();
+    FrameRules.Rule changes =
+        run.getFrameRules().hold(frame -> !Frames.listMemberships(frame).isEmpty());
+    run.getBroker(memberIds.getLast()).crash();
+    run.runFor(
+        Duration.ofNanos(ClusterTimeouts.createDefault().memberReplacementNanos()).minusSeconds(5));
+    run.waitUntil("the shard's change of members", changes::hasMatched);
+
+    IntStream.range(0, run.getScenario().brokerCount()).forEach(id -> run.getBroker(id).crash());
+    changes.release();
+    otherIds.forEach(brokerId -> run.getBroker(brokerId).start());
+    run.runFor(Duration.ofSeconds(20));
+
+    assertThat(run.listAwaitedBrokerIds()).containsExactlyInAnyOrderElementsOf(memberIds);
+  }
+
   /** A restarted broker has no leader hint, and takes the voters from the placement. */
   @Test
   void restartedBrokersNameStoppedMembersAfterReplacementDelay() {

@@ -66,6 +66,28 @@ class WrongClockTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-clock-without-majority.md",
+      withExceptions = AssertionError.class)
+  void twoBrokersThatStartWithoutTheThirdDoNotUseTheWrongOneOfTheirClocks() {
+    BROKER_IDS.forEach(brokerId -> run.getBroker(brokerId).crash());
+    stepClocks(List.of(1), Duration.ofMinutes(5));
+    run.getBroker(0).start();
+    run.getBroker(1).start();
+    run.runFor(Duration.ofSeconds(20));
+    run.handOff(Keys.LOWER, List.of(1, 0, 2));
+    producer.sendAndWait(Keys.LOWER);
+    run.runFor(Duration.ofSeconds(1));
+    Instant boundary = getTime();
+
+    stepClocks(List.of(1), Duration.ofMinutes(-5));
+    run.getBroker(2).start();
+    run.runFor(Duration.ofMinutes(6));
+
+    assertThat(countRecords(StartPosition.at(boundary), TO_END)).isZero();
+  }
+
+  @Test
   void startWithoutAnEndIsRefusedIfOnlyTheLeaderIsBehindIt() {
     BROKER_IDS.forEach(brokerId -> run.getBroker(brokerId).crash());
     List.of(0, 1).forEach(brokerId -> run.getBroker(brokerId).start());
@@ -203,6 +225,22 @@ class WrongClockTest {
 
     assertThat(getLag().exact()).isFalse();
     assertThat(getLag().duration()).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lag-zero-after-clock-step.md",
+      withExceptions = AssertionError.class)
+  void lagIsNotUnderstatedOnceRealTimeHasReachedTheAppendTimes() {
+    createGroup();
+    stepClocks(BROKER_IDS, Duration.ofMinutes(1));
+    run.runFor(Duration.ofSeconds(2));
+    producer.sendAndWait(Keys.LOWER);
+    stepClocks(BROKER_IDS, Duration.ofMinutes(-1));
+
+    run.runFor(Duration.ofSeconds(70));
+
+    assertThat(getLag().duration()).isGreaterThanOrEqualTo(Duration.ofSeconds(70));
   }
 
   private void assertWindowsAreExact() {

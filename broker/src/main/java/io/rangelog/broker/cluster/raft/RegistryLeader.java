@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.link.ControlLinks;
 import io.rangelog.broker.cluster.link.LocalBroker;
 import io.rangelog.broker.cluster.liveness.BrokerDirectory;
 import io.rangelog.broker.cluster.proto.ClusterState;
+import io.rangelog.broker.cluster.proto.GroupPlacement;
 import io.rangelog.broker.cluster.proto.HistoryRequest;
 import io.rangelog.broker.cluster.proto.HistoryResponse;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
@@ -29,6 +30,7 @@ import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.SetBrokerMode;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -319,8 +321,26 @@ final class RegistryLeader implements GroupService.Role {
           .addAllGroups(
               GroupPlanner.planGroups(
                   state, directory.getAliveBrokerIds(), failedIds, findLeaderlessShards()));
+      if (FeatureVersion.fromNumber(state.getFeatureVersion()).isAtLeast(FeatureVersion.V0_4)) {
+        addPreviousVoters(next);
+      }
     }
     proposeChanges(next);
+  }
+
+  /**
+   * A restarted broker has no leader hint, and would otherwise take the placement for the voters.
+   */
+  private void addPreviousVoters(ClusterState.Builder next) {
+    for (int shard = 0; shard < environment.store().getView().getShardCount(); shard++) {
+      int index = shard - ClusterView.ROOT_GROUP;
+      GroupPlacement.Builder placement = next.getGroupsBuilder(index);
+      if (leaders.findLeader(shard) == null) {
+        placement.addAllPreviousVoterIds(state.getGroups(index).getPreviousVoterIdsList());
+      } else if (!placement.getBrokerIdsList().containsAll(leaders.getVoterIds(shard))) {
+        placement.addAllPreviousVoterIds(leaders.getVoterIds(shard));
+      }
+    }
   }
 
   private Set<Integer> findLeaderlessShards() {

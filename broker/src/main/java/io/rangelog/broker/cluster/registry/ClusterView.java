@@ -111,4 +111,9 @@ public final class ClusterView {
   public List<Integer> getPlacement(int group) {
     return state.getGroups(group - ROOT_GROUP).getBrokerIdsList();
   }
+
+  /** Returns the voters of a shard that may not have followed its placement, or else none. */
+  public List<Integer> getPreviousVoterIds(int group) {
+    return state.getGroups(group - ROOT_GROUP).getPreviousVoterIdsList();
+  }
 }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest known leader of each Raft group. */
@@ -107,10 +108,22 @@ public final class LeaderTable {
         leader.getLeader().getBrokerId(), PeerFrame.newBuilder().setLeaderMessage(message));
   }
 
-  /** Returns the voters that the latest leader announced, or else the group's placement. */
+  /**
+   * Returns the voters that the latest leader announced, or else the brokers that may be voters.
+   */
   public List<Integer> getVoterIds(int group) {
     GroupLeader hint = leadersByGroup.get(group);
-    return hint != null ? hint.getVoterBrokerIdsList() : store.getView().getPlacement(group);
+    if (hint != null) {
+      return hint.getVoterBrokerIdsList();
+    }
+    List<Integer> placement = store.getView().getPlacement(group);
+    List<Integer> previousIds = store.getView().getPreviousVoterIds(group);
+    return previousIds.isEmpty()
+        ? placement
+        : Stream.concat(
+                previousIds.stream(), placement.stream().filter(id -> !hasNeverHadLog(group, id)))
+            .distinct()
+            .toList();
   }
 
   /** Returns the highest term that a leader of the group has announced, or 0. */
@@ -157,6 +170,13 @@ public final class LeaderTable {
     return losses.isLossAccepted(broker.getDiskId())
         || broker.getRetiredDiskIdsCount() > 0
         || (process != null && losses.isDamageAccepted(process.getIncarnation()));
+  }
+
+  private boolean hasNeverHadLog(int group, int brokerId) {
+    Registration broker = store.getView().findBroker(brokerId);
+    return broker != null
+        && broker.getRetiredDiskIdsCount() == 0
+        && emptyLogBrokerIdsByGroup.getOrDefault(group, Set.of()).contains(brokerId);
   }
 
   private boolean mayHoldBallot(int group, int brokerId) {
