@@ -15,3 +15,5 @@ Found by independent model testers. The first three came from unreleased fixes.
 An evicted producer needs one lookup for its next batch. While a leader is missing, each KafkaJS send after a pause takes a second.
 A client without exact retries still waits for all leaders on a new connection, because a missing one may hold a part of another batch with its sequence.
 With slow commits, a producer's first attempt at each listener fails.
+
+A model fixer found by reading that many stalled topics of one token could take the whole memory for records. They now share their token's limit (`ProduceHandlerTest.stalledTopicsOfOneTokenLeaveMemoryForAnother`).

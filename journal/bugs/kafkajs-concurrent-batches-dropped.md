@@ -24,6 +24,9 @@ Every request therefore has all partitions of its send, or none. The listener an
 ## Cost and limits
 
 KafkaJS closes its connection at each change of the leader. An attempt that spans such a change sends its records to both brokers, so concurrent sends can be stored twice, as the manual states.
-Other clients keep the real IDs, because their sources were not checked for an address that changes while they are connected. A KafkaJS release with a lower Metadata version has no protection.
+Clients with a name or another Metadata version keep the real IDs, because not all follow an address that changes while they are connected. A KafkaJS release with a lower Metadata version has no protection.
 
 The case's first version passed on the broken code, because the listener still stored the failed attempts when the outage ended. It now also counts the acknowledgements during the outage.
+
+A further independent model tester showed that the Java client 2.0 also gets the fixed ID, and then never left a broker that was cut off. Its Produce version tells it from KafkaJS, so the listener closes its connection after `NOT_LEADER_OR_FOLLOWER`.
+Requests that the listener has not yet read then fail too. Only the real client shows it: `cases/listeners/kafka-2-0-stays-on-isolated-broker`.

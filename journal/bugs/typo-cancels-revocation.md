@@ -8,6 +8,8 @@ Independent model testers found this, in the unreleased fix for [refused tokens 
 
 **Fix.** An invalid line with a hash protects only that token. An edited line keeps the intersection of its old and new rights and groups. Revocations are read from the file's ASCII characters alone.
 
-**Tests.** `TokenLoaderTest#invalidLineOfASuccessorProtectsNeitherItsNameNorThePreviousLine`, `#editedLineKeepsOnlyTheRightsOfBothVersions` and `#fileInUtf16RevokesTokens`.
+A further tester showed that a note without `#` still protected the tokens that it named, and the line before it. An invalid line without any part of a field is now ignored.
+
+**Tests.** `TokenLoaderTest#noteWithoutACommentSignProtectsNoToken`, `TokenLoaderTest#invalidLineOfASuccessorProtectsNeitherItsNameNorThePreviousLine`, `#editedLineKeepsOnlyTheRightsOfBothVersions` and `#fileInUtf16RevokesTokens`.
 
 **Cost and limits.** A right that a refused file replaces with another is gone before the new one applies. A typo in a last line without a line feed looks like a truncated file, and revokes nothing.

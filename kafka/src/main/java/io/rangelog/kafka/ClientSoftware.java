@@ -26,6 +26,14 @@ enum ClientSoftware {
     return this == OTHER && metadataVersion == 6;
   }
 
+  /**
+   * The Java client 2.0 cannot be told from KafkaJS by its Metadata requests, but ignores a node's
+   * new address while it is connected. It sends Produce in version 6, and KafkaJS in version 7.
+   */
+  boolean ignoresNewLeaderAddress(short produceVersion) {
+    return this == OTHER && produceVersion == 6;
+  }
+
   /** See {@link ProducerIds#hasExactRetries}. */
   boolean hasExactRetries() {
     return this != OTHER;

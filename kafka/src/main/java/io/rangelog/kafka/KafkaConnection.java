@@ -188,12 +188,15 @@ final class KafkaConnection {
     switch (request.body()) {
       case ProduceRequestData produce -> {
         boolean expectsResponse = produce.acks() != 0;
+        CompletableFuture<ProduceResponseData> response =
+            getOrOpenSession().produce().handleRequest(produce, software);
         output.writeInOrder(
-            getOrOpenSession()
-                .produce()
-                .handleRequest(produce, software)
-                .thenApply(response -> encodeProduceResponse(header, response, expectsResponse)),
+            response.thenApply(body -> encodeProduceResponse(header, body, expectsResponse)),
             releaseRequest);
+        if (software.ignoresNewLeaderAddress(header.apiVersion())) {
+          var _ =
+              output.getLastWrite().thenCompose(_ -> response).thenAccept(this::closeIfRedirected);
+        }
       }
       case MetadataRequestData metadata -> {
         MetadataResponseData response =
@@ -226,6 +229,17 @@ final class KafkaConnection {
               handleRequest(body, header.apiVersion()),
               header.apiVersion(),
               releaseRequest);
+    }
+  }
+
+  private void closeIfRedirected(ProduceResponseData response) {
+    if (new ProduceResponse(response).errorCounts().containsKey(Errors.NOT_LEADER_OR_FOLLOWER)) {
+      var _ =
+          startDrain()
+              .thenRun(
+                  () -> {
+                    var _ = channel.close();
+                  });
     }
   }
 

@@ -24,6 +24,9 @@ final class MemoryPool {
     this.budget = budget;
   }
 
+  /** An unavailable topic takes only its own share, and many take only that of their token. */
+  record TopicOwner(String token, String topic) {}
+
   /** Closing it twice has no further effect. */
   final class Reservation implements AutoCloseable {
     private final ProduceBudget.Reservation bytes;
@@ -50,7 +53,7 @@ final class MemoryPool {
     try {
       return waitersByOwner.containsKey(owner)
           ? null
-          : new Reservation(budget.reserveBytes(owner, sizeBytes));
+          : new Reservation(reserveInBudget(owner, sizeBytes));
     } catch (ProduceBudget.ExhaustedException e) {
       return null;
     } finally {
@@ -64,6 +67,11 @@ final class MemoryPool {
     return reservation != null ? reservation : waitForBytes(owner, sizeBytes, deadline);
   }
 
+  private ProduceBudget.Reservation reserveInBudget(Object owner, long sizeBytes) {
+    return budget.reserveBytes(
+        owner, owner instanceof TopicOwner topic ? topic.token() : owner, sizeBytes);
+  }
+
   private Reservation waitForBytes(Object owner, long sizeBytes, Deadline deadline) {
     Condition waiter = lock.newCondition();
     lock.lock();
@@ -74,7 +82,7 @@ final class MemoryPool {
         boolean isFirst = waiter.equals(waiters.element());
         try {
           if (isFirst) {
-            return new Reservation(budget.reserveBytes(owner, sizeBytes));
+            return new Reservation(reserveInBudget(owner, sizeBytes));
           }
         } catch (ProduceBudget.ExhaustedException e) {
           // The next release or the retry interval ends the wait.
@@ -82,7 +90,7 @@ final class MemoryPool {
         waiter.awaitNanos(
             (isFirst ? deadline.limitTo(RETRY_INTERVAL) : deadline).getRemainingNanos());
       }
-      return new Reservation(budget.reserveBytes(owner, sizeBytes));
+      return new Reservation(reserveInBudget(owner, sizeBytes));
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     } finally {

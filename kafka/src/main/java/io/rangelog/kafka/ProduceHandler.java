@@ -3,6 +3,7 @@ package io.rangelog.kafka;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.kafka.BatchDecoder.DecodedBatch;
 import io.rangelog.kafka.MemoryPool.Reservation;
+import io.rangelog.kafka.MemoryPool.TopicOwner;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -36,12 +37,9 @@ final class ProduceHandler implements AutoCloseable {
   /** After a late lookup, a topic counts as slow rather than unavailable for this long. */
   private static final Duration SLOW_TOPIC_PERIOD = Duration.ofMinutes(5);
 
-  /** An unavailable topic takes only its own share of the memory for records. */
-  private record Owner(String token, String topic) {}
-
   /** A valid batch on its way through one request. */
   private static final class ValidBatch {
-    final Owner owner;
+    final TopicOwner owner;
     final int partition;
     final Batch batch;
     final @Nullable BaseRecords encodedRecords;
@@ -53,7 +51,7 @@ final class ProduceHandler implements AutoCloseable {
     @Nullable PartitionProducer producer;
     @Nullable RuntimeException refusal;
 
-    ValidBatch(Owner owner, PartitionProduceData data, Batch batch) {
+    ValidBatch(TopicOwner owner, PartitionProduceData data, Batch batch) {
       this.owner = owner;
       this.partition = data.index();
       this.batch = batch;
@@ -137,7 +135,7 @@ final class ProduceHandler implements AutoCloseable {
       ProduceRequestData request, List<ValidBatch> batches, ProduceOutcomes outcomes) {
     Set<TopicPartition> partitions = new HashSet<>();
     for (TopicProduceData topic : request.topicData()) {
-      Owner owner = new Owner(token, topic.name());
+      TopicOwner owner = new TopicOwner(token, topic.name());
       for (PartitionProduceData data : topic.partitionData()) {
         boolean keepsRecords = batches.isEmpty() || batches.getLast().memory != null;
         try {

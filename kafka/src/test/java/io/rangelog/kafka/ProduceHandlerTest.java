@@ -72,6 +72,17 @@ class ProduceHandlerTest extends ProduceFixture {
   }
 
   @Test
+  void stalledTopicsOfOneTokenLeaveMemoryForAnother() {
+    MemoryPool pool = listener.memory().payloads;
+    for (int index = 0; index < 10_000; index++) {
+      var _ = pool.tryReserveBytes(new MemoryPool.TopicOwner("stalled", "t" + index), 64 << 10);
+    }
+
+    assertThat(pool.tryReserveBytes(new MemoryPool.TopicOwner("other", TOPIC), 1 << 20))
+        .isNotNull();
+  }
+
+  @Test
   void requestWithoutBatchesGetsARetriableError() {
     assertThat(listErrors(startRequest(openConnection()))).containsExactly(NOT_ENOUGH_REPLICAS);
   }

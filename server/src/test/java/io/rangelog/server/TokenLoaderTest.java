@@ -133,6 +133,12 @@ class TokenLoaderTest {
   }
 
   @Test
+  void noteWithoutACommentSignProtectsNoToken() throws IOException {
+    assertThat(loadRefusedText(formatFile(formatLine("ops", "consume=*"), "scanner was revoked\n")))
+        .containsExactly("ops consume=*");
+  }
+
+  @Test
   void editedLineKeepsOnlyTheRightsOfBothVersions() {
     TokenTable table = parseLines(formatLine("alerts", "produce=a consume=b-*,c,d groups=e*"));
     String edited = formatLine("alerts", "consume=b-eu,c* admin=* groups=e1,f consume-rate=100000");

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TokenTable {
   private static final Pattern HASH = Pattern.compile("sha256:[0-9a-f]{64}");
+
+  /** An invalid line without any of these is a note, and no part of a token's line. */
+  private static final Pattern FIELD_FRAGMENT = Pattern.compile("=|sha256|cluster-admin");
+
   private static final Pattern VERSION_2_HEADER =
       Pattern.compile(Tokens.VERSION_2_HEADER_PREFIX + "([0-9a-f]{64})");
 
@@ -105,14 +109,19 @@ public final class TokenTable {
     Set<String> uncertainWords = new HashSet<>();
     for (int index = 1; index < lines.size(); index++) {
       Map.Entry<String, Grant> entry = entries.get(index).orElse(null);
+      if (entry == null && !FIELD_FRAGMENT.matcher(lines.get(index)).find()) {
+        continue;
+      }
       if (entry == null) {
         // With a hash, the line belongs to no other token of its name.
         Matcher hashMatcher = HASH.matcher(lines.get(index));
         uncertainWords.addAll(
             hashMatcher.find()
                 ? hashMatcher.reset().results().map(MatchResult::group).toList()
-                : List.of(lines.get(index).split("\\s+", -1)));
-      } else if (index + 1 < lines.size() && !HASH.matcher(lines.get(index + 1)).find()) {
+                : List.of(lines.get(index).split("\\s+", -1)[0]));
+      } else if (index + 1 < lines.size()
+          && FIELD_FRAGMENT.matcher(lines.get(index + 1)).find()
+          && !HASH.matcher(lines.get(index + 1)).find()) {
         // The invalid line may be the rest of this one.
         uncertainWords.add(entry.getKey());
       } else {
