@@ -85,10 +85,16 @@ record ScopeDescriber(ShardMetadata metadata, BrokerTracker brokers, Topic topic
     List<ScopeChange> later =
         changes.stream().filter(change -> change.getStartPosition() >= run.endPosition()).toList();
     ClosedStream closed = metadata.findClosedStream(run.streamId());
-    List<Integer> brokerIds =
+    List<ReplicaId> replicas =
         closed != null
-            ? ReplicaId.getBrokerIds(closed.replicas())
-            : requireNonNull(metadata.findOpenStream(run.streamId())).getBrokerIds();
+            ? closed.replicas()
+            : requireNonNull(metadata.findOpenStream(run.streamId())).getReplicas();
+    // The leader tries the replicas in turn, and each silent one costs it a timeout.
+    List<Integer> brokerIds =
+        replicas.stream()
+            .filter(replica -> !brokers.isDeclaredLost(brokers.getCurrentReplica(replica)))
+            .map(ReplicaId::brokerId)
+            .toList();
     long endPosition = Math.min(run.endPosition(), run.lastRecordPosition());
     return ProducerScope.Source.newBuilder()
         .setStreamId(run.streamId())

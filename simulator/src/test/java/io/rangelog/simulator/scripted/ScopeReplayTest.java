@@ -16,6 +16,7 @@ import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -134,6 +135,24 @@ class ScopeReplayTest {
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(repeatedReads.getMatches()).isEmpty();
+  }
+
+  @SeededTest
+  void replayAsksNoBrokerThatIsDeclaredLost(long seed) {
+    cluster = new UncheckedCluster(seed, REPLICA_IDS.size());
+    int recordCount = 9;
+    for (int sequence = 0; sequence < recordCount; sequence++) {
+      cluster.sendRecord(sequence, Keys.LOWER);
+      cluster.handOff(Keys.LOWER, List.of(sequence % 3, (sequence + 1) % 3, (sequence + 2) % 3));
+    }
+    cluster.destroyAndAccept(List.of(0, 1));
+    long startNanos = cluster.getWallClockNanos();
+
+    assertThat(cluster.sendRecord(recordCount - 1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+
+    // In virtual time. Each request to a destroyed broker takes two seconds.
+    assertThat(Duration.ofNanos(cluster.getWallClockNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(2));
   }
 
   private int getLeaderId() {
