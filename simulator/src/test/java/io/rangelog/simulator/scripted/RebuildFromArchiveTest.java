@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard that has lost its log finds the archives of its own history, and no others. */
 class RebuildFromArchiveTest {
@@ -95,6 +97,38 @@ class RebuildFromArchiveTest {
     BackupSteps.loseDisks(cluster, List.of(0, 1));
 
     assertThat(readRecords(cluster)).containsExactly("0", "1");
+  }
+
+  /** The uploads have random IDs, so each seed has an even chance to show a wrong choice. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void rebuildPrefersTheUploadThatThePointNames(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.await(
+        cluster
+            .getAdmin()
+            .alterTopicAsync(
+                UncheckedCluster.TOPIC,
+                TopicSettings.newBuilder().setLocalRetentionMillis(3_600_000).build()));
+    BrokerHost survivor = cluster.getBrokers().getLast();
+    survivor.losePower();
+    cluster.runForSeconds(5);
+    backUpRecord(cluster, 0);
+    List<String> earlierKeys = listKeys(cluster, ".parquet");
+    cluster.getBrokers(List.of(0, 1)).forEach(StoreSteps::restartBroker);
+    cluster.runForSeconds(15);
+    assertThat(listKeys(cluster, ".parquet")).hasSizeGreaterThan(earlierKeys.size());
+    listKeys(cluster, ".parquet").stream()
+        .filter(key -> !earlierKeys.contains(key))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+    StoreSteps.shortenLocalRetention(cluster);
+    cluster.runForSeconds(18);
+    cluster.getBrokers(List.of(0, 1)).forEach(BrokerHost::losePower);
+    survivor.start();
+
+    BackupSteps.loseDisks(cluster, List.of(0, 1));
+
+    assertThat(readRecords(cluster)).containsExactly("0");
   }
 
   @SeededTest

@@ -9,6 +9,10 @@ import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.DataLostException;
+import io.rangelog.client.GroupBatch;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
@@ -21,7 +25,9 @@ import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -95,6 +101,41 @@ class RestoreCheckTest {
     assertThat(result.getEarlierTopicsList())
         .map(RestoreProgress.EarlierTopic::getName)
         .containsExactly(TOPIC);
+  }
+
+  /** The groups come from the latest point, so their cursors can be ahead of such a topic. */
+  @SeededTest
+  void groupOfATopicFromAnEarlierPointGetsTheResends(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    List<String> earlierKeys = listKeys(cluster, "/data/");
+    backUpRecord(cluster, 1);
+    List<String> lostKeys =
+        listKeys(cluster, "/data/").stream().filter(key -> !earlierKeys.contains(key)).toList();
+    GroupOptions options = GroupOptions.createDefault().withStart(StartPosition.latest());
+    cluster.await(
+        cluster.await(cluster.createClient().joinGroupAsync(TOPIC, "group", options)).closeAsync());
+    cluster.runForSeconds(5);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    lostKeys.forEach(cluster.getArchive().getStore()::deleteObject);
+    assertThat(runRestore(cluster, request).getEarlierTopicsCount()).isEqualTo(1);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+
+    GroupConsumer worker =
+        cluster.await(
+            cluster.createClient().joinGroupAsync(TOPIC, "group", GroupOptions.createDefault()));
+    List<String> values = new ArrayList<>();
+    for (int second = 0; second < 10; second++) {
+      cluster.runForSeconds(1);
+      try {
+        GroupBatch batch = worker.pollNow();
+        batch.forEach(record -> values.add(new String(record.getValue(), StandardCharsets.UTF_8)));
+      } catch (DataLostException _) {
+        values.add(DATA_LOST);
+      }
+    }
+
+    assertThat(values).containsExactly(DATA_LOST, "1");
   }
 
   /** The outage outlasts the retention of the backup. */

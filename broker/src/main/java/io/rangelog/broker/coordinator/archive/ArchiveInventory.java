@@ -390,11 +390,13 @@ public final class ArchiveInventory {
       return;
     }
     CopyList.Copy manifest = summary.copy();
-    // Of several uploads of a stream, the one after the latest loss counts.
+    // Of several uploads of a stream, the one after the latest loss counts. A replaced one may be
+    // damaged.
     Comparator<Finding> order =
         Comparator.<Finding>comparingLong(finding -> finding.closure().getLossEpoch())
             .thenComparing(finding -> present.isPresent(finding.archive()))
             .thenComparing(finding -> !finding.archive().isRestoredTail())
+            .thenComparing(finding -> present.isRecorded(finding.archive()))
             .thenComparingLong(finding -> finding.archive().archiveId());
     present
         .describeCopy(archive, manifest)
