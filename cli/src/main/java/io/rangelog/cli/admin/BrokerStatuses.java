@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 
 /** Asks each live broker for its own status, for the facts that no other broker knows. */
@@ -22,16 +23,19 @@ final class BrokerStatuses {
 
   private BrokerStatuses() {}
 
-  /** Returns the answers by broker ID, without the brokers that do not answer. */
+  /** Returns the answers by broker ID, without the brokers whose error is ignored. */
   static SortedMap<Integer, ClusterStatus> fetchStatuses(
-      ClusterStatus status, Function<String, ClientConfig.Builder> configFactory) {
+      ClusterStatus status,
+      Function<String, ClientConfig.Builder> configFactory,
+      Predicate<ErrorCode> isIgnored) {
     SortedMap<Integer, ClusterStatus> statuses = new TreeMap<>();
     status.getBrokersList().stream()
         .filter(ClusterStatus.Broker::getAlive)
         .map(ClusterStatus.Broker::getEndpoint)
         .gather(
             Gatherers.mapConcurrent(
-                MAX_CONCURRENT_REQUESTS, endpoint -> fetchStatus(endpoint, configFactory)))
+                MAX_CONCURRENT_REQUESTS,
+                endpoint -> fetchStatus(endpoint, configFactory, isIgnored)))
         .flatMap(Optional::stream)
         .forEach(entry -> statuses.put(entry.getKey(), entry.getValue()));
     return statuses;
@@ -49,7 +53,9 @@ final class BrokerStatuses {
     }
     Map<Integer, ClusterStatus> statuses =
         fetchStatuses(
-            status, address -> configFactory.apply(address).setRequestTimeout(RELEASE_TIMEOUT));
+            status,
+            address -> configFactory.apply(address).setRequestTimeout(RELEASE_TIMEOUT),
+            _ -> true);
     ClusterStatus.Builder corrected = status.toBuilder();
     for (ClusterStatus.Broker.Builder broker : corrected.getBrokersBuilderList()) {
       int brokerId = broker.getEndpoint().getBrokerId();
@@ -67,12 +73,14 @@ final class BrokerStatuses {
   }
 
   private static Optional<Map.Entry<Integer, ClusterStatus>> fetchStatus(
-      BrokerEndpoint endpoint, Function<String, ClientConfig.Builder> configFactory) {
+      BrokerEndpoint endpoint,
+      Function<String, ClientConfig.Builder> configFactory,
+      Predicate<ErrorCode> isIgnored) {
     try (RangelogClient client =
         RangelogClient.connect(configFactory.apply(endpoint.getAddress()).build())) {
       return Optional.of(Map.entry(endpoint.getBrokerId(), client.getAdmin().getClusterStatus()));
     } catch (RangelogException e) {
-      if (e.getCode() != ErrorCode.TIMEOUT) {
+      if (!isIgnored.test(e.getCode())) {
         throw e;
       }
       return Optional.empty();

@@ -1,6 +1,7 @@
 package io.rangelog.cli.admin;
 
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.util.List;
 import java.util.function.Function;
@@ -17,7 +18,9 @@ final class TrafficReport {
       ClusterStatus status,
       Function<String, ClientConfig.Builder> configFactory) {
     List<ObjectNode> rows =
-        BrokerStatuses.fetchStatuses(status, configFactory).entrySet().stream()
+        BrokerStatuses.fetchStatuses(status, configFactory, ErrorCode.TIMEOUT::equals)
+            .entrySet()
+            .stream()
             .map(entry -> createRow(entry.getKey(), entry.getValue().getPeerTraffic()))
             .toList();
     report.put("reportingBrokerCount", rows.size());

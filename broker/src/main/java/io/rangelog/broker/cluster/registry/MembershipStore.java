@@ -216,7 +216,7 @@ public final class MembershipStore {
       throw new MembershipException(
           ("the cluster has feature version %s, but release %s needs %s. Keep the data directory."
                   + " Either return to release %3$s and run 'rangelog cluster finalize-upgrade', or"
-                  + " stop all brokers and start each with --offline-upgrade, which cannot be undone")
+                  + " stop all brokers of earlier releases and start each with --offline-upgrade, which cannot be undone")
               .formatted(
                   version.getRelease(),
                   FeatureVersion.NEWEST.getRelease(),
