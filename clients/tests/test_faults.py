@@ -292,6 +292,18 @@ class SendTimeTest(FaultTestCase):
         self.assert_result("send", start_broker, "APPENDED")
         self.assertEqual(send_times, ["first"] * 4)
 
+    def test_producer_is_established_after_its_first_acknowledgement(self) -> None:
+        flags: list[bool] = []
+
+        def select_reply(target: str, body: bytes) -> Reply:
+            if body:
+                flags.append("established=true" in target)
+            return Reply(200, {**STORED.body, "sendTime": "now"})
+
+        start_broker = partial(self.start_routing_server, select_reply)
+        self.assert_result("backlog", start_broker, "APPENDED,APPENDED")
+        self.assertEqual(flags, [False, True] * 2)
+
 
 class RollbackTest(FaultTestCase):
     """A broker answers one request as release 0.4, and all later ones as release 0.3."""

@@ -138,6 +138,14 @@ class ShutdownTest(FaultTestCase):
         self.assertEqual(self.run_python(url, "send()") + self.run_python(url, in_child), "")
         self.assertEqual(self.values, [b"v", b"v"])
 
+    def test_python_flushes_a_producer_that_a_child_creates_before_its_target(self) -> None:
+        statement = (
+            "import multiprocessing.util, os; os.register_at_fork(after_in_child=send)\n"
+            "multiprocessing.get_context('fork').Process().start()"
+        )
+        self.assertEqual(self.run_python(self.start_server(self.store_lines), statement), "")
+        self.assertEqual(self.values, [b"v"])
+
     def test_sends_that_are_dropped_at_exit_are_reported(self) -> None:
         url = self.start_server(lambda _: Reply(403, {"code": "PERMISSION_DENIED", "message": ""}))
         self.assertIn("were not acknowledged", self.run_python(url, "send()"))

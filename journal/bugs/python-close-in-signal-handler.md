@@ -10,6 +10,8 @@ Found by an independent model tester: `field/05` and `field/07`.
 
 Python flushes open producers at exit, also in a child of `multiprocessing`, and logs their failures. Node.js cannot wait in `process.exit`, so the client reports the count of unacknowledged records.
 
+The first fix missed a producer that a child creates before its target runs, because `multiprocessing` then clears its finalizers. An independent model tester found that.
+
 **Tests.** `test_shutdown.py`, which runs a handler before each line of a send.
 
 **Cost.** During an outage, the exit of a Python process with queued records waits for `retry_timeout`. A client can have one more connection per broker.

@@ -73,6 +73,7 @@ export class Producer {
   #producerId: string;
   #topicId: string | undefined;
   #sendTime: string | undefined;
+  #isEstablished = false;
   #lookupTimes = { monotonicMillis: 0, wallMillis: 0 };
   #nextSequence = 0;
   #throttledMillis = 0;
@@ -211,6 +212,8 @@ export class Producer {
         const response = await this.#sendLines(batch, deadlineMillis);
         this.#batches.shift();
         unreportedSends.pendingRecordCount -= batch.lineCount;
+        const failedCount = response.failures.reduce((sum, { lines }) => sum + lines.length, 0);
+        this.#isEstablished ||= failedCount < batch.lineCount;
         return this.#readOutcomes(response);
       }),
     };
@@ -242,7 +245,13 @@ export class Producer {
     const request: Request = {
       method: "POST",
       path: ["topics", this.topic, "records"],
-      query: { producerId: this.#producerId, topicId: this.#topicId, sendTime: this.#sendTime },
+      query: {
+        producerId: this.#producerId,
+        topicId: this.#topicId,
+        sendTime: this.#sendTime,
+        // A topic that refuses new producers may have forgotten this one.
+        established: this.#sendTime && this.#isEstablished ? "true" : undefined,
+      },
       body,
       requiredFields: ["duplicateLines", "failures"],
     };

@@ -3,15 +3,22 @@
 import atexit
 import sys
 from collections.abc import Callable
+from types import ModuleType
 
 from rangelog._process import ProcessLocal
 
 
 def _create_callback_set() -> set[Callable[[], None]]:
     # A child of multiprocessing ends with os._exit, which skips the functions of atexit.
-    if "multiprocessing.util" in sys.modules:
-        sys.modules["multiprocessing.util"].Finalize(None, _run_callbacks, exitpriority=0)
+    if util := sys.modules.get("multiprocessing.util"):
+        _add_finalizer(util)
+        # A child clears its finalizers just before it calls its target, and then runs these hooks.
+        util.register_after_fork(util, _add_finalizer)
     return set()
+
+
+def _add_finalizer(util: ModuleType) -> None:
+    util.Finalize(None, _run_callbacks, exitpriority=0)
 
 
 def _run_callbacks() -> None:

@@ -112,6 +112,7 @@ class Producer:
         self._producer_id = _create_producer_id() if producer_id is None else producer_id
         self._topic_id: str | None = None
         self._send_time: str | None = None
+        self._is_established = False
         self._lookup_times = (0.0, 0.0)
         self._sequences = itertools.count()
         self._throttled_duration = 0.0
@@ -264,6 +265,8 @@ class Producer:
             "producerId": self._producer_id,
             "topicId": self._topic_id,
             "sendTime": self._send_time,
+            # A topic that refuses new producers may have forgotten this one.
+            "established": "true" if self._send_time and self._is_established else None,
         }
         url = api_url + self._path
         return self._transport.send_request("POST", url, timeout, query=query, body=body)
@@ -313,6 +316,7 @@ class Producer:
                     # Keys that have lost their producer state accept only IDs that are newer.
                     self._producer_id = _create_producer_id()
                     self._lookup_times = (0.0, 0.0)
+            self._is_established |= len(outcomes.errors_by_line) < len(lines)
         except RangelogError as error:
             outcome = "UNKNOWN" if error.code == "UNEXPECTED_RESPONSE" else "NOT_STORED"
             fail_lines(all_lines, error.code, error.message, outcome)

@@ -21,7 +21,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -81,20 +80,17 @@ public final class Gateway implements AutoCloseable {
   }
 
   /**
-   * Refuses each request whose bearer token fails {@code isKnownToken}. Must follow each change of
-   * rights, because prefetched records are served without a check.
+   * Refuses each request with an unknown bearer token. Must follow each change of rights, because
+   * prefetched records are served without a check.
+   *
+   * @param findNamespace returns a text that identifies a known token's producer namespace, or null
+   *     for an unknown token
    */
-  public void replaceTokens(Predicate<String> isKnownToken) {
+  public void replaceTokens(Function<String, @Nullable String> findNamespace) {
+    api.setNamespaceResolver(token -> requireNamespace(token, findNamespace));
     api.setAuthenticator(
         token -> {
-          if (!isKnownToken.test(token)) {
-            throw new HttpException(
-                HttpResponseStatus.UNAUTHORIZED,
-                "UNAUTHENTICATED",
-                token.isEmpty()
-                    ? "the broker requires a token, but the client sent none"
-                    : "the token is not in the broker's tokens file");
-          }
+          var _ = requireNamespace(token, findNamespace);
           return token;
         });
     api.discardPrefetchedRecords();
@@ -129,6 +125,20 @@ public final class Gateway implements AutoCloseable {
     server.close();
     api.close();
     clientThreads.close();
+  }
+
+  private static String requireNamespace(
+      String token, Function<String, @Nullable String> findNamespace) {
+    String namespace = findNamespace.apply(token);
+    if (namespace == null) {
+      throw new HttpException(
+          HttpResponseStatus.UNAUTHORIZED,
+          "UNAUTHENTICATED",
+          token.isEmpty()
+              ? "the broker requires a token, but the client sent none"
+              : "the token is not in the broker's tokens file");
+    }
+    return namespace;
   }
 
   private void abortClients(Throwable error) {

@@ -28,7 +28,7 @@ class GatewayTokenTest {
                 GatewayLimits.createWithin(MemoryBudgets.createDefault(), /* socketCount= */ 1000),
                 this::refuseClient);
         HttpClient http = HttpClient.newHttpClient()) {
-      gateway.replaceTokens("valid"::equals);
+      gateway.replaceTokens(token -> token.equals("valid") ? "" : null);
       gateway.start(List.of());
 
       assertThat(listTopics(http, gateway, "revoked")).isEqualTo(401);

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 public record HttpListener(Gateway gateway, String url) implements Listener {
   @Override
   public void replaceTokens(TokenTable tokens) {
-    gateway.replaceTokens(tokens::containsToken);
+    gateway.replaceTokens(tokens::findNamespaceFingerprint);
   }
 
   @Override

@@ -178,6 +178,16 @@ public final class TokenTable {
     return !token.isEmpty() && grantsByHash.containsKey(Tokens.hashToken(token));
   }
 
+  /** Returns null for an unknown token, and the empty string for one without a namespace. */
+  public @Nullable String findNamespaceFingerprint(String token) {
+    Grant grant = token.isEmpty() ? null : findGrant(Tokens.hashToken(token));
+    if (grant == null) {
+      return null;
+    }
+    ProducerNamespace namespace = grant.isolation().namespace();
+    return namespace == null ? "" : namespace.getFingerprint();
+  }
+
   /** Ignores comments and the order of the lines. */
   public long getHash() {
     return hash;

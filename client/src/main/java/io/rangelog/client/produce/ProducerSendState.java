@@ -81,6 +81,7 @@ final class ProducerSendState {
     if (record.batch != null && record.batch.sendSeconds != 0) {
       // The acknowledgements of this client do not resolve a sequence for the gateway's caller.
       maxLowestSequence = record.batch.firstSequence;
+      established |= record.batch.isEstablished;
       topic.advanceClock(record.batch.sendSeconds);
     }
     if (automatic) {

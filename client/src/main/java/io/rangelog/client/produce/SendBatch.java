@@ -33,12 +33,16 @@ public final class SendBatch {
   /** A temporary producer's caller may repeat each sequence from this one. */
   final long firstSequence;
 
+  /** Whether the caller has seen a record of its temporary producer acknowledged. */
+  final boolean isEstablished;
+
   public SendBatch() {
-    this(/* sendSeconds= */ 0, /* firstSequence= */ 0);
+    this(/* sendSeconds= */ 0, /* firstSequence= */ 0, /* isEstablished= */ false);
   }
 
   /** Creates a batch of a temporary producer, which has no other batch that it may still repeat. */
-  public SendBatch(long sendSeconds, long firstSequence) {
+  public SendBatch(long sendSeconds, long firstSequence, boolean isEstablished) {
+    this.isEstablished = isEstablished;
     this.sendSeconds = sendSeconds;
     this.firstSequence = firstSequence;
   }

@@ -50,6 +50,11 @@ public final class Api implements AutoCloseable {
     clients.setAuthenticator(authenticator);
   }
 
+  /** {@code resolver} maps a token to its producer namespace, or throws {@link HttpException}. */
+  public void setNamespaceResolver(UnaryOperator<String> resolver) {
+    clients.setNamespaceResolver(resolver);
+  }
+
   public void discardPrefetchedRecords() {
     consumers.invalidateLeases();
   }

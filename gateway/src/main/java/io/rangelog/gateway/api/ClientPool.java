@@ -50,6 +50,11 @@ final class ClientPool implements AutoCloseable {
       return !token.isEmpty();
     }
 
+    /** Returns a text without slashes that tokens share exactly if they share producer IDs. */
+    String resolveNamespace() {
+      return namespaceResolver.apply(token);
+    }
+
     RangelogClient getClient() {
       return client;
     }
@@ -94,6 +99,7 @@ final class ClientPool implements AutoCloseable {
   private final Map<String, Session> sessions = new HashMap<>();
   private final ProducerCache producers = new ProducerCache();
   private volatile UnaryOperator<String> authenticator = UnaryOperator.identity();
+  private volatile UnaryOperator<String> namespaceResolver = _ -> "";
 
   ClientPool(
       Function<String, RangelogClient> clientFactory, int maxClientCount, LongSupplier clock) {
@@ -105,6 +111,10 @@ final class ClientPool implements AutoCloseable {
   /** See {@link Api#setAuthenticator}. */
   void setAuthenticator(UnaryOperator<String> tokenAuthenticator) {
     authenticator = tokenAuthenticator;
+  }
+
+  void setNamespaceResolver(UnaryOperator<String> resolver) {
+    namespaceResolver = resolver;
   }
 
   /** Returns the producers of the open clients. */

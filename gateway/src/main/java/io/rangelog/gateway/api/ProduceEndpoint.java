@@ -59,17 +59,21 @@ final class ProduceEndpoint {
         "producerId",
         "firstSequence",
         "sendTime",
+        "established",
         "topicId");
   }
 
   private Response produceRecords(Request request, Session session)
       throws IOException, InterruptedException {
+    String producerId = ProduceInput.readProducerId(request);
+    boolean isTemporary = ProduceInput.readSendSeconds(request) != 0;
     ProducerCache.Key key =
         new ProducerCache.Key(
             session.getGatewayClient(),
             request.getPathParameter("topic"),
-            ProduceInput.readProducerId(request),
-            /* isTemporary= */ ProduceInput.readSendSeconds(request) != 0);
+            // Leaders apply no namespace to the automatic ID that a temporary name becomes.
+            isTemporary ? session.resolveNamespace() + "/" + producerId : producerId,
+            isTemporary);
     String topicIdText = request.findParameter("topicId");
     Long topicId = topicIdText == null ? null : InstanceIds.parseTopicId(topicIdText);
     ByteBuf body = request.takeBody();
@@ -182,7 +186,8 @@ final class ProduceEndpoint {
     SendBatch batch =
         new SendBatch(
             ProduceInput.readSendSeconds(request),
-            lines.stream().mapToLong(ProduceInput.Line::sequence).min().orElse(0));
+            lines.stream().mapToLong(ProduceInput.Line::sequence).min().orElse(0),
+            request.getBoolean("established"));
     long deadlineNanos = readTimeoutClock(client) + limits.sendTimeout().toNanos();
     SendException refusal = null;
     for (ProduceInput.Line line : lines) {

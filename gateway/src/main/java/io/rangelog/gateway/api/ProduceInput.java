@@ -51,7 +51,7 @@ final class ProduceInput {
     }
     String topicId = request.findParameter("topicId");
     String producerId = readProducerId(request);
-    // No namespace separates the temporary IDs of different tokens.
+    // A name that is used again would find its earlier sequences until brokers forget them.
     if (topicId == null || producerId == null || !UUID_PATTERN.matcher(producerId).find()) {
       throw new IllegalArgumentException(
           "parameter sendTime requires topicId, and a producerId that contains a random UUID");

@@ -89,6 +89,23 @@ class ShortLivedProducerTest {
   }
 
   @Test
+  void establishedTemporaryProducerContinuesWhileNewOnesAreRefused() {
+    ClientHost host = run.createClient(config -> config);
+    long sendSeconds = lookUpSendSeconds(host);
+    SentRecord record;
+    do {
+      record = createRecord();
+      sendThroughGateway(host, "job" + recordCount, sendSeconds, record);
+    } while (record.isAcknowledged());
+
+    SentRecord later = createRecord();
+    SendBatch batch = new SendBatch(sendSeconds, /* firstSequence= */ 0, /* isEstablished= */ true);
+    sendThroughGateway(host, "forgotten", batch, later);
+
+    assertThat(later.isAcknowledged()).isTrue();
+  }
+
+  @Test
   void restartsDoNotPostponeTheRemovalOfIdleProducers() {
     ClientHost host = run.createClient(config -> config);
     for (int index = 0; index < MAX_PRODUCER_COUNT; index++) {
@@ -159,8 +176,14 @@ class ShortLivedProducerTest {
 
   private void sendThroughGateway(
       ClientHost host, String name, long sendSeconds, SentRecord record) {
+    SendBatch batch =
+        new SendBatch(sendSeconds, /* firstSequence= */ 0, /* isEstablished= */ false);
+    sendThroughGateway(host, name, batch, record);
+  }
+
+  private void sendThroughGateway(
+      ClientHost host, String name, SendBatch batch, SentRecord record) {
     BatchProducer producer = createTemporaryProducer(host, name);
-    SendBatch batch = new SendBatch(sendSeconds, /* firstSequence= */ 0);
     WorkloadSender sender =
         new WorkloadSender(
             host.getSession(),
