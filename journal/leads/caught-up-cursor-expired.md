@@ -17,8 +17,10 @@ the stream's size, and only ever lowers a run's last record. It ignores them for
 
 **Cost.** On each replica, a block takes two searches per run in which it has records.
 
-**What remains.** A copy that has restarted has forgotten those positions. If all replicas of an open stream restart at once, it still has one last record for all its runs.
-`cursorAfterTheLastRecordOutlivesThatRecordAfterARestartOfAllReplicas` shows that, and is expected to fail. The error is explicit, and a cursor from `stopAtEnd`
-or from a later poll is not affected. Reading each such stream again would fix it, but takes up to 1 GiB per stream just after a restart of the cluster, and was not built.
+**After a restart of all replicas.** A copy that has restarted has forgotten those positions, so such a stream still had one last record for all its runs. When the recovery closes it, the copy now reads
+backwards from its last record, in spans that grow eightfold, until it has seen a record or the start of each run (`LastRecordScan`). That reads a few blocks of a busy stream, and all of it only if a run has been idle from its start.
+It runs at the pace of repair. `cursorAfterTheLastRecordOutlivesThatRecordAfterARestartOfAllReplicas` failed without it.
+
+**What remains.** If all replicas restart again between the closure and their report, nobody repeats the scan. The error is explicit, and a cursor from `stopAtEnd` or from a later poll is not affected.
 
 The lead's other half, hidden records that still counted toward the size limit, is [fixed](../bugs/size-limit-deletes-newest-records.md).

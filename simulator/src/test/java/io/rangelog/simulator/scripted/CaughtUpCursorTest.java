@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** C3 for a reader that stops at the topic's last record, before its other keys have advanced. */
 class CaughtUpCursorTest {
@@ -59,9 +58,6 @@ class CaughtUpCursorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/leads/caught-up-cursor-expired.md",
-      withExceptions = AssertionError.class)
   void cursorAfterTheLastRecordOutlivesThatRecordAfterARestartOfAllReplicas() {
     producer.sendAndWait(Keys.LOWER);
     Cursor cursor = readRecords(1);
@@ -83,6 +79,23 @@ class CaughtUpCursorTest {
     run.waitUntil("the deletion of the records", stream::isRemoved);
 
     assertThat(resumeAndPoll(cursor)).hasMessageContaining("CURSOR_EXPIRED");
+  }
+
+  @Test
+  void scanAfterARestartFindsARecordLongBeforeTheLastOne() {
+    Consumer consumer = openConsumer(StartPosition.earliest());
+    run.runFor(Duration.ofSeconds(1));
+    assertThat(consumer.pollNow()).isEmpty();
+    List<Cursor> halves = consumer.getCursor().split(2);
+    consumer.close();
+    producer.sendAndWait(Keys.UPPER);
+    run.runFor(Duration.ofSeconds(3));
+    producer.sendAndWait(Keys.LOWER);
+    restartReplicas(3);
+
+    run.waitUntil("the deletion of the records", stream::isRemoved);
+
+    assertThat(resumeAndPoll(halves.getLast())).hasMessageContaining("CURSOR_EXPIRED");
   }
 
   /** The leader comes first. */

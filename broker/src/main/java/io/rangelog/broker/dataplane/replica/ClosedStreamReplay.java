@@ -58,7 +58,7 @@ public final class ClosedStreamReplay {
     this.onFinished = onFinished;
   }
 
-  private static Reader createReader(
+  static Reader createReader(
       StreamReplica replica,
       StreamClosure closure,
       DataContext context,

@@ -19,6 +19,7 @@ import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.storage.BlockBoundary;
@@ -56,6 +57,10 @@ public final class StreamReplica implements RepairTarget {
   /** Stands in for the leader's after a recovery. Null unless this object has seen every block. */
   private @Nullable LastRecordTracker lastRecords;
 
+  /** Replaces {@link #lastRecords} in a copy that was open at a restart. */
+  private List<IntervalPosition> scannedLastRecords = List.of();
+
+  private boolean needsLastRecordScan;
   private long fenceRoundId;
   private long copiedTailPosition;
   private int runningReplayCount;
@@ -353,6 +358,8 @@ public final class StreamReplica implements RepairTarget {
     }
     if (!wasClosed) {
       setState(new Closed(closure));
+      needsLastRecordScan = lastRecords == null;
+      scannedLastRecords = List.of();
       applyClosure();
       if (repair != null) {
         repair.retryAtNextTick();
@@ -402,8 +409,9 @@ public final class StreamReplica implements RepairTarget {
           .setSizeBytes(lastRecordPosition > getEndPosition() ? 0 : recordSizeBytes)
           .setIdleNanos(context.loop().getMonotonicNanos() - lastRecordNanos);
     }
-    if (lastRecords != null && isComplete()) {
-      status.addAllLastRecords(lastRecords.listPositions(HashInterval.ALL));
+    if (isComplete()) {
+      status.addAllLastRecords(
+          lastRecords == null ? scannedLastRecords : lastRecords.listPositions(HashInterval.ALL));
     }
     if (repair == null && isComplete()) {
       status.addAllSurplusBrokerIds(surplusBrokerIds);
@@ -637,8 +645,28 @@ public final class StreamReplica implements RepairTarget {
               fetcher.isRepair() ? services.repairBudget() : null,
               () -> runningReplayCount--)
           .start();
+      if (needsLastRecordScan) {
+        needsLastRecordScan = false;
+        scanLastRecords(metadata.getClosure());
+      }
       context.storage().releaseStream(streamId);
     }
+  }
+
+  private void scanLastRecords(StreamClosure closure) {
+    runningReplayCount++;
+    new LastRecordScan(
+            ClosedStreamReplay.createReader(this, closure, context, services.repairBudget()),
+            closure,
+            lastRecordPosition,
+            positions -> {
+              runningReplayCount--;
+              if (!positions.isEmpty() && closure.equals(metadata.getClosure())) {
+                scannedLastRecords = positions;
+                reportStatus();
+              }
+            })
+        .start();
   }
 
   private void publishView(CommittedPrefix committed, boolean advancing, List<Block> newBlocks) {
