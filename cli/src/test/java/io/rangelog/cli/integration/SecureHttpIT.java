@@ -118,6 +118,7 @@ class SecureHttpIT {
 
   @Test
   void groupMetricsShowThatTheTokenLacksRights() throws Exception {
+    assertThat(writer.sendGet("/v1/groups").status()).isEqualTo(200);
     assertThat(writer.sendGet("/v1/groups/metrics").formatError())
         .isEqualTo("403 PERMISSION_DENIED");
     HttpRequest request =

@@ -157,7 +157,8 @@ public final class GroupAdminClient implements GroupAdmin {
         .thenApply(Optional::of)
         .exceptionallyCompose(
             error ->
-                error instanceof RangelogException failure
+                // The previous stage has wrapped the failure.
+                error.getCause() instanceof RangelogException failure
                         && (failure.getCode() == ErrorCode.TOPIC_NOT_FOUND
                             || failure.getCode() == ErrorCode.PERMISSION_DENIED)
                     ? CompletableFuture.completedFuture(Optional.empty())
