@@ -86,7 +86,7 @@ public interface GroupConsumer extends AutoCloseable {
 
   /**
    * Frees the prefetched records, and fetches none until the next poll. Earlier batches can still
-   * be committed. Does nothing with a checkpoint store, or while a poll waits.
+   * be committed. Does nothing while a poll waits.
    */
   void discardPrefetchedRecords();
 
