@@ -6,7 +6,6 @@ import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.SealConfig;
-import io.rangelog.broker.coordinator.backup.LatestTails;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.End;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Reply;
 import io.rangelog.broker.coordinator.sealing.RecoveryRule.Undecided;
@@ -17,6 +16,7 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.PlacementView;
+import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,7 +98,7 @@ public final class RecoveryDriver {
   }
 
   private final CoordinatorContext services;
-  private final LatestTails latestTails;
+  private final Function<OpenStream, Optional<BackupTail>> findBackupTail;
   private final TailCopyDriver tailCopies;
   private final SealConfig config;
   private final PollTimer pollTimer;
@@ -108,9 +109,11 @@ public final class RecoveryDriver {
   private long failoverStartNanos = -2 * MAX_FAILOVER_NANOS;
 
   public RecoveryDriver(
-      CoordinatorContext services, LatestTails latestTails, TailCopyDriver tailCopies) {
+      CoordinatorContext services,
+      Function<OpenStream, Optional<BackupTail>> findBackupTail,
+      TailCopyDriver tailCopies) {
     this.services = services;
-    this.latestTails = latestTails;
+    this.findBackupTail = findBackupTail;
     this.tailCopies = tailCopies;
     this.termStartNanos = services.getElapsedNanos();
     this.config = services.config().seal();
@@ -355,8 +358,8 @@ public final class RecoveryDriver {
             recovery.repliesByBrokerId.values().stream()
                 .map(reply -> Map.entry(reply.getBrokerId(), reply.status()))
                 .toList());
-    return latestTails
-        .findTail(stream)
+    return findBackupTail
+        .apply(stream)
         .filter(
             tail ->
                 tailCopies.advanceCopy(

@@ -96,7 +96,7 @@ final class TopicCoordinator implements ShardCoordinator {
             context, config, loop, metadata, rangeBudget, this::onEffects);
     tailCopies = new TailCopyDriver(services, context);
     LatestTails latestTails = new LatestTails(services, context, backups);
-    recoveries = new RecoveryDriver(services, latestTails, tailCopies);
+    recoveries = new RecoveryDriver(services, latestTails::findTail, tailCopies);
     assignments = new AssignmentDriver(services, recoveries);
     detector = new FailureDetector(services, assignments, recoveries);
     closures = new ClosureDriver(services);
