@@ -11,7 +11,11 @@ A damaged extent of one topic took all topics of its shard back by up to an hour
 Topics need no common cut, since they could be in different shards. Points on both sides of a shard's loss or restore are never combined.
 
 A stream that closed more than an hour before the point, or is only unreadable, takes no topic back, because that would give up intact records. The restore records its damage in Raft and fails with `ARCHIVE_DAMAGED`.
-Missing objects of an expired stream with an intact manifest do not count, because a cluster with a full store deletes them.
+The same holds for missing objects of an expired stream, which a cluster with a stalled backup deletes.
+
+**Failed attempts.** A tester found two mistakes in the first version. It ignored such expired streams, so the command succeeded and reads failed (`fixoperator-04`). Importing them as expired was rejected, because an incomplete copy of an old backup looks the same.
+It also took a point from before a topic's creation for an intact one, and dropped a topic that had a usable state (`fixoperator-02`). Only a topic without one is omitted now, and the command names it.
+`RestoreCheckTest#expiredStreamWithoutItsObjectsIsReported` and `#topicWithoutAnIntactPointIsReportedAsDamagedOrOmitted` show both.
 
 **Tests.** `RestoreCheckTest#damagedArchivedStreamIsReportedAndNamedByTheHealth`, `#lostUploadSelectsThePointBeforeIt` and `#damagedExtentTakesOnlyItsTopicBack`.
 

@@ -144,8 +144,11 @@ public final class ClusterCommand {
       streams
           .error()
           .printf(
-              "Topic '%s' was unavailable or is damaged in later restore points, so it returns to %s.%n",
-              topic.getName(), Instant.EPOCH.plusNanos(topic.getPointTimeNanos()));
+              topic.getIsOmitted()
+                  ? "Topic '%s' is not restored: it was created after %s, and is unusable in every restore point. Create it again before producers resend.%n"
+                  : "Topic '%s' was unavailable or is damaged in later restore points, so it returns to %s.%n",
+              topic.getName(),
+              Instant.EPOCH.plusNanos(topic.getPointTimeNanos()));
     }
     if (result.getEarlierTopicsCount() > 0) {
       streams

@@ -281,6 +281,76 @@ class RestoreCheckTest {
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
   }
 
+  /** The copy is that of the second cluster's own store, which has nothing of the first. */
+  @Test
+  void ownerDeletesNothingInTheSeparateStoreOfAnEarlierSource() {
+    UncheckedCluster cluster = startClusterWithOldHistory();
+    SimulatedObjectStore firstStore = cluster.getArchive().getStore().createCopy();
+    cluster.getArchive().addSource("first", firstStore);
+    RestoreFromArchive.Builder first =
+        cluster.replaceCluster(3).setUri("first").setTakeOwnership(true);
+    listKeys(cluster, ClusterIds.formatId(first.getSourceClusterId()))
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+    restoreCluster(cluster, first);
+    cluster.runForSeconds(20);
+    RestoreFromArchive.Builder request =
+        cluster.replaceCluster(3).setUri(COPY_URI).setTakeOwnership(true);
+    copyArchive(cluster);
+    List<String> firstKeys = firstStore.listKeys("");
+
+    restoreCluster(cluster, request);
+    deleteTopic(cluster);
+
+    assertThat(firstStore.listKeys("")).isEqualTo(firstKeys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void topicWithoutAnIntactPointIsReportedAsDamagedOrOmitted(boolean hasUsableState) {
+    UncheckedCluster cluster = startCluster(1, 3);
+    cluster.runForSeconds(8);
+    List<String> writtenKeys = new ArrayList<>();
+    cluster.getArchive().getStore().setPutListener(writtenKeys::add);
+    String otherTopic = createTopicInSameShard(cluster);
+    SequencedProducer producer =
+        cluster.await(cluster.createClient().createProducerAsync(otherTopic, "producer"));
+    cluster.await(UncheckedCluster.startSend(producer, 0, Keys.LOWER));
+    cluster.runForSeconds(8);
+    String lostKey =
+        writtenKeys.stream().filter(key -> key.contains("/data/")).findFirst().orElseThrow();
+    if (hasUsableState) {
+      cluster.await(UncheckedCluster.startSend(producer, 1, Keys.LOWER));
+      cluster.runForSeconds(8);
+    }
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    cluster.getArchive().getStore().deleteObject(lostKey);
+
+    RestoreProgress result = runRestore(cluster, request);
+
+    assertThat(result.getTopicCount()).isEqualTo(hasUsableState ? 2 : 1);
+    assertThat(result.getHasDamagedRecords()).isEqualTo(hasUsableState);
+    assertThat(result.getEarlierTopicsList())
+        .filteredOn(RestoreProgress.EarlierTopic::getIsOmitted)
+        .map(RestoreProgress.EarlierTopic::getName)
+        .isEqualTo(hasUsableState ? List.of() : List.of(otherTopic));
+  }
+
+  @Test
+  void expiredStreamWithoutItsObjectsIsReported() {
+    UncheckedCluster cluster = startClusterWithOldHistory();
+    cluster.await(
+        cluster
+            .getAdmin()
+            .alterTopicAsync(
+                TOPIC, TopicSettings.newBuilder().setRetentionMillis(120_000).build()));
+    cluster.runForSeconds(8);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    cluster.runForSeconds(120);
+    listKeys(cluster, "/topics/").forEach(cluster.getArchive().getStore()::deleteObject);
+
+    assertThat(runRestore(cluster, request).getHasDamagedRecords()).isTrue();
+  }
+
   /** Returns a cluster whose record 0 is archived in every pinned point. */
   private static UncheckedCluster startClusterWithOldHistory() {
     UncheckedCluster cluster = startCluster(1, 3);

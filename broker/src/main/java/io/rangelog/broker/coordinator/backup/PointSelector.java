@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.rangelog.broker.archive.AsyncSteps;
@@ -16,6 +17,7 @@ import io.rangelog.protocol.proto.RestoreFromArchive;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -135,6 +137,7 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
     /** Lacks the topics that have been unusable in all points so far. */
     private final Map<Long, PointKey> pointsByTopicId = new LinkedHashMap<>();
 
+    private final Set<Long> omittedIds = new HashSet<>();
     private @Nullable PointKey mainKey;
     private RestorePoint mainPoint = RestorePoint.getDefaultInstance();
     private ArchiveGenerations generations = new ArchiveGenerations(List.of());
@@ -186,6 +189,12 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
                   .addTopicIds(topicId);
             }
           });
+      for (RestorePoint.Topic topic : mainPoint.getTopicsList()) {
+        if (omittedIds.contains(topic.getHeader().getTopicId())) {
+          requireNonNull(entriesByKey.get(pointsByTopicId.get(topic.getHeader().getTopicId())))
+              .addOmittedTopicNames(topic.getHeader().getName());
+        }
+      }
       return Optional.of(source);
     }
 
@@ -226,6 +235,7 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
       mainKey = key;
       mainPoint = loaded.point();
       pointsByTopicId.clear();
+      omittedIds.clear();
       pendingIds.clear();
       mainPoint.getTopicsList().forEach(topic -> pendingIds.add(topic.getHeader().getTopicId()));
       return checks
@@ -244,8 +254,15 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
               results -> {
                 for (long topicId : List.copyOf(pendingIds)) {
                   TopicChecks.Result result = results.get(topicId);
-                  // A topic that did not exist yet lacks no record of that time.
-                  addState(topicId, key, result == null ? State.INTACT : result.state());
+                  if (result != null) {
+                    addState(topicId, key, result.state());
+                    continue;
+                  }
+                  // The topic did not exist yet. It is omitted only if it has no usable state.
+                  pendingIds.remove(topicId);
+                  if (pointsByTopicId.putIfAbsent(topicId, key) == null) {
+                    omittedIds.add(topicId);
+                  }
                 }
               });
     }

@@ -124,10 +124,19 @@ public final class RestoreSteps {
     for (RestoreSource.EarlierPoint point : source.getEarlierPointsList()) {
       for (long topicId : point.getTopicIdsList()) {
         Topic topic = metadata.findTopic(topicId);
+        if (topic != null) {
+          result
+              .addEarlierTopicsBuilder()
+              .setName(topic.getName())
+              .setPointTimeNanos(point.getTimeNanos());
+        }
+      }
+      for (String name : point.getOmittedTopicNamesList()) {
         result
             .addEarlierTopicsBuilder()
-            .setName(topic == null ? "%016x".formatted(topicId) : topic.getName())
-            .setPointTimeNanos(point.getTimeNanos());
+            .setName(name)
+            .setPointTimeNanos(point.getTimeNanos())
+            .setIsOmitted(true);
       }
     }
     ArchiveGenerations generations = metadata.getArchiveLedger().getGenerations();

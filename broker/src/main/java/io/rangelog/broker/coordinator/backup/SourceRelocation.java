@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
 /**
  * A point names the URIs of its cluster's own restores. If {@code store}, which is at {@code uri},
  * is a copy that has what the point needs of such a source, the restored cluster uses the copy
- * instead. It never deletes in the original of a copy.
+ * instead. It deletes in no other store, because nothing shows whether {@code store} is a copy
+ * whose original still runs.
  */
 record SourceRelocation(BackupStore store, ArchiveChecks checks, LoadedPoint loaded, String uri) {
   /** Returns the generations of the point, with the URIs that the restored cluster will use. */
@@ -49,29 +50,7 @@ record SourceRelocation(BackupStore store, ArchiveChecks checks, LoadedPoint loa
     return store
         .selectSource(relocated.getSource().getRequest())
         .hasAnyMarker()
-        .thenCompose(
-            isCopied ->
-                isCopied
-                    ? completedFuture(relocated.build())
-                    : isSeparateStore(request)
-                        .thenApply(
-                            isSeparate -> isSeparate ? generation : removeOwnership(generation)));
-  }
-
-  /**
-   * The store of {@code earlier} is the original of {@code store} if the point's writer has used
-   * it.
-   */
-  private CompletableFuture<Boolean> isSeparateStore(RestoreFromArchive earlier) {
-    RestoreFromArchive writer =
-        earlier.toBuilder().setSourceClusterId(store.archive().getClusterId()).build();
-    return store
-        .selectSource(earlier)
-        .hasAnyMarker()
-        .thenCombine(
-            store.selectSource(writer).hasAnyMarker(),
-            (hasEarlier, hasWriter) -> hasEarlier && !hasWriter)
-        .exceptionally(_ -> false);
+        .thenApply(isCopied -> isCopied ? relocated.build() : removeOwnership(generation));
   }
 
   /** Returns {@code original} if fewer streams are damaged with it than with the present entry. */

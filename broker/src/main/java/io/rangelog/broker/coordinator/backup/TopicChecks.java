@@ -126,13 +126,13 @@ final class TopicChecks {
               .filter(each -> damageByStreamId.containsKey(each.getStreamId()))
               .toList()) {
         ArchiveChecks.Damage damage = requireNonNull(damageByStreamId.get(stream.getStreamId()));
-        // A cluster whose store is full deletes the objects of expired streams, but no manifest.
-        if (damage.kind() == ArchiveChecks.Kind.DAMAGED_OBJECT && isExpired(topic, stream)) {
-          continue;
-        }
         if (damage.kind() != ArchiveChecks.Kind.UNREACHABLE) {
           errorsByStreamId.put(stream.getStreamId(), damage.error());
         }
+        // A cluster whose backup is stalled deletes the objects of expired streams, but no
+        // manifest.
+        hasLastingDamage |=
+            damage.kind() == ArchiveChecks.Kind.DAMAGED_OBJECT && isExpired(topic, stream);
         hasLastingDamage |=
             damage.kind() == ArchiveChecks.Kind.UNREADABLE
                 || damage.kind() == ArchiveChecks.Kind.UNREACHABLE
