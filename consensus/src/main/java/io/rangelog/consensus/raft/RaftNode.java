@@ -446,7 +446,10 @@ public final class RaftNode<R> {
     }
     // Without its voters, a group needs a former member to lead, so equal ones remove no other.
     boolean needsFormerMember = log.getMembership().hasMajority(host::isDeclaredLost);
-    if ((leaderAlive || logOrder < 0 || (logOrder == 0 && !needsFormerMember))
+    // It also needs one if its voters are rolled back, so of two equal ones, the lower stays.
+    boolean yieldsToCandidate =
+        log.getMembership().findMemberOnDisk(self).isEmpty() && candidate.compareTo(self) < 0;
+    if ((leaderAlive || logOrder < 0 || (logOrder == 0 && !needsFormerMember && !yieldsToCandidate))
         && commitIndex > 0
         && log.getMembershipAt(commitIndex).findMemberOnDisk(candidate).isEmpty()) {
       RemovalNotice.Builder notice = RemovalNotice.newBuilder().setCommitIndex(commitIndex);

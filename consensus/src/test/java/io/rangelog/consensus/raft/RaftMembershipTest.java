@@ -3,6 +3,9 @@ package io.rangelog.consensus.raft;
 import static io.rangelog.consensus.raft.RaftCluster.createPartitionFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.consensus.proto.RaftMessage;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RaftMembershipTest {
@@ -161,6 +164,36 @@ class RaftMembershipTest {
     assertThat(removed.getStatus()).isEqualTo(leader.getStatus());
     assertThat(leader.getStatus().membership().voters()).hasSize(3);
     assertThat(leader.getStatus().term()).isEqualTo(1);
+  }
+
+  /** If the voters are rolled back, one of the two former members must win a unanimous ballot. */
+  @Test
+  void formerMemberDoesNotRemoveALowerOneWithAnEqualLog() {
+    RaftCluster cluster = RaftCluster.createWithLeader(4);
+    SimulatedMember lower = cluster.getMember(1);
+    SimulatedMember higher = cluster.getMember(3);
+    for (SimulatedMember member : List.of(lower, higher)) {
+      assertThat(cluster.getMember(0).node.removeMember(member.id)).isTrue();
+      cluster.runForMillis(500);
+    }
+    List<RaftMessage> sent = new ArrayList<>();
+    cluster.dropFilter =
+        message -> !message.getSender().equals(higher.id.toProto()) || sent.add(message);
+    higher.node.clearRemoval();
+    cluster.waitUntil("a pre-vote", () -> sent.stream().anyMatch(RaftMessage::hasVoteRequest));
+    assertThat(higher.getStatus().membership().voters()).doesNotContain(lower.id, higher.id);
+    RaftMessage request =
+        sent.stream().filter(RaftMessage::hasVoteRequest).findFirst().orElseThrow();
+
+    higher.node.receive(
+        request.toBuilder()
+            .setSender(lower.id.toProto())
+            .setRecipient(higher.id.toProto())
+            .build());
+
+    assertThat(sent)
+        .anyMatch(RaftMessage::hasVoteResponse)
+        .noneMatch(RaftMessage::hasRemovalNotice);
   }
 
   @Test
