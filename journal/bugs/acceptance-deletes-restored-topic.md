@@ -24,7 +24,7 @@ The two `DirectoryRestoreTest#acceptanceDeletesNoRestoredTopic...` tests fail wi
 
 ## Cost
 
-After a real loss that leaves only brokers which missed a topic's deletion, and no copy of its successor, the shard waits. The operator chooses between `cluster restore` and a restore from the archive. No format changes.
+After a real loss that leaves only brokers which missed a topic's deletion, and no copy of its successor, the shard waits. The operator chooses between `cluster restore` and a restore from the archive. The first also drops the later records that only the archive has of the shard's other topics, with `DATA_LOST`. No format changes.
 
 ## What remains
 

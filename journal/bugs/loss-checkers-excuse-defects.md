@@ -15,9 +15,11 @@ An independent model tester gave faulty histories to `LossChecker` and `RefusalC
 
 | Seeds | Outcome | Change |
 |---|---|---|
-| 9100075 and 9100104 at `88cb9830` | A rebuild [replaces idle streams](machine-restore-hides-span.md) with a lost run. The model kept their last tiles, which were open. | `TilingChecker` omits the part of a removed stream's tile that a later stream's lost tile replaces, if no valid record lies there. |
-| 7500015 | A recovery after an accepted loss keeps the intact blocks behind a damaged one, on one disk. | `DiskChecker` allows that as in a rebuild, if the closure reports a loss. |
-| 32700472 and 32700484 at `1071f3f4` | The retry of an expired record is stored again after `acknowledge-loss`, as the manual warns. | `RefusalChecker` allows it only after that command. |
+| 9100075 and 9100104 at `88cb9830` | A rebuild [replaces idle streams](machine-restore-hides-span.md) with a lost run. The model kept their last tiles, which were open. | `TilingChecker` omits the part of a removed stream's tile that a lost tile of a rebuild replaces, if no valid record lies there. |
+| 7500015 | A recovery after an accepted loss keeps the intact blocks behind a damaged one, on one disk. | `DiskChecker` allows that as in a rebuild, only at a closure that follows an acceptance and reports a loss. |
 | 32700470 at `1071f3f4` | The run ended before a reader had its error for a delivered, unacknowledged record. | The final wait covers delivered records too. |
 
-The first three seeds pass at `88cb9830` with only the checkers replaced. The last three were not run again, because their schedules have shifted.
+The first three seeds pass at `88cb9830` with only the checkers replaced. The last one was not run again, because its schedule has shifted.
+
+An independent model reviewer found the first versions of these two allowances too wide, and a third one unchecked. That one admitted the retry of an expired record after `acknowledge-loss`, as seeds 32700472 and 32700484 did at `1071f3f4`.
+It is withdrawn, because the checker cannot see whether the key's producer state was lost. Such a seed can therefore fail again.

@@ -9,6 +9,7 @@ import io.rangelog.simulator.observation.ClusterListener;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
+import io.rangelog.simulator.observation.Tile;
 import io.rangelog.simulator.observation.TopicView;
 import java.util.HashSet;
 import java.util.Set;
@@ -37,6 +38,12 @@ final class DiskChecker implements ClusterListener {
 
   @Override
   public void onStreamChange(StreamModel stream, TopicView.Stream previous) {
+    if (previous.endPosition() == Tile.OPEN_END
+        && isRecoveredWithLoss(stream)
+        && stream.isCopyingBlockedByDamage()) {
+      // As in a rebuild, this one closure keeps the blocks behind the damaged one.
+      singleCopyStreams.add(stream);
+    }
     checkClosedStream(stream);
   }
 
@@ -122,9 +129,9 @@ final class DiskChecker implements ClusterListener {
       singleCopyStreams.remove(stream);
     } else if (undeclaredCount < stream.getMajoritySize()) {
       singleCopyStreams.add(stream);
-    } else if ((isRebuilding(stream) || isRecoveredWithLoss(stream))
-        && stream.isCopyingBlockedByDamage()) {
-      // Both keep the blocks behind the damaged one, since a lost disk may have held them too.
+    } else if (isRebuilding(stream) && stream.isCopyingBlockedByDamage()) {
+      // A rebuild keeps the blocks behind the damaged one, since a lost disk may have held them
+      // too.
       singleCopyStreams.add(stream);
     }
     if (holderCount < (singleCopyStreams.contains(stream) ? 1 : stream.getMajoritySize())) {

@@ -3,6 +3,7 @@ package io.rangelog.simulator.checker;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterListener;
@@ -13,11 +14,16 @@ import io.rangelog.simulator.observation.Tile;
 import io.rangelog.simulator.observation.TopicView;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** I1: after every metadata change, ranges are buddy intervals and tiles fill the plane exactly. */
 final class TilingChecker implements ClusterListener {
   private final ClusterModel model;
+
+  /** Whether its shard was reconciling when each stream first appeared, by stream ID. */
+  private final Map<Long, Boolean> rebuildFlagsByStreamId = new HashMap<>();
 
   TilingChecker(ClusterModel model) {
     this.model = model;
@@ -28,8 +34,13 @@ final class TilingChecker implements ClusterListener {
     checkRanges(topic);
     List<Tile> tiles = new ArrayList<>();
     List<StreamModel> streams = model.findStreams(topic.topicId());
+    for (StreamModel stream : streams) {
+      rebuildFlagsByStreamId.computeIfAbsent(
+          stream.getStreamId(), id -> model.isReconciling(ShardIds.getShard(id)));
+    }
     List<Tile> lostTiles =
         streams.stream()
+            .filter(stream -> rebuildFlagsByStreamId.getOrDefault(stream.getStreamId(), false))
             .flatMap(stream -> stream.getMetadata().tiles().stream())
             .filter(Tile::lost)
             .toList();

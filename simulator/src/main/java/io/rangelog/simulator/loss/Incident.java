@@ -80,7 +80,6 @@ sealed interface Incident {
     private final Map<Long, Long> survivingPositionsByStreamId = new HashMap<>();
     private final Map<Long, Long> erasedEnds;
     private Map<Long, Long> archivedEnds = Map.of();
-    private long acknowledgedNanos = Long.MAX_VALUE;
     private boolean accepted;
     private long recoveredNanos;
 
@@ -143,18 +142,6 @@ sealed interface Incident {
     /** Returns whether the operator has used {@code --accept-data-loss} for this loss. */
     boolean isAccepted() {
       return accepted;
-    }
-
-    void markAcknowledged(long nowNanos) {
-      acknowledgedNanos = Math.min(acknowledgedNanos, nowNanos);
-    }
-
-    /**
-     * Returns whether {@code cluster acknowledge-loss} started after this loss, before {@code
-     * nanos}.
-     */
-    boolean isAcknowledgedBefore(long nanos) {
-      return acknowledgedNanos < nanos;
     }
 
     /** Returns whether {@code stored} preceded this loss, and no disk held it afterwards. */

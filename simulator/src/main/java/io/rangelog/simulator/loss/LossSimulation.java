@@ -138,11 +138,6 @@ public final class LossSimulation {
       }
       printTrace("HEALTHY");
       if (options.usesRetention() && random.nextBoolean()) {
-        for (Incident incident : incidents) {
-          if (incident instanceof Incident.DiskLoss loss) {
-            loss.markAcknowledged(scheduler.getNowNanos());
-          }
-        }
         operator.acknowledgeLoss();
         addCount("acknowledgements of loss", 1);
       }

@@ -76,7 +76,7 @@ record RefusalChecker(
                   incident ->
                       switch (incident) {
                         case Incident.ClusterRestore restore -> restore.mayDrop(stored);
-                        case Incident.DiskLoss loss -> mayHaveErased(loss, stored, secondNanos);
+                        case Incident.DiskLoss loss -> mayHaveErased(loss, stored);
                       })) {
         return;
       }
@@ -85,14 +85,10 @@ record RefusalChecker(
         Property.P4, "%s was stored again, although no incident removed it", record);
   }
 
-  /**
-   * Returns whether {@code loss} destroyed the only copies of {@code stored}, or else the producer
-   * state of that expired record, whose retries an acknowledgement admits.
-   */
-  private boolean mayHaveErased(Incident.DiskLoss loss, StoredRecord stored, long retryNanos) {
+  /** Returns whether {@code loss} destroyed the only copies of {@code stored}. */
+  private boolean mayHaveErased(Incident.DiskLoss loss, StoredRecord stored) {
     boolean mayHaveExpired = loss.getEndNanos() - stored.appendNanos() > topic.retentionNanos();
-    return (loss.hasDestroyed(stored) && (mayHaveExpired || !loss.wasArchived(stored)))
-        || (mayHaveExpired && loss.isAccepted() && loss.isAcknowledgedBefore(retryNanos));
+    return loss.hasDestroyed(stored) && (mayHaveExpired || !loss.wasArchived(stored));
   }
 
   private boolean hasLostDataBefore(long nanos) {

@@ -470,12 +470,19 @@ class InvariantCheckerTest {
 
   @Test
   void acceptsALostTileInPlaceOfARemovedStreamWithoutRecords() {
+    model.setReconciling(0, true);
     replaceOpenStreamWithLoss(/* lossStart= */ 0);
     assertThat(model.getStream(1).isRemoved()).isTrue();
   }
 
   @Test
+  void detectsALostTileInPlaceOfARemovedStreamWithoutARebuild() {
+    assertViolation(Property.I1, () -> replaceOpenStreamWithLoss(/* lossStart= */ 0));
+  }
+
+  @Test
   void detectsALostTileInPlaceOfARemovedStreamWithAnExpiredRecord() {
+    model.setReconciling(0, true);
     storeRecord(sendRecord(), 1, 10, 3);
     nowNanos = TOPIC.retentionNanos() + 1;
     assertViolation(Property.I1, () -> replaceOpenStreamWithLoss(/* lossStart= */ 5));

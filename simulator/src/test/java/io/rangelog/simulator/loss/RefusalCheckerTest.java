@@ -97,20 +97,6 @@ class RefusalCheckerTest {
         .hasMessageContaining("stored again");
   }
 
-  @Test
-  void acceptsASecondCopyOfAnExpiredRecordOnlyAfterTheLossIsAcknowledged() {
-    addSend(90, SentRecord.Outcome.APPENDED);
-    Incident.DiskLoss loss = new Incident.DiskLoss(70, Map.of());
-    loss.addSurvivingCopies(Map.of(1L, 100L));
-    loss.markAccepted();
-    incidents.add(loss);
-    assertThatThrownBy(() -> checker.checkSends(/* usesClockSteps= */ false))
-        .hasMessageContaining("stored again");
-
-    loss.markAcknowledged(80);
-    checker.checkSends(/* usesClockSteps= */ false);
-  }
-
   private void addSend(long sendNanos, SentRecord.Outcome outcome) {
     record.finishSend(record.startSend(sendNanos), sendNanos, outcome);
   }
