@@ -193,3 +193,14 @@ In every run, the p99 of the brokers' `commit` stage was 50 or 70 ms, while thos
 `loop_delay` were at most 1.5 ms. Each run wrote 33 to 39 GB to the one disk that the brokers share (`vmstat -D`). That
 suggests the disk as the cause, but fsync latency was not measured. The two highest p99 values of the twelve runs both
 belong to the newer commit, so a regression is neither established nor excluded.
+
+## The second batch of fixes for 0.4.0
+
+`steady.json` ran at a time scale of 0.4 on an idle machine of 32 cores, alternately on `88cb9830` and `ade2551d`. It has three brokers and 100,000 records/s, and uses no archive, token, group or HTTP client, where most of those fixes are.
+
+| | Before | After |
+|---|---|---|
+| Broker CPU seconds | 74.2, 72.5, 70.4 | 68.9, 68.0, 65.5 |
+| p99, ms | 5.7, 5.1, 4.9 | 4.9, 5.1, 4.7 |
+
+The main path shows no cost. Both series fall from run to run, so the difference is not counted as a gain.

@@ -439,6 +439,8 @@ class MetadataRebuildTest {
     }
     handOff(Keys.UPPER, survivorIds);
     destroyBrokers(lostIds, List.of());
+    // Meanwhile, the keys may have moved to brokers that are all destroyed below.
+    handOff(Keys.UPPER, survivorIds);
     sendRecord(100, Keys.UPPER);
     awaitResult(admin.forceOperationsAsync(TOPIC_NAME, ForceOperations.Kind.SPLIT, 1));
     handOff(Keys.UPPER, survivorIds.reversed());
