@@ -1,18 +1,18 @@
 package io.rangelog.runtime.netty;
 
-import io.netty.channel.Channel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reloads a client's CA file while the client has channels. It has no thread of its own, so it
+ * Reloads a client's CA file on the timers of its event loops. It has no thread of its own, so it
  * needs no closing. Thread-safe.
  */
 final class CaFileWatcher {
@@ -34,13 +34,10 @@ final class CaFileWatcher {
     previousBytes = loadedBytes;
   }
 
-  void watchWhileOpen(Channel channel, Consumer<CaFile> installer) {
-    Future<?> polls =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                () -> startPollIfDue(installer), 0, POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
-    channel.closeFuture().addListener(ignored -> polls.cancel(false));
+  void watchOnLoop(ScheduledExecutorService loop, Consumer<CaFile> installer) {
+    Future<?> unused =
+        loop.scheduleWithFixedDelay(
+            () -> startPollIfDue(installer), 0, POLL_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
   }
 
   /** A slow file system must not block an event loop. */

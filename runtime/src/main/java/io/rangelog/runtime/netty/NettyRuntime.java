@@ -16,6 +16,7 @@ public final class NettyRuntime implements AutoCloseable {
   private final String threadNamePrefix;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Transport transport;
+  private final @Nullable TlsContext tls;
   private final NettyNetwork network;
   private final List<NettyLoop> loops = new ArrayList<>();
   private boolean closed;
@@ -69,6 +70,7 @@ public final class NettyRuntime implements AutoCloseable {
     this.threadNamePrefix = threadNamePrefix;
     this.fatalErrorHandler = fatalErrorHandler;
     this.transport = transport;
+    this.tls = tls;
     this.network =
         new NettyNetwork(
             transport,
@@ -112,6 +114,9 @@ public final class NettyRuntime implements AutoCloseable {
     }
     NettyLoop loop = new NettyLoop(threadNamePrefix + "-" + name, transport, fatalErrorHandler);
     loops.add(loop);
+    if (tls != null) {
+      tls.watchCaFile(loop);
+    }
     return loop;
   }
 }

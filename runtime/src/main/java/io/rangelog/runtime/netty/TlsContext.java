@@ -201,9 +201,17 @@ public final class TlsContext {
     SslHandler handler = createConnectingHandler(channel.alloc(), target);
     channel.pipeline().addLast(handler);
     watchForRevocation(channel, handler);
+  }
+
+  @Nullable CaFile getCaFile() {
+    return contexts.ca();
+  }
+
+  /** Keeps a client's CA file current until {@code loop} stops, also without a connection. */
+  void watchCaFile(NettyLoop loop) {
     if (caWatcher != null) {
-      caWatcher.watchWhileOpen(
-          channel, ca -> replaceCertificates(createAnonymous(ca, /* watcher= */ null)));
+      caWatcher.watchOnLoop(
+          loop.getExecutor(), ca -> replaceCertificates(createAnonymous(ca, /* watcher= */ null)));
     }
   }
 

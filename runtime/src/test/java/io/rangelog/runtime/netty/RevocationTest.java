@@ -19,12 +19,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,6 +106,28 @@ class RevocationTest {
       revokeCertificate("revoked");
 
       assertThat(events.takeEvent()).startsWith("closed");
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void clientWithoutAConnectionReloadsItsCaFile() throws Exception {
+    Node revoked = new Node("revoked");
+    TlsContext tls = TlsContext.createForClient(directory.resolve("ca.pem"));
+    CaFile initialCaFile = tls.getCaFile();
+    try (NettyRuntime client =
+        new NettyRuntime("client", fatalErrors::add, tls, ClientLimits.createDefault())) {
+      EventLoop loop = client.createLoop("loop");
+
+      revokeCertificate("revoked");
+      while (Objects.equals(tls.getCaFile(), initialCaFile)) {
+        Thread.sleep(10);
+      }
+
+      Events events = new Events();
+      Hello hello = Hello.newBuilder().setKind(ConnectionKind.CLIENT_CONTROL).build();
+      loop.execute(() -> client.getNetwork().connect(loop, revoked.address, hello, events));
+      assertThat(events.takeEvent()).contains("TLS_FAILED", "is revoked");
     }
   }
 

@@ -1,0 +1,13 @@
+# An idle Java client did not reload its CA file
+
+**Found by** an independent model tester, in the change that made running clients reload it.
+
+**How it showed.** A client without a connection sent its token and a record to a broker that its CA file had revoked 15 s earlier.
+
+**Cause.** `CaFileWatcher` polled only on the timers of open channels.
+
+**Fix.** It polls on the timers of the client's event loops, which end with the client.
+
+**Test.** `RevocationTest.clientWithoutAConnectionReloadsItsCaFile`.
+
+**Cost.** An idle client with a CA file reads it every 2 s.
