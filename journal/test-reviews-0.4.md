@@ -42,3 +42,34 @@ Independent model testers, who wrote none of the changes, read each changed test
 
 `AvailabilityChecker` still excuses a refusal for exhausted spans, and `RejoiningWorker` any `CURSOR_EXPIRED` with a short retention. `CommitCycleTest` still starts in a chosen phase, and one test of `HttpServerTest` still depends on real time.
 The five allowances of `LossChecker` and `RefusalChecker` that a tester showed to excuse real defects are still there, and `ClusterRestore.mayAdopt` is wider than the new rule for restores.
+
+# The second batch
+
+Five independent model testers compared the tests that the commits after `88cb9830` changed. They read them, and ran only some of the cases. This section outdates "Not yet reviewed" and the five allowances above.
+
+## Replaced cases
+
+| Tester's script | Replacement in `cases` | Review |
+|---|---|---|
+| `backup/Q07` | `backup/billing-repeats-resent-charges` | **Weaker.** Its charges now have an `event-id`, without which they are still billed twice. |
+| `contracts/07`, `contracts/08` | `contracts/archive-query-repeats-records-after-restore`, `archive-query-fails-on-one-binary-value` | They fill in the new query's topic ID. |
+| `upgrade/Q04` | `upgrade/week-ends-refusal-after-unfinalized-restore`, `week-ends-refusal-after-restore-of-0-2` | Stricter |
+| `upgrade/Q10` | `upgrade/old-broker-advises-loss-of-healthy-majority` | The same assertions with 0.3.0, since no broker runs beside 0.2.0 any more |
+| `upgrade/02` | `upgrade/restore-locks-out-old-consumers` | It uses a client of 0.3.0, and **no longer tests its bug.** Consumers of 0.2.0 are still refused after a restore. |
+| `upgrade/06` | `upgrade/old-worker-ignores-accepted-skip` | It forms its cluster without brokers of 0.2.0. |
+| `upgrade/04` | `upgrade/readded-pods-stay-decommissioned` | Only the documented procedure changed. |
+
+## Stricter or equal
+
+- `LossChecker` and `RefusalChecker` lost the five allowances, and `mayAdopt`. `LossDemandChecker` now excuses "unknown streams" only while a shard may be silent.
+- The earlier changes of `RevocationTest`, `loss_schedules.py` and `billing-after-later-generations` are as strict as at `1071f3f4`.
+- Several cases of the HTTP clients had been deleted in favor of tests with mocks. The review found that weaker, and they are back as `verify` scripts, which CI does not run.
+
+## Weaker, or narrower
+
+- `TilingChecker` and `DiskChecker` each gained an allowance, for seeds 9100075, 9100104 and 7500015. The review found both too wide, and they were narrowed. A third one, in `RefusalChecker`, was withdrawn.
+- `FormatChecker` lets release 0.3.0 discard one more field, the idle timeout in a lookup's reply.
+- One expectation of `TimeSelectionTest` is reversed: after a corrected fast clock, such an `--at` now drops the later points.
+- The scripted restores no longer run at feature version 0.2, so none creates its forks.
+- `TokenCommandTest` no longer demands a rename, and covers no kill between its two writes.
+- `MetadataRebuildTest.topicWithManyLostRunsKeepsItsLaterRecords` has one more handoff in its set-up. A changed schedule had put a record on three brokers that the test then destroyed. Its assertions are the same.

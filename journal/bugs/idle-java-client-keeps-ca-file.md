@@ -4,10 +4,12 @@
 
 **How it showed.** A client without a connection sent its token and a record to a broker that its CA file had revoked 15 s earlier.
 
-**Cause.** `CaFileWatcher` polled only on the timers of open channels.
+A connected client did the same while the application's tasks filled the common fork-join pool.
 
-**Fix.** It polls on the timers of the client's event loops, which end with the client.
+**Cause.** `CaFileWatcher` polled only on the timers of open channels, and read the file in that pool.
 
-**Test.** `RevocationTest.clientWithoutAConnectionReloadsItsCaFile`.
+**Fix.** It polls on the timers of the client's event loops, which end with the client, and each read has a thread of its own.
+
+**Test.** `RevocationTest.clientWithoutAConnectionReloadsItsCaFile`, and `cases/tokens/busy-common-pool-stops-ca-reload`.
 
 **Cost.** An idle client with a CA file reads it every 2 s.

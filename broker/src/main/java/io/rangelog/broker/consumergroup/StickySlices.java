@@ -63,6 +63,8 @@ final class StickySlices {
    */
   List<IntervalSet> restoreSlices(List<GroupMember> workers, IntervalSet availableKeys) {
     fillVacancies(workers, (worker, slice) -> worker.name().equals(slice.workerName()));
+    // An earlier coordinator may have given a vacancy to a worker of another name.
+    fillVacancies(workers, (worker, slice) -> worker.targetKeys().containsAll(slice.keys()));
     fillVacancies(workers, (_, _) -> true);
     IntervalSet rememberedKeys = GroupMember.uniteKeys(workers, this::getRememberedKeys);
     return workers.stream()

@@ -44,8 +44,15 @@ final class CaFileWatcher {
   private synchronized void startPollIfDue(Consumer<CaFile> installer) {
     if (lastPoll.isDone() && System.nanoTime() - nextPollNanos >= 0) {
       nextPollNanos = System.nanoTime() + POLL_INTERVAL_NANOS / 2;
-      lastPoll = CompletableFuture.runAsync(() -> pollFile(installer));
+      lastPoll = CompletableFuture.runAsync(() -> pollFile(installer), CaFileWatcher::startThread);
     }
+  }
+
+  /** The application's own tasks may fill the common pool. */
+  private static void startThread(Runnable poll) {
+    Thread thread = new Thread(poll, "rangelog-ca-file");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   private void pollFile(Consumer<CaFile> installer) {

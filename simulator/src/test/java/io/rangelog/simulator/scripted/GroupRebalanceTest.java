@@ -119,6 +119,27 @@ class GroupRebalanceTest {
         .allSatisfy(worker -> assertThat(worker.keyShare() * 12).isBetween(0.875, 1.125));
   }
 
+  @Test
+  void newCoordinatorKeepsAReplacementOfAnotherNameOnItsSlice() {
+    List<PollingWorker> workers = startWorkers(4);
+    for (int index : List.of(2, 0)) {
+      workers.get(index).commitAndClose();
+      run.runFor(Duration.ofSeconds(2));
+    }
+    PollingWorker replacement = new PollingWorker(DEFAULTS.withWorkerName("replacement"));
+    run.runFor(Duration.ofSeconds(8));
+    List<PollingWorker> running = List.of(workers.get(1), workers.get(3), replacement);
+    List<Set<String>> expectedKeys = sampleKeys(running);
+
+    for (int brokerId = 0; brokerId < 3; brokerId++) {
+      run.getBroker(brokerId).crash();
+      run.getBroker(brokerId).start();
+      run.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(sampleKeys(running)).isEqualTo(expectedKeys);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void workersGetTheSlicesOfTheirNamesBackInAnyOrder(boolean restartsBrokers) {
