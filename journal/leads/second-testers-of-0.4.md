@@ -83,3 +83,15 @@ From reading, not run:
 7. a0cee17e: a note with `=` still protects a deleted token whose name it starts with (`billing removed, ticket=12`), and cancels the removal of a right in the line above it.
 8. 15e9658c: `loadedBytes` is set before the file is read again and parsed, so a transient failure of that read is never repeated.
 9. 46b3e836, seen: in bursts of 2 to 3.5 MB heads, up to 34 of 60 connections ended without a status that my client could read, instead of `OVERLOADED`.
+
+## Later fixes of the restores, at `466395a4`
+
+- In a second loss 15 s after a rebuild, two `declare-lost` commands took over 20 s each before their exit code 3.
+- Just after a missing mount returned and a rebuild ended, the health was `unavailable` for two history streams, without an awaited broker, although a read had just returned all records. The run ended there.
+
+- `TailCopyDriver` keeps its target while that broker runs. If only the target's mount is missing or its disk is full, the keys wait although other brokers could copy.
+- `loadTailsBefore` reads only the last series before the latest loss floor. A second rebuild before a pending truncation hides the tail.
+- A drill's series can also supply a tail. If a client wrote to the drill before `cluster restore` and stream IDs coincide, its records could enter the original.
+- `Recovery.usesBackup` is in memory only. A new coordinator might miss a loss whose only evidence the copied tail has removed.
+- An imported group silently lacks a `group reset` or `skip` from after the point. If its topic is in another shard, no `DATA_LOST` tells it.
+- lost-disks.md says that missing groups return, without the journal's exception of a surviving log that ends after the point's last topic command.

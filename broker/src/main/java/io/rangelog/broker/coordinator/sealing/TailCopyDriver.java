@@ -28,7 +28,7 @@ public final class TailCopyDriver {
   /**
    * One stream's copies.
    *
-   * @param heldPosition the end of the longest one
+   * @param heldPosition the end of the longest one, including intact blocks behind its damage
    * @param preferredIds the brokers whose copies can be extended, the best first
    * @param excludedIds the brokers whose copies are damaged
    */
@@ -37,8 +37,17 @@ public final class TailCopyDriver {
     /** Each entry of {@code statuses} has a broker ID and that broker's latest status. */
     static Copies fromStatuses(
         long heldPosition, List<Map.Entry<Integer, ReplicaStatus>> statuses) {
+      // A shorter copy from the backup would take the place of one that resumes behind its damage.
+      long suffixEnd =
+          statuses.stream()
+              .map(Map.Entry::getValue)
+              .filter(status -> status.getLastPosition() == heldPosition)
+              .filter(status -> status.getResumePosition() > heldPosition)
+              .mapToLong(ReplicaStatus::getUnreadablePosition)
+              .max()
+              .orElse(0);
       return new Copies(
-          heldPosition,
+          Math.max(heldPosition, suffixEnd),
           statuses.stream()
               .sorted(Comparator.comparingLong(entry -> -entry.getValue().getLastPosition()))
               .map(Map.Entry::getKey)
