@@ -73,3 +73,6 @@ Five independent model testers compared the tests that the commits after `88cb98
 - The scripted restores no longer run at feature version 0.2, so none creates its forks.
 - `TokenCommandTest` no longer demands a rename, and covers no kill between its two writes.
 - `MetadataRebuildTest.topicWithManyLostRunsKeepsItsLaterRecords` has one more handoff in its set-up. A changed schedule had put a record on three brokers that the test then destroyed. Its assertions are the same.
+
+A later review found `MetadataRebuildTest` and the replacements of `contracts/08` and `upgrade/06` as strict, and the narrowed checkers stricter. The narrower `DiskChecker` has no negative test.
+The replacement of `contracts/07` makes a narrower claim, because it pauses around the restore's time. `known/K03` starts this release on data of 0.1.0 without `--offline-upgrade`, so its set-up now fails, and it has no replacement yet.

@@ -13,3 +13,5 @@ A connected client did the same while the application's tasks filled the common 
 **Test.** `RevocationTest.clientWithoutAConnectionReloadsItsCaFile`, and `cases/tokens/busy-common-pool-stops-ca-reload`.
 
 **Cost.** An idle client with a CA file reads it every 2 s.
+
+**Still open.** Another independent model tester found that a process at its thread limit ends the polls for good, because the failed start of a thread cancels their timer. `cases/tokens/thread-limit-ends-ca-reload` is expected to fail. Catching that error should fix it.

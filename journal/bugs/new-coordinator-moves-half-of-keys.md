@@ -11,3 +11,6 @@
 **Test.** `GroupRebalanceTest.newCoordinatorKeepsAReplacementOfAnotherNameOnItsSlice`.
 
 **Cost.** None.
+
+**Still open.** Another independent model tester ran 43 orders of leaving and joining. Keys still move in 5 of them, against 11 before the fix, mostly because a worker that returns under its name takes back a slice that a newcomer holds.
+`cases/groups/new-coordinator-still-moves-keys` is expected to fail.

@@ -6,8 +6,10 @@
 
 **Cause.** The backup's copy was longer than the damaged copy's intact start. It became the longest one, and only the longest one's intact end is kept.
 
-**Fix.** The backup is not copied if the longest copy resumes behind its damage and reaches the backup's end.
+**Fix.** The backup is not copied if the longest copy resumes behind its damage and goes beyond the backup's end.
+The first version also skipped a backup that held everything, and so gave up the damaged block needlessly. A further independent model tester found that.
 
-**Test.** `TailCopyDriverTest`, and `cases/records/tail-copy-drops-intact-blocks`.
+**Test.** `TailCopyDriverTest`, and `cases/records/tail-copy-drops-intact-blocks` and `complete-backup-is-not-copied`.
 
 **Still open.** The damaged block is then given up although the backup holds it, as in 0.3.0. A rebuild chooses its copies in `RebuildTailCopier`, which was not changed or tried with this fault.
+By reading, a longer backup that is itself damaged can still displace the intact blocks, and markers after the last record make a complete backup seem shorter.

@@ -28,7 +28,7 @@ public final class TailCopyDriver {
   /**
    * One stream's copies.
    *
-   * @param heldPosition the end of the longest one, including intact blocks behind its damage
+   * @param heldPosition the backup is copied only if it has a record above this
    * @param preferredIds the brokers whose copies can be extended, the best first
    * @param excludedIds the brokers whose copies are damaged
    */
@@ -47,7 +47,8 @@ public final class TailCopyDriver {
               .max()
               .orElse(0);
       return new Copies(
-          Math.max(heldPosition, suffixEnd),
+          // A backup that reaches suffixEnd itself lacks none of those blocks, and is copied.
+          Math.max(heldPosition, suffixEnd - 1),
           statuses.stream()
               .sorted(Comparator.comparingLong(entry -> -entry.getValue().getLastPosition()))
               .map(Map.Entry::getKey)

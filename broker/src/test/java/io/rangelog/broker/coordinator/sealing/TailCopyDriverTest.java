@@ -10,8 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TailCopyDriverTest {
   @ParameterizedTest
-  @CsvSource({"60, 80, 400", "60, 0, 60", "70, 80, 70"})
-  void intactBlocksBehindTheDamageOfTheLongestCopyCountAsHeld(
+  @CsvSource({"60, 80, 399", "60, 0, 60", "70, 80, 70"})
+  void backupMustReachTheIntactEndOfTheLongestDamagedCopy(
       long longestPosition, long resumePosition, long expectedPosition) {
     ReplicaStatus damaged =
         ReplicaStatus.newBuilder()
