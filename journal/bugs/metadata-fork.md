@@ -17,7 +17,7 @@ The earlier rule decides only a tie.
 
 ## Test
 
-`MappedMemoryTest`, `RaftDivergenceTest#restoredFollowerStopsInsteadOfALeaderThatNeverKnewItsPredecessor`. No test shows the order of the
+`PersistentMemoryTest`, `RaftDivergenceTest#restoredFollowerStopsInsteadOfALeaderThatNeverKnewItsPredecessor`. No test shows the order of the
 sync, because the simulated state directory is always durable.
 
 ## Cost

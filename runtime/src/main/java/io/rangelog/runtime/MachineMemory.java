@@ -9,7 +9,10 @@ public interface MachineMemory {
 
   long getValue(int slotIndex);
 
-  /** Does not block. If the process is killed, a prefix of its calls has taken effect. */
+  /**
+   * Does not block. If the process is killed, a prefix of its calls has taken effect. That includes
+   * all calls that have returned, unless a copy-on-write file system has had no space for them.
+   */
   void setValue(int slotIndex, long value);
 
   /** Blocks until a power loss would keep the present values. */

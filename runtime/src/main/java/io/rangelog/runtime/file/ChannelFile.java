@@ -42,12 +42,17 @@ final class ChannelFile implements DiskFile {
     this.onClose = onClose;
   }
 
-  /** The JDK reports ENOSPC and EDQUOT only as text, whose translation a broker turns off. */
   static IOException classifyFailure(Path path, IOException failure) {
+    return isLackOfSpace(failure)
+        ? new DiskFullException("no space for " + path + ": " + failure.getMessage())
+        : failure;
+  }
+
+  /** The JDK reports ENOSPC and EDQUOT only as text, whose translation a broker turns off. */
+  static boolean isLackOfSpace(IOException failure) {
     String message = String.valueOf(failure.getMessage());
     // The C libraries differ in the first word or letter for EDQUOT.
-    boolean full = message.endsWith("No space left on device") || message.endsWith("uota exceeded");
-    return full ? new DiskFullException("no space for " + path + ": " + message) : failure;
+    return message.endsWith("No space left on device") || message.endsWith("uota exceeded");
   }
 
   @Override

@@ -85,7 +85,7 @@ public final class FileDisk implements Disk, Closeable {
   private volatile boolean syncFailed;
   private volatile SpaceReleaser spaceReleaser = () -> false;
   private volatile @Nullable MappedMemory bootMemory;
-  private volatile @Nullable MappedMemory persistentMemory;
+  private volatile @Nullable PersistentMemory persistentMemory;
 
   /**
    * Creates {@code dataDirectory} if needed, and locks it.
@@ -107,7 +107,8 @@ public final class FileDisk implements Disk, Closeable {
       throws IOException {
     this.directory = dataDirectory.toAbsolutePath();
     this.unsyncedFiles = new UnsyncedFiles(maxUnsyncedFileCount);
-    this.reclaimer = new SpaceReclaimer(directory, createQueue("reclaim"), stopped::get);
+    this.reclaimer =
+        new SpaceReclaimer(directory, createQueue("reclaim"), stopped::get, Files::deleteIfExists);
     this.fatalErrorHandler = fatalErrorHandler;
     this.fsyncDelayNanos = fsyncDelay.toNanos();
     createDurableDirectory(directory);
@@ -144,7 +145,7 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public MachineMemory openPersistentMemory(long diskId) throws IOException {
-    MappedMemory memory = MappedMemory.openPersistentMemory(diskId);
+    PersistentMemory memory = PersistentMemory.openMemory(StateDirectory.getStateHome(), diskId);
     persistentMemory = memory;
     return memory;
   }
@@ -452,7 +453,7 @@ public final class FileDisk implements Disk, Closeable {
         : MAX_UNSYNCED_FILE_COUNT;
   }
 
-  private static void sleepNanos(long durationNanos) {
+  static void sleepNanos(long durationNanos) {
     long deadlineNanos = System.nanoTime() + durationNanos;
     for (long remaining = durationNanos; remaining > 0; ) {
       LockSupport.parkNanos(remaining);

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes files. A large one is renamed and then truncated in steps, because with online discard,
@@ -21,6 +23,7 @@ import java.util.function.BooleanSupplier;
  */
 final class SpaceReclaimer {
   static final String DELETED_SUFFIX = ".deleted";
+  private static final Logger LOGGER = LoggerFactory.getLogger(SpaceReclaimer.class);
   private static final int STEP_BYTES = 8 << 20;
 
   /** After each step, divided by the count of waiting files, so that the rate follows demand. */
@@ -29,9 +32,16 @@ final class SpaceReclaimer {
   private final Path directory;
   private final DiskQueue queue;
   private final BooleanSupplier isStopped;
+  private final FileDeleter deleter;
   private final AtomicInteger waitingFileCount = new AtomicInteger();
 
-  SpaceReclaimer(Path directory, DiskQueue queue, BooleanSupplier isStopped) {
+  /** Deletes a file if it exists. */
+  interface FileDeleter {
+    void deleteFile(Path path) throws IOException;
+  }
+
+  SpaceReclaimer(Path directory, DiskQueue queue, BooleanSupplier isStopped, FileDeleter deleter) {
+    this.deleter = deleter;
     this.directory = directory;
     this.queue = queue;
     this.isStopped = isStopped;
@@ -50,7 +60,7 @@ final class SpaceReclaimer {
     try (DirectoryStream<Path> paths =
         Files.newDirectoryStream(directory, path -> path.toString().endsWith(DELETED_SUFFIX))) {
       for (Path path : paths) {
-        Files.delete(path);
+        unlinkFile(path);
       }
     }
   }
@@ -61,7 +71,7 @@ final class SpaceReclaimer {
       waitingFileCount.incrementAndGet();
       queue.submit(() -> reclaimSpace(renamedPath), waitingFileCount::decrementAndGet);
     } else {
-      Files.deleteIfExists(path);
+      unlinkFile(path);
     }
   }
 
@@ -85,8 +95,34 @@ final class SpaceReclaimer {
           channel.truncate(Math.max(0, channel.size() - STEP_BYTES));
           LockSupport.parkNanos(PAUSE_NANOS / waitingFileCount.get());
         }
+      } catch (IOException e) {
+        // The unlink below frees the rest at once.
+        if (!ChannelFile.isLackOfSpace(e)) {
+          throw e;
+        }
       }
     }
-    Files.deleteIfExists(path);
+    unlinkFile(path);
+  }
+
+  /**
+   * Waits while a copy-on-write file system has no space for the unlink. It repeats only that call,
+   * because a caller may already have forgotten the file.
+   */
+  private void unlinkFile(Path path) throws IOException {
+    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+      try {
+        deleter.deleteFile(path);
+        return;
+      } catch (IOException e) {
+        if (!ChannelFile.isLackOfSpace(e) || isStopped.getAsBoolean()) {
+          throw e;
+        }
+        if (isFirstAttempt) {
+          LOGGER.warn("Waiting for free disk space to delete {}", path);
+        }
+        FileDisk.sleepNanos(DiskQueue.DISK_FULL_RETRY_NANOS);
+      }
+    }
   }
 }

@@ -72,7 +72,7 @@ public final class LogStorage implements Storage {
     this.mutations = new Mutations(streams, result.state());
     List<byte[]> historyEntries =
         StateLogs.listEntries(result.stateLogsByName().remove(DiskGenerationHistory.LOG_NAME));
-    this.persistentMemory = disk.openPersistentMemory(diskId);
+    this.persistentMemory = openPersistentMemory(disk, diskId, reserve);
     this.diskGeneration =
         new DiskGeneration(
             disk.openBootMemory(diskId),
@@ -356,6 +356,20 @@ public final class LogStorage implements Storage {
         throw e;
       }
       return StartupReplay.recover(config, disk, disk.listFiles(), dataLoop.getRandom());
+    }
+  }
+
+  /** The state directory may share its file system with the reserve. */
+  private static MachineMemory openPersistentMemory(Disk disk, long diskId, ReserveFiles reserve)
+      throws IOException {
+    while (true) {
+      try {
+        return disk.openPersistentMemory(diskId);
+      } catch (DiskFullException e) {
+        if (!reserve.releaseFile()) {
+          throw e;
+        }
+      }
     }
   }
 
