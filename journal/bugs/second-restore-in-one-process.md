@@ -1,12 +1,28 @@
-# A second `cluster restore` in the same processes does nothing (open)
+# A second `cluster restore` in the same processes did nothing
 
-An independent model reviewer found this. The second command prints success, and cursors get no new `DATA_LOST`.
+An independent model reviewer found this. The second command printed success, and cursors got no new `DATA_LOST`.
 
 ## Cause
 
-`RaftNode.declareRestore` takes a restore that the group has committed during its leader's process for the present one, which makes the command safe to repeat. That assumes that no disk is restored under a running process.
-[A snapshot of running brokers](machine-restore-of-running-brokers.md) breaks the assumption if it follows an earlier restore without a restart. By reading, its lost records are then not reported. Nobody has run that case.
+`RaftNode.declareRestore` took a restore that the group had committed during its leader's process for the present one, which makes the command safe to repeat. That assumes that no disk is restored under a running process.
+[A snapshot of running brokers](machine-restore-of-running-brokers.md) breaks the assumption if it follows an earlier restore without a restart, and its lost records were then not reported.
 
-## Why it is open
+## Fix
 
-The command needs an identity that its own repetitions share and a later restore does not. No fix has been tried, and no test shows the bug. Restarting the brokers after each restore avoids it.
+A snapshot has all of the broker's memory, so only time can tell the two commands apart. Each member counts the time for which it has run since the last restore (`ResumeDetector`).
+If its wall clock or the client's has advanced by over 3 s more or less than that, the command declares a new restore. That covers hypervisors that advance both clocks of the machine, one, or none.
+
+Treating every completed command as a new restore would need no clock. But it would break the promise that a repetition changes nothing, and a repetition after `TIMEOUT` could then restart the rebuild without end.
+
+## Test
+
+`ClusterRestoreTest#secondCommandIsAppliedIfTheBrokersMayHaveResumedFromSnapshots` fails without the fix in all three variants. It imitates what resumed brokers see. No real machine was resumed from a snapshot.
+
+## Cost
+
+Two fields of the request, which older brokers ignore. A repeated command reports another `DATA_LOST`, and loses nothing, if a shard's leader was paused or a clock was stepped in between.
+
+## What remains
+
+If the command runs on a resumed machine, and neither its clock nor the brokers' has been corrected, everything that the command can see equals a repetition at the time of the snapshot. No fix can then tell them apart.
+`ClusterRestoreTest#repeatedCommandChangesNothing` shows that input.

@@ -121,7 +121,7 @@ public interface Admin {
    * Declares that the brokers run on restored data directories, and accepts the loss of everything
    * that was written after their backup. Each consumer gets {@link ErrorCode#DATA_LOST} once. The
    * call returns when lost records can be resent. Repeating it changes nothing unless a broker has
-   * restarted since.
+   * restarted since, or the clocks show that one may have resumed from a snapshot.
    *
    * <p>It fails with {@link ErrorCode#TIMEOUT} and without effect if a broker does not answer that
    * is neither decommissioned nor declared lost. After any other timeout, repeat it.

@@ -170,7 +170,9 @@ public final class AdminClient implements Admin {
   @Override
   public CompletableFuture<Void> restoreClusterAsync() {
     return submitRequest(
-        ControlRequest.newBuilder().setRestoreCluster(RestoreCluster.getDefaultInstance()),
+        ControlRequest.newBuilder()
+            .setRestoreCluster(
+                RestoreCluster.newBuilder().setWallClockNanos(context.loop().getWallClockNanos())),
         response -> null);
   }
 

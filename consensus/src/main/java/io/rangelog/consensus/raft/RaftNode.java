@@ -218,14 +218,16 @@ public final class RaftNode<R> {
    * again, with a first entry that reports lost entries. Another member may win, so the host
    * repeats the call on each leader until it returns true.
    *
-   * @return whether this member leads, and the group has committed a restore during this process.
-   *     The call then has no effect, since a disk cannot be restored under a running process.
+   * @param mayHaveResumed whether this process may have resumed from a snapshot since the restore
+   *     of {@link #getRestoreTerm}. Nothing else restores a disk under a running process.
+   * @return whether this member leads, and the group has committed a restore since the start or
+   *     resumption of this process. The call then has no effect.
    */
-  public boolean declareRestore() {
+  public boolean declareRestore(boolean mayHaveResumed) {
     if (leader == null || !leader.equals(announcedLeader)) {
       return false;
     }
-    if (log.getRestoreTerm() >= durableState.getFirstVoteTerm()) {
+    if (!mayHaveResumed && log.getRestoreTerm() >= durableState.getFirstVoteTerm()) {
       return true;
     }
     clock.updateTime();
@@ -233,6 +235,11 @@ public final class RaftNode<R> {
     election.startVote(/* transfer= */ true);
     host.requestFlush();
     return false;
+  }
+
+  /** Returns the term that the last committed restore of the whole cluster started, or 0. */
+  public long getRestoreTerm() {
+    return log.getRestoreTerm();
   }
 
   /** Lets a removed member campaign until it is told of its removal again, as after a restart. */

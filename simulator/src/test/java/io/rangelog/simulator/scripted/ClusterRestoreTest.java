@@ -15,10 +15,13 @@ import io.rangelog.protocol.Findings;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code cluster restore} on backups of various kinds. */
 class ClusterRestoreTest {
@@ -51,6 +54,34 @@ class ClusterRestoreTest {
     cluster.declareRestore();
 
     assertOnlySecondRecordIsLost(cluster);
+  }
+
+  /** A hypervisor may advance both clocks of a resumed machine, its wall clock, or neither. */
+  @ParameterizedTest
+  @ValueSource(strings = {"both", "wall", "neither"})
+  void secondCommandIsAppliedIfTheBrokersMayHaveResumedFromSnapshots(String advancedClocks) {
+    UncheckedCluster cluster = new UncheckedCluster(1, 4);
+    cluster.declareRestore();
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(3);
+    long lostNanos = Duration.ofSeconds(30).toNanos();
+    ClientHost operator = cluster.createHost();
+    if (advancedClocks.equals("both")) {
+      cluster.getBrokers().forEach(broker -> broker.getProcess().pause());
+      cluster.runForSeconds(30);
+      cluster.getBrokers().forEach(broker -> broker.getProcess().resume());
+    } else if (advancedClocks.equals("wall")) {
+      cluster.getBrokers().forEach(broker -> broker.stepClock(lostNanos));
+    } else {
+      operator.getProcess().setWallClockOffsetNanos(lostNanos);
+    }
+
+    for (int count = 0; count < 2; count++) {
+      cluster.await(operator.getSession().client().getAdmin().restoreClusterAsync());
+      cluster.sendRecord(1 + count, Keys.LOWER);
+    }
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).endsWith("0", DATA_LOST, "1", "2");
   }
 
   @SeededTest

@@ -51,18 +51,21 @@ public final class RestoreHandler {
     this.requests = requests;
   }
 
-  public void onRequest(Consumer<ControlResponse> responder) {
-    new Call(responder).awaitBrokers();
+  public void onRequest(RestoreCluster request, Consumer<ControlResponse> responder) {
+    new Call(request, responder).awaitBrokers();
   }
 
   private final class Call {
+    private final RestoreCluster request;
     private final Consumer<ControlResponse> responder;
     private final StepRetries retries;
     private final long startNanos = local.getUptimeNanos();
+    private final long startMonotonicNanos = local.getLoop().getMonotonicNanos();
     private final Map<Integer, ProcessProbe> probesByBrokerId = new TreeMap<>();
     private final Map<Integer, BrokerIdentity> processesByBrokerId = new TreeMap<>();
 
-    Call(Consumer<ControlResponse> responder) {
+    Call(RestoreCluster request, Consumer<ControlResponse> responder) {
+      this.request = request;
       this.responder = responder;
       this.retries = new StepRetries(local, startNanos, responder);
     }
@@ -114,10 +117,14 @@ public final class RestoreHandler {
     }
 
     private void restoreGroups() {
+      long ageNanos = local.getLoop().getMonotonicNanos() - startMonotonicNanos;
       requests.broadcastRequest(
           ClusterView.ROOT_GROUP,
           ControlRequest.newBuilder()
-              .setRestoreCluster(RestoreCluster.getDefaultInstance())
+              .setRestoreCluster(
+                  RestoreCluster.newBuilder()
+                      .setWallClockNanos(request.getWallClockNanos() + ageNanos)
+                      .setCommandAgeNanos(ageNanos))
               .build(),
           responsesByGroup ->
               requests.routeRequest(

@@ -98,7 +98,7 @@ final class ClusterMember implements ControlPlane {
             Runnable::run,
             (request, responder) -> {
               if (request.hasRestoreCluster()) {
-                restoreHandler.onRequest(responder);
+                restoreHandler.onRequest(request.getRestoreCluster(), responder);
               } else if (request.hasAcknowledgeLoss()) {
                 new AcknowledgementCall(local, requests, responder).sendRequests();
               } else {

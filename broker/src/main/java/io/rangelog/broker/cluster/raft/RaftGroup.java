@@ -67,6 +67,7 @@ final class RaftGroup<R> implements RaftHost {
   private final RaftNode<R> node;
   private final CoalescedTask flushTask;
   private final RestartGracePeriod gracePeriod;
+  private final ResumeDetector resumeDetector;
   private @Nullable Leadership leadership;
   private List<Integer> announcedVoterIds = List.of();
   private @Nullable MemberId knownLeader;
@@ -99,6 +100,7 @@ final class RaftGroup<R> implements RaftHost {
             this);
     this.flushTask = new CoalescedTask(local.getLoop(), node::flush);
     this.gracePeriod = new RestartGracePeriod(local.getLoop(), node.getStatus().term());
+    this.resumeDetector = new ResumeDetector(local.getLoop(), node::getRestoreTerm);
   }
 
   RaftNode<R> getNode() {
@@ -120,6 +122,7 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   void tickNode() {
+    resumeDetector.onTick();
     if (leadership != null) {
       // Brokers route to the highest term, even if restored backups produced it and then stopped.
       node.onTermAnnounced(leaders.getTerm(group));
@@ -145,7 +148,9 @@ final class RaftGroup<R> implements RaftHost {
       ControlResponse.Builder response =
           ControlResponse.newBuilder()
               .setRequestId(message.getRequest().getRequestId())
-              .setRestoreApplied(node.declareRestore());
+              .setRestoreApplied(
+                  node.declareRestore(
+                      resumeDetector.mayHaveResumed(message.getRequest().getRestoreCluster())));
       environment
           .directory()
           .sendResponse(sender, PeerFrame.newBuilder().setControlResponse(response));
