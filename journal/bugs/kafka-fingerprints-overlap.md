@@ -1,6 +1,6 @@
 # A Kafka batch was dropped if its fingerprint fell into another batch's span
 
-Found by an independent model tester, in the unreleased [fingerprints](kafka-acknowledged-record-dropped.md). It is fixed in part.
+Found by an independent model tester, in the unreleased [fingerprints](kafka-acknowledged-record-dropped.md).
 
 ## How it showed
 
@@ -12,19 +12,23 @@ A batch's native sequences start at an offset of 24 bits. Any overlap with store
 
 ## Fix
 
-- A stored span that crosses either end of a batch is a conflict, and a batch that overlaps stored sequences never displaces them.
-- A listener remembers the whole fingerprint of the last batch of 4,096 producers without exact retries.
-- Without that, it accepts no partly stored batch after a first conflict at that sequence.
+A producer without exact retries now *declares* each batch. With its records, it reports a second span in the upper half of the slot, which has the batch's length and an offset from other bits of the fingerprint.
+A leader puts reported spans into the block of a request's first record, so no record is committed without its declaration.
 
-## What remains
+- A batch conflicts if a stored span crosses either of its ends, or if it overlaps stored sequences whose slot has only other declarations. Every listener decides that alike, without any memory.
+- If the other batch is stored only after the lookup, the check of the duplicates finds its declaration, and the outcome is `UNKNOWN_SERVER_ERROR`.
 
-At a listener that did not send the stored batch, the first conflicting batch can enclose it, with a chance of its own record count divided by 2^24. Each later one can equal its span, with a chance of 2^-24.
-The producer table has no more bits for a batch. Wider slots would end a KafkaJS producer after fewer records, and a second span per batch would not commit together with each of its records.
+Batches of different lengths are now always told apart. Two of the same length are confused with a chance of about 2^-46, or their length times that if the first is only partly stored.
+
+## Failed attempt
+
+The first fix remembered whole fingerprints in each listener. Another listener still accepted a batch that enclosed the stored one.
 
 ## Tests
 
-`FingerprintOverlapTest`, in which the remainder is an expected failure.
+`FingerprintOverlapTest`, and `SequenceLookupTest.reportedSpanAboveARecordIsCommittedWithItInEachStream`.
 
 ## Cost
 
-After a conflict, the true repetition of a partly stored batch is refused by a listener that did not send it.
+Such a producer has up to 11 spans per connection and partition instead of 6. The Java client and librdkafka are unchanged. The mapping of sequences has changed, but no release had the earlier one.
+If a declaration is committed without any of its records, and another batch takes its sequence, a repetition of that other batch gets `UNKNOWN_SERVER_ERROR`.

@@ -2,6 +2,7 @@ package io.rangelog.kafka;
 
 import io.rangelog.client.produce.StoredSequences;
 import io.rangelog.protocol.SpanSet;
+import java.util.stream.IntStream;
 
 /**
  * The native sequences of one batch of a fingerprinted producer. This mapping is a stored format.
@@ -14,13 +15,21 @@ import io.rangelog.protocol.SpanSet;
  * <p>No batch uses the first or last sequence of a slot. The table has those only if the slot is
  * <i>retired</i>, which joins the spans of old batches into one.
  *
+ * <p>A producer without exact retries uses only the lower half of each slot for records. In the
+ * upper half, it reports a <i>declaration</i> with them: a span of the batch's length, at an offset
+ * from other bits of the fingerprint. That tells a part of this batch from another batch whose
+ * sequences overlap it, and shows the length of a batch that is only partly stored.
+ *
  * @param slot the base sequence, plus 2^31 for each time that the sequences have wrapped
+ * @param declarationStart is {@link #NO_DECLARATION} for a producer with exact retries
  */
-record BatchSpan(long slot, long firstSequence, int recordCount) {
+record BatchSpan(long slot, long firstSequence, int recordCount, long declarationStart) {
   /** Kafka requires this of idempotent producers, and itself remembers only that many batches. */
   static final int MAX_IN_FLIGHT_BATCH_COUNT = 5;
 
   private static final int SLOT_BITS = 24;
+  private static final int HALF_SLOT_SIZE = 1 << (SLOT_BITS - 1);
+  private static final long NO_DECLARATION = -1;
 
   /** Exceeds the record count of a batch of {@link BatchDecoder#MAX_BATCH_BYTES}. */
   private static final int MAX_RECORD_COUNT = 1 << 17;
@@ -42,8 +51,21 @@ record BatchSpan(long slot, long firstSequence, int recordCount) {
   }
 
   static BatchSpan createInSlot(Batch batch, long slot) {
-    long offset = 1L + Math.floorMod(batch.fingerprint(), (1 << SLOT_BITS) - MAX_RECORD_COUNT);
-    return new BatchSpan(slot, getSlotStart(slot) + offset, batch.recordCount());
+    long start = getSlotStart(slot);
+    long hash = batch.fingerprint();
+    if (ProducerIds.hasExactRetries(batch.producerId())) {
+      long offset = computeOffset(hash, 1 << SLOT_BITS);
+      return new BatchSpan(slot, start + offset, batch.recordCount(), NO_DECLARATION);
+    }
+    return new BatchSpan(
+        slot,
+        start + computeOffset(hash, HALF_SLOT_SIZE),
+        batch.recordCount(),
+        start + HALF_SLOT_SIZE + computeOffset(hash >>> Integer.SIZE, HALF_SLOT_SIZE));
+  }
+
+  private static long computeOffset(long hash, int regionSize) {
+    return 1L + Math.floorMod(hash, regionSize - MAX_RECORD_COUNT);
   }
 
   /** Selects the slot with the batch's base sequence that is nearest to the last stored batch. */
@@ -67,6 +89,15 @@ record BatchSpan(long slot, long firstSequence, int recordCount) {
     return slot + recordCount;
   }
 
+  /** Returns an empty set if the producer has exact retries. */
+  SpanSet createDeclaration() {
+    SpanSet declaration = new SpanSet();
+    if (declarationStart != NO_DECLARATION) {
+      declaration.add(declarationStart, declarationStart + recordCount - 1);
+    }
+    return declaration;
+  }
+
   boolean isRetired(SpanSet spans) {
     return isSlotRetired(slot, spans);
   }
@@ -84,8 +115,21 @@ record BatchSpan(long slot, long firstSequence, int recordCount) {
     return firstSequence < other.getEndSequence() && other.firstSequence < getEndSequence();
   }
 
-  boolean containsSequence(long sequence) {
-    return sequence >= firstSequence && sequence < getEndSequence();
+  /**
+   * Returns whether a stored sequence of this batch may belong to another batch's record. {@code
+   * spans} must cover the slot, which must not be retired.
+   */
+  boolean mayShareSequences(SpanSet spans) {
+    SpanSet declarations = copyDeclarations(spans, slot);
+    if (declarations.isEmpty() || declarations.equals(createDeclaration())) {
+      return false;
+    }
+    SpanSet records =
+        copyRecordSpans(spans)
+            .copyRange(getSlotStart(slot), getSlotStart(slot + 1), Integer.MAX_VALUE);
+    return !declarations.contains(declarationStart)
+        || isCrossedBy(records)
+        || records.equals(records.copyRange(firstSequence, getEndSequence(), Integer.MAX_VALUE));
   }
 
   private long getEndSequence() {
@@ -99,13 +143,17 @@ record BatchSpan(long slot, long firstSequence, int recordCount) {
     return otherSlot < slot && index >= 0 && index < recordCount;
   }
 
-  /** Returns the lowest stored sequence in the slots of this batch, which must have one. */
-  long findFirstStoredSequence(SpanSet spans) {
-    return spans.copyRange(getSlotStart(slot), getSlotStart(getNextSlot()), 1).getFirst(0);
+  /** Returns the lowest stored sequence of the batch that makes this one {@code CONFLICTING}. */
+  long findConflictingSequence(SpanSet storedSpans) {
+    SpanSet spans = copyRecordSpans(storedSpans);
+    boolean hasOwnSlots =
+        !spans.copyRange(getSlotStart(slot), getSlotStart(getNextSlot()), 1).isEmpty();
+    long firstSlot = hasOwnSlots ? slot : findPreviousSlot(spans, slot);
+    return spans.copyRange(getSlotStart(firstSlot), getSlotStart(getNextSlot()), 1).getFirst(0);
   }
 
   Status findStatus(StoredSequences stored) {
-    SpanSet spans = stored.spans();
+    SpanSet spans = copyRecordSpans(stored.spans());
     if (isRetired(spans)) {
       return Status.CONFLICTING;
     }
@@ -117,49 +165,102 @@ record BatchSpan(long slot, long firstSequence, int recordCount) {
         && !spans.copyRange(getSlotStart(slot), getSlotStart(getNextSlot()), 1).isEmpty()) {
       return Status.CONFLICTING;
     }
-    // A span that crosses either end belongs to a batch with a nearby offset.
-    if ((spans.contains(firstSequence - 1) && spans.contains(firstSequence))
-        || (spans.contains(getEndSequence() - 1) && spans.contains(getEndSequence()))) {
+    if (isCrossedBy(spans) || (overlapsSpans(spans) && lacksOwnDeclaration(stored.spans()))) {
       return Status.CONFLICTING;
     }
     return firstSequence < stored.staleFloor() && !isStored(spans)
         ? Status.STALE
-        : checkEarlierBatches(stored);
+        : checkEarlierBatches(stored, spans);
+  }
+
+  /** A span that crosses either end belongs to a batch with a nearby offset. */
+  private boolean isCrossedBy(SpanSet spans) {
+    return (spans.contains(firstSequence - 1) && spans.contains(firstSequence))
+        || (spans.contains(getEndSequence() - 1) && spans.contains(getEndSequence()));
+  }
+
+  private boolean lacksOwnDeclaration(SpanSet spans) {
+    SpanSet declarations = copyDeclarations(spans, slot);
+    return !declarations.isEmpty()
+        && declarations.findNextAbsent(declarationStart) < declarationStart + recordCount;
+  }
+
+  /** A client that regroups its records for a retry sends such a batch. */
+  private boolean startsInsideBatch(SpanSet spans, long previousSlot) {
+    SpanSet declarations = copyDeclarations(spans, previousSlot);
+    return !declarations.isEmpty()
+        && IntStream.range(0, declarations.getSpanCount())
+            .allMatch(index -> getLength(declarations, index) > slot - previousSlot);
+  }
+
+  private SpanSet copyDeclarations(SpanSet spans, long declaredSlot) {
+    return declarationStart == NO_DECLARATION
+        ? new SpanSet()
+        : spans.copyRange(
+            getSlotStart(declaredSlot) + HALF_SLOT_SIZE,
+            getSlotStart(declaredSlot + 1),
+            Integer.MAX_VALUE);
+  }
+
+  /** Omits the declarations. A retired span ends with the last sequence of a slot. */
+  private SpanSet copyRecordSpans(SpanSet spans) {
+    if (declarationStart == NO_DECLARATION) {
+      return spans;
+    }
+    SpanSet recordSpans = new SpanSet();
+    for (int index = 0; index < spans.getSpanCount(); index++) {
+      if (((spans.getLast(index) + 1) & HALF_SLOT_SIZE) == 0) {
+        recordSpans.add(spans.getFirst(index), spans.getLast(index));
+      }
+    }
+    return recordSpans;
   }
 
   /**
    * A batch can be complete before an earlier one with other keys. That holds only among the
    * batches that were in flight on one connection, because its first batch has passed this check.
    */
-  private Status checkEarlierBatches(StoredSequences stored) {
-    SpanSet spans = stored.spans();
+  private Status checkEarlierBatches(StoredSequences stored, SpanSet spans) {
     long endSlot = slot;
     for (int count = 0; count < MAX_IN_FLIGHT_BATCH_COUNT; count++) {
       // KafkaJS continues at 0 instead of wrapping exactly.
       if ((endSlot & Integer.MAX_VALUE) == 0 || isSlotRetired(endSlot - 1, spans)) {
         break;
       }
-      int lastIndex = spans.findSpan(getSlotStart(endSlot)) - 1;
-      long previousSlot = lastIndex < 0 ? 0 : spans.getLast(lastIndex) >>> SLOT_BITS;
-      if (stored.startSequence() > getSlotStart(previousSlot)) {
+      long previousSlot = findPreviousSlot(spans, endSlot);
+      if (stored.startSequence() > getSlotStart(Math.max(0, previousSlot))) {
         return Status.UNDECIDED;
       }
-      if (lastIndex < 0) {
+      if (previousSlot < 0) {
         // The table drops only the spans below the lowest unresolved sequence.
         return stored.staleFloor() > 0 ? Status.IN_ORDER : Status.AFTER_GAP;
       }
       if (!hasCompleteBatch(spans, previousSlot, endSlot)) {
-        return Status.AFTER_GAP;
+        return count == 0
+                && !overlapsSpans(spans)
+                && startsInsideBatch(stored.spans(), previousSlot)
+            ? Status.CONFLICTING
+            : Status.AFTER_GAP;
       }
       endSlot = previousSlot;
     }
     return Status.IN_ORDER;
   }
 
+  /** Returns the highest slot below {@code endSlot} that has a span, or -1. */
+  private static long findPreviousSlot(SpanSet spans, long endSlot) {
+    int lastIndex = spans.findSpan(getSlotStart(endSlot)) - 1;
+    return lastIndex < 0 ? -1 : spans.getLast(lastIndex) >>> SLOT_BITS;
+  }
+
+  private static long getLength(SpanSet spans, int index) {
+    return spans.getLast(index) - spans.getFirst(index) + 1;
+  }
+
   private static boolean hasCompleteBatch(SpanSet spans, long slot, long nextSlot) {
     int endIndex = spans.findSpan(getSlotStart(slot + 1));
     for (int index = spans.findSpan(getSlotStart(slot)); index < endIndex; index++) {
-      if (spans.getLast(index) - spans.getFirst(index) + 1 == nextSlot - slot) {
+      if (getLength(spans, index) == nextSlot - slot) {
         return true;
       }
     }

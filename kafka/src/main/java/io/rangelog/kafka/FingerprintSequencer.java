@@ -58,6 +58,7 @@ final class FingerprintSequencer implements Sequencer {
     SequenceAccess sequences;
     final long firstSlot;
     final Queue<SentBatch> unretiredBatches = new ArrayDeque<>(0);
+    long firstUnretiredSlot;
     long nextSlot;
     @Nullable BatchSpan lastSpan;
     Deadline recheckDeadline = Deadline.createAfter(RECHECK_TIMEOUT);
@@ -65,7 +66,18 @@ final class FingerprintSequencer implements Sequencer {
     Run(SequenceAccess sequences, long firstSlot) {
       this.sequences = sequences;
       this.firstSlot = firstSlot;
+      this.firstUnretiredSlot = firstSlot;
       this.nextSlot = firstSlot;
+    }
+
+    SpanSet collectReportedSpans() {
+      SpanSet spans = new SpanSet();
+      if (firstUnretiredSlot > firstSlot) {
+        spans.add(
+            BatchSpan.getSlotStart(firstSlot), BatchSpan.getSlotStart(firstUnretiredSlot) - 1);
+      }
+      unretiredBatches.forEach(batch -> spans.addAll(batch.span().createDeclaration()));
+      return spans;
     }
   }
 
@@ -140,16 +152,12 @@ final class FingerprintSequencer implements Sequencer {
     if (batches.size() == BatchSpan.MAX_IN_FLIGHT_BATCH_COUNT) {
       SentBatch oldest = batches.remove();
       if (oldest.hasSucceeded()) {
-        current.sequences.retireSequences(
-            BatchSpan.getSlotStart(current.firstSlot),
-            BatchSpan.getSlotStart(oldest.span().getNextSlot()) - 1);
+        current.firstUnretiredSlot = oldest.span().getNextSlot();
       }
     }
     BatchSpan span = BatchSpan.createInSlot(batch, current.nextSlot);
     batches.add(new SentBatch(span, outcome));
-    if (!ProducerIds.hasExactRetries(batch.producerId())) {
-      context.conflicts().recordSend(key, span, batch.fingerprint());
-    }
+    current.sequences.reportSequences(current.collectReportedSpans());
     current.lastSpan = span;
     current.recheckDeadline = Deadline.createAfter(RECHECK_TIMEOUT);
     current.nextSlot = span.getNextSlot();
@@ -164,13 +172,14 @@ final class FingerprintSequencer implements Sequencer {
     return () -> {
       for (int attempt = 0; ; attempt++) {
         StoredSequences stored =
-            lookUpPage(
-                sequences,
-                BatchSpan.getSlotStart(span.slot() + 1),
-                getLookupTimeout(attempt > 0, deadline));
+            lookUpSlot(sequences, span.slot(), getLookupTimeout(attempt > 0, deadline));
         if (span.isRetired(stored.spans())) {
           throw new OutOfOrderSequenceException(
               "the producer has had another batch with these sequences acknowledged");
+        }
+        if (span.mayShareSequences(stored.spans())) {
+          throw new UnknownServerException(
+              "another batch of this producer may have some native sequences of this one");
         }
         if (stored.isComplete() || span.isStored(stored.spans())) {
           return;
@@ -218,12 +227,7 @@ final class FingerprintSequencer implements Sequencer {
       }
       // KafkaJS closes its connection when it changes the leader. See MetadataHandler.
       boolean isExpected = lookup.span().slot() == expectedSlot;
-      boolean overlapsOtherBatch =
-          context
-              .conflicts()
-              .mayOverlapOtherBatch(
-                  key, lookup.span(), batch.fingerprint(), lookup.stored().spans());
-      switch (overlapsOtherBatch ? BatchSpan.Status.CONFLICTING : lookup.status()) {
+      switch (lookup.status()) {
         case IN_ORDER -> {
           // A leader that has not answered may hold a part of another batch with these sequences.
           if (lookup.isComplete() || hasExactRetries || isExpected) {
@@ -243,12 +247,11 @@ final class FingerprintSequencer implements Sequencer {
         case CONFLICTING -> {
           SpanSet spans = lookup.stored().spans();
           if (!hasExactRetries
-              && !overlapsOtherBatch
               && !lookup.span().overlapsSpans(spans)
               && !lookup.span().isRetired(spans)
               && context
                   .conflicts()
-                  .addConflict(key, lookup.span().findFirstStoredSequence(spans))) {
+                  .addConflict(key, lookup.span().findConflictingSequence(spans))) {
             return lookup.span().slot();
           }
           String message = "another batch of this producer has sequence " + batch.baseSequence();
@@ -287,6 +290,14 @@ final class FingerprintSequencer implements Sequencer {
       status = span.findStatus(stored);
     }
     return new Lookup(span, status, stored);
+  }
+
+  private static StoredSequences lookUpSlot(SequenceAccess sequences, long slot, Duration timeout) {
+    StoredSequences stored = lookUpPage(sequences, BatchSpan.getSlotStart(slot + 1), timeout);
+    while (stored.startSequence() > BatchSpan.getSlotStart(slot)) {
+      stored = stored.addEarlierPage(lookUpPage(sequences, stored.startSequence(), timeout));
+    }
+    return stored;
   }
 
   private static StoredSequences lookUpPage(

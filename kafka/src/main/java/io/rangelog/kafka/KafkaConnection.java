@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.rangelog.kafka.MemoryPool.Reservation;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -290,11 +289,10 @@ final class KafkaConnection {
     if (request.transactionalId() != null) {
       return new InitProducerIdResponseData().setErrorCode(Errors.INVALID_REQUEST.code());
     }
+    long producerId = openSession.metadata().createProducerId(software);
     return new InitProducerIdResponseData()
-        .setProducerId(
-            openSession.metadata().isFeatureEnabled(FeatureVersion.V0_4)
-                ? ProducerIds.createFingerprintedId(software.hasExactRetries())
-                : ProducerIds.createPlainId());
+        .setProducerId(producerId)
+        .setProducerEpoch(ProducerIds.selectFirstEpoch(producerId));
   }
 
   private Reservation reserveBytes(MemoryPool pool, long sizeBytes) {

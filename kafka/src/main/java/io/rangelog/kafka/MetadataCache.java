@@ -3,6 +3,7 @@ package io.rangelog.kafka;
 import io.rangelog.client.Admin;
 import io.rangelog.client.Futures;
 import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.proto.ClusterStatus;
 import java.time.Duration;
@@ -23,7 +24,12 @@ final class MetadataCache {
   /** How long a request waits for fresh answers where it has previous ones. */
   static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A health report scans all shards, so the producers that start in this period share one. */
+  private static final Duration HEALTH_PERIOD = Duration.ofSeconds(5);
+
   private static final int MAX_TOPIC_COUNT = 4096;
+
+  private record HealthCall(CompletableFuture<?> result, Deadline waitDeadline, Deadline expiry) {}
 
   /** The last answer to one question. */
   private static final class Entry<T> {
@@ -77,8 +83,32 @@ final class MetadataCache {
             }
           });
 
+  private @Nullable HealthCall healthCall;
+  private volatile boolean isLossUnacknowledged;
+
   MetadataCache(Admin admin) {
     this.admin = admin;
+  }
+
+  /** Returns false if no health report has arrived yet. */
+  boolean isLossUnacknowledged() {
+    HealthCall call = getOrStartHealthCall();
+    call.waitDeadline().awaitCompletion(call.result());
+    return isLossUnacknowledged;
+  }
+
+  private synchronized HealthCall getOrStartHealthCall() {
+    if (healthCall == null || (healthCall.result().isDone() && healthCall.expiry().hasPassed())) {
+      healthCall =
+          new HealthCall(
+              admin
+                  .getHealthWithoutAsync(List.of())
+                  .thenAccept(
+                      health -> isLossUnacknowledged = Findings.isLossUnacknowledged(health)),
+              Deadline.createAfter(REFRESH_TIMEOUT),
+              Deadline.createAfter(HEALTH_PERIOD));
+    }
+    return healthCall;
   }
 
   ClusterStatus readStatus(Deadline refreshDeadline) {

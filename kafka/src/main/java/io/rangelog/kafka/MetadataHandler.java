@@ -7,6 +7,7 @@ import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.HostAndPort;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.Objects;
@@ -104,6 +105,15 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
       response.topics().add(topic);
     }
     return response;
+  }
+
+  long createProducerId(ClientSoftware software) {
+    if (!isFeatureEnabled(FeatureVersion.V0_4)) {
+      return ProducerIds.createPlainId();
+    }
+    return cache.isLossUnacknowledged()
+        ? ProducerIds.createDatedId(software.hasExactRetries(), Instant.now().getEpochSecond())
+        : ProducerIds.createFingerprintedId(software.hasExactRetries());
   }
 
   /**

@@ -87,7 +87,10 @@ final class PartitionProducer {
                 .createProducerAsync(key.topic(), OPTIONS)
                 .thenApply(RecordSender.Automatic::new)
             : client
-                .createProducerAsync(key.topic(), name + "-" + key.epoch(), OPTIONS)
+                .createProducerAsync(
+                    key.topic(),
+                    name + "-" + key.epoch() + ProducerIds.formatFirstUse(key.producerId()),
+                    OPTIONS)
                 .thenApply(RecordSender.Sequenced::new);
     if (!deadline.awaitCompletion(creation)) {
       throw new UnavailableTopicException("its routes are unknown");

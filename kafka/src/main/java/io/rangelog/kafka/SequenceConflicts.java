@@ -1,6 +1,5 @@
 package io.rangelog.kafka;
 
-import io.rangelog.protocol.SpanSet;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 
@@ -20,40 +19,12 @@ final class SequenceConflicts {
 
   private record Conflict(long storedSequence, Deadline deadline, boolean isDisplaced) {}
 
-  private record SentBatch(BatchSpan span, long fingerprint) {}
-
   private final Duration timeout;
-  private final LinkedHashMap<PartitionProducer.Key, SentBatch> lastBatchesByKey =
-      new LinkedHashMap<>();
   private final LinkedHashMap<PartitionProducer.Key, Conflict> conflictsByKey =
       new LinkedHashMap<>();
 
   SequenceConflicts(Duration timeout) {
     this.timeout = timeout;
-  }
-
-  synchronized void recordSend(PartitionProducer.Key key, BatchSpan span, long fingerprint) {
-    lastBatchesByKey.putLast(key, new SentBatch(span, fingerprint));
-    if (lastBatchesByKey.size() > MAX_PRODUCER_COUNT) {
-      lastBatchesByKey.pollFirstEntry();
-    }
-  }
-
-  /**
-   * Returns whether sequences of {@code span} may belong to another batch, which the producer table
-   * cannot tell from a part of this one. Only the listener that sent that batch has its whole
-   * fingerprint. At any other, the first conflict ends the acceptance of partly stored batches.
-   */
-  synchronized boolean mayOverlapOtherBatch(
-      PartitionProducer.Key key, BatchSpan span, long fingerprint, SpanSet storedSpans) {
-    SentBatch last = lastBatchesByKey.get(key);
-    if (last != null && last.span().overlapsBatch(span)) {
-      return last.fingerprint() != fingerprint;
-    }
-    Conflict conflict = conflictsByKey.get(key);
-    return conflict != null
-        && span.containsSequence(conflict.storedSequence())
-        && !span.isStored(storedSpans);
   }
 
   /** Returns whether the batch that has {@code storedSequence} may be displaced now. */

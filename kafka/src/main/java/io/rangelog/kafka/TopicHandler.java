@@ -165,12 +165,14 @@ record TopicHandler(Admin admin) {
                   value.equals("-1")
                       ? Limits.MAX_RETENTION_MILLIS
                       : Math.min(Long.parseLong(value), Limits.MAX_RETENTION_MILLIS));
-          // Kafka's limit applies to each partition.
+          // Kafka's limit applies to each partition, and its 0 is the smallest limit.
           case TopicConfig.RETENTION_BYTES_CONFIG ->
               settings.setRetentionBytes(
                   value.equals("-1")
                       ? 0
-                      : Math.multiplyExact(Long.parseLong(value), partitionCount));
+                      : Long.parseLong(value) == 0
+                          ? 1
+                          : Math.multiplyExact(Long.parseLong(value), partitionCount));
           default -> {}
         }
       } catch (NumberFormatException | ArithmeticException e) {

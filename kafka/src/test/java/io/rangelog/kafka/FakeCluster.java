@@ -67,7 +67,7 @@ final class FakeCluster {
 
   private final class FakeProducer implements SequencedProducer, SequenceAccess, KeyAvailability {
     private final SpanSet spans;
-    private final SpanSet retiredSpans = new SpanSet();
+    private SpanSet reportedSpans = new SpanSet();
     private CompletableFuture<Void> flush = CompletableFuture.allOf();
 
     FakeProducer(SpanSet spans) {
@@ -84,7 +84,7 @@ final class FakeCluster {
             boolean isNew = spans.add(sequence);
             if (isNew) {
               values.add(text);
-              spans.addAll(retiredSpans);
+              spans.addAll(reportedSpans);
             }
             result.complete(isNew ? SendResult.APPENDED : SendResult.DUPLICATE);
           };
@@ -117,8 +117,8 @@ final class FakeCluster {
     }
 
     @Override
-    public void retireSequences(long firstSequence, long lastSequence) {
-      retiredSpans.add(firstSequence, lastSequence);
+    public void reportSequences(SpanSet newSpans) {
+      reportedSpans = newSpans;
     }
 
     @Override

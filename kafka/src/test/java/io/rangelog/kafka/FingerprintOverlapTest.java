@@ -2,6 +2,7 @@ package io.rangelog.kafka;
 
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+import static org.apache.kafka.common.protocol.Errors.UNKNOWN_SERVER_ERROR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,7 +10,6 @@ import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two different batches have the same Kafka sequence, and their native sequences overlap. */
 class FingerprintOverlapTest extends ProduceFixture {
@@ -65,11 +65,31 @@ class FingerprintOverlapTest extends ProduceFixture {
   }
 
   @Test
-  @ExpectedToFail("kafka-fingerprints-overlap")
   void batchAroundAStoredOneIsRefusedAtOnceByAnotherListener() {
     sendBatch(openConnection(), 0, overlappingValue);
 
     assertThat(sendBatch(openConnection(), 0, LARGE_BATCH)).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+  }
+
+  @Test
+  void batchAroundOneThatIsStoredAfterItsLookupIsNotAcknowledged() {
+    cluster.holdSends(overlappingValue);
+    var _ = startRequest(openConnection(), createBatch(TOPIC, 0, overlappingValue));
+    cluster.afterLookup = cluster::releaseSends;
+
+    assertThat(sendBatch(openConnection(), 0, LARGE_BATCH)).isEqualTo(UNKNOWN_SERVER_ERROR);
+  }
+
+  @Test
+  void partlyStoredBatchIsCompletedAfterAConflict() {
+    cluster.holdSends("b");
+    var _ = startRequest(openConnection(), createBatch(TOPIC, 0, "a", "b", "c"));
+    cluster.holdSends();
+    ProduceHandler connection = openConnection();
+    assertThat(sendBatch(connection, 0, "other")).isEqualTo(OUT_OF_ORDER_SEQUENCE_NUMBER);
+
+    assertThat(sendBatch(connection, 0, "a", "b", "c")).isEqualTo(NONE);
+    assertThat(cluster.listValues()).containsExactly("a", "c", "b");
   }
 
   private BatchSpan computeSpan(String... values) {

@@ -151,7 +151,8 @@ class IdempotenceTest extends ProduceFixture {
       Thread.sleep(FingerprintSequencer.RECHECK_TIMEOUT);
       sendBatch(connection, sequence, "a");
     }
-    assertThat(getSpans().getSpanCount()).isEqualTo(6);
+    // One retired span, and the records and the declaration of five batches.
+    assertThat(getSpans().getSpanCount()).isEqualTo(11);
   }
 
   @Test
@@ -370,12 +371,23 @@ class IdempotenceTest extends ProduceFixture {
     assertThat(cluster.listValues()).containsExactly("new", "first");
   }
 
+  @Test
+  void idFromAfterALossStatesItsFirstUse() {
+    long nowSeconds = 1_800_000_003;
+    producerId = ProducerIds.createDatedId(/* hasExactRetries= */ true, nowSeconds);
+
+    assertThat(sendBatch(openConnection(), 0, "a")).isEqualTo(NONE);
+    assertThat(ProducerIds.hasExactRetries(producerId)).isTrue();
+    assertThat(cluster.getSpans(TOPIC, "kafka-" + producerId + "-0-0~since-1800000000").isEmpty())
+        .isFalse();
+  }
+
   /** Listeners of all releases must agree on these. */
   @Test
   void nativeSequencesAreAStoredFormat() {
     producerId = 0x2dbe_9800_0000_0001L;
     sendBatch(openConnection(), 0, "a", "b");
-    assertThat(getSpans().toString()).isEqualTo("[15367401..15367402]");
+    assertThat(getSpans().toString()).isEqualTo("[7372009..7372010, 9839864..9839865]");
 
     producerId = 0x2dbe_9c00_0000_0001L;
     timestamp = 1234;

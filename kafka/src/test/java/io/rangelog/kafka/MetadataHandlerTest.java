@@ -8,10 +8,12 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.protocol.version.FeatureVersion;
 import java.lang.reflect.Proxy;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,6 +25,8 @@ import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class MetadataHandlerTest {
@@ -121,6 +125,24 @@ class MetadataHandlerTest {
       assertThat(handler.isFeatureEnabled(FeatureVersion.V0_4))
           .isEqualTo(finalized == FeatureVersion.V0_4);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void producerIdIsDatedOnlyWhileALossIsUnacknowledged(boolean isUnacknowledged) {
+    ClusterStatus status =
+        STATUS.toBuilder().setFeatureVersion(FeatureVersion.V0_4.getRelease()).build();
+    Health health =
+        Health.newBuilder()
+            .addShards(Health.Shard.newBuilder().setLossUnacknowledged(isUnacknowledged))
+            .build();
+    Iterator<Object> answers = List.<Object>of(status, health).iterator();
+    answerCall = _ -> CompletableFuture.completedFuture(answers.next());
+
+    long producerId = handler.createProducerId(ClientSoftware.JAVA);
+
+    assertThat(ProducerIds.hasExactRetries(producerId)).isTrue();
+    assertThat(ProducerIds.formatFirstUse(producerId).isEmpty()).isEqualTo(!isUnacknowledged);
   }
 
   @Test

@@ -246,6 +246,18 @@ class KafkaIT {
   }
 
   @Test
+  void retentionOfZeroIsTheSmallestSizeLimitAndNoValidTime() throws Exception {
+    try (Admin admin = Admin.create(createSettings(writerToken))) {
+      NewTopic topic = new NewTopic("smallest", 1, (short) 1).configs(Map.of("retention.ms", "0"));
+      assertThatThrownBy(admin.createTopics(List.of(topic)).all()::get)
+          .hasMessageContaining("retention of 0 ms");
+      admin.createTopics(List.of(topic.configs(Map.of("retention.bytes", "0")))).all().get();
+    }
+    assertThat(client.getAdmin().describeTopic("smallest", false).getSettings().getRetentionBytes())
+        .isEqualTo(1);
+  }
+
+  @Test
   void adminClientAddsPartitions() throws Exception {
     client.getAdmin().createTopic("growing");
     Map<String, NewPartitions> change = Map.of("growing", NewPartitions.increaseTo(6));

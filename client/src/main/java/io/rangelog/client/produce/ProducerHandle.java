@@ -199,10 +199,8 @@ abstract class ProducerHandle implements KeyAvailability, SendTimeoutControl, Ba
     }
 
     @Override
-    public void retireSequences(long firstSequence, long lastSequence) {
-      SpanSet retired = new SpanSet();
-      retired.add(firstSequence, lastSequence);
-      super.state.retiredSequences = retired;
+    public void reportSequences(SpanSet spans) {
+      super.state.retiredSequences = spans;
     }
 
     @Override

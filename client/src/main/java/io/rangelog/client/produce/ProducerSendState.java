@@ -42,7 +42,7 @@ final class ProducerSendState {
   /** See {@link SendTimeoutControl#excludeQueueTime}. */
   volatile boolean excludesQueueTime;
 
-  /** See {@link SequenceAccess#retireSequences}. A set is never changed once it is here. */
+  /** See {@link SequenceAccess#reportSequences}. A set is never changed once it is here. */
   volatile @Nullable SpanSet retiredSequences;
 
   final ProducerId id;

@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.SpanSet;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -16,9 +17,9 @@ public interface SequenceAccess {
   CompletableFuture<StoredSequences> lookUpSequences(long endSequence, Duration timeout);
 
   /**
-   * Reports all of the inclusive range as stored with the following records, so that brokers keep
-   * one span for it. It replaces the range of the previous call. <b>Any later record in the range
-   * is answered as a duplicate and is not stored.</b>
+   * Reports {@code spans} as stored. Each stream commits that no later than the following records.
+   * It replaces the set of the previous call, and the caller must not change it. <b>Any later
+   * record in {@code spans} is answered as a duplicate and is not stored.</b>
    */
-  void retireSequences(long firstSequence, long lastSequence);
+  void reportSequences(SpanSet spans);
 }

@@ -5,7 +5,7 @@ import io.rangelog.protocol.SpanSet;
 /**
  * The result of {@link SequenceAccess#lookUpSequences}.
  *
- * @param spans are all stored or retired
+ * @param spans are all stored or reported
  * @param startSequence below which the lookup has not read all spans
  * @param staleFloor below which the brokers may have dropped spans
  * @param isComplete whether the leaders of all keys have answered

@@ -72,13 +72,30 @@ class SequenceLookupTest {
     SequencedProducer producer = cluster.createProducer(cluster.createHost());
     cluster.await(UncheckedCluster.startSend(producer, 100, Keys.LOWER));
     cluster.await(UncheckedCluster.startSend(producer, 300, Keys.LOWER));
-    ((SequenceAccess) producer).retireSequences(0, 399);
+    SpanSet retired = new SpanSet();
+    retired.add(0, 399);
+    ((SequenceAccess) producer).reportSequences(retired);
     cluster.await(UncheckedCluster.startSend(producer, 500, Keys.LOWER));
 
     SpanSet expected = createSpans(500);
     expected.add(0, 399);
     assertThat(lookUpSequences(cluster, producer, SpanSet.MAX_VALUE).spans()).isEqualTo(expected);
     assertThat(cluster.sendRecord(200, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+  }
+
+  @SeededTest
+  void reportedSpanAboveARecordIsCommittedWithItInEachStream(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 6);
+    cluster.handOff(Keys.LOWER, List.of(0, 1, 2));
+    cluster.handOff(Keys.UPPER, List.of(3, 4, 5));
+    SequencedProducer producer = cluster.createProducer(cluster.createHost());
+    ((SequenceAccess) producer).reportSequences(createSpans(900, 901));
+    cluster.await(UncheckedCluster.startSend(producer, 100, Keys.UPPER));
+    cluster.await(UncheckedCluster.startSend(producer, 101, Keys.LOWER));
+    cluster.getBrokers(List.of(4, 5)).forEach(BrokerHost::crash);
+
+    assertThat(lookUpSequences(cluster, producer, SpanSet.MAX_VALUE).spans().toString())
+        .contains("101", "900..901");
   }
 
   @SeededTest
