@@ -105,7 +105,7 @@ public final class Broker {
     accessControl =
         tokens == null
             ? null
-            : new AccessControl(tokens, features, runtime.controlLoop(), clusterNode::routeRequest);
+            : new AccessControl(tokens, runtime.controlLoop(), clusterNode::routeRequest);
   }
 
   /** Recovers the data directory, which blocks, and lets every client do everything. */

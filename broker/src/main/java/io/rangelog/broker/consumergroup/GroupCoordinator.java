@@ -29,7 +29,6 @@ final class GroupCoordinator {
   /** Stores keep the ID as a generation, and may hold those in a double. */
   private static final long MAX_RESET_ID = 1L << 53;
 
-  private final ShardContext<List<Outcome>> context;
   private final EventLoop loop;
   private final GroupTable table;
   private final Supplier<FeatureVersion> featureVersion;
@@ -49,7 +48,6 @@ final class GroupCoordinator {
       GroupTable table,
       RequestSender sender,
       long maxStateBytes) {
-    this.context = context;
     this.loop = context.getLoop();
     this.table = table;
     this.featureVersion = context::getFeatureVersion;
@@ -83,13 +81,6 @@ final class GroupCoordinator {
       responder.accept(Failures.createResponse(StatusCode.INVALID_ARGUMENT, error.get()));
       return;
     }
-    if (!featureVersion.get().isAtLeast(FeatureVersion.V0_3)
-        && GroupRequestValidator.hasHistoryId(request.getGroupRequest())) {
-      responder.accept(
-          Failures.createResponse(
-              StatusCode.UNAVAILABLE, "the cursor needs 'rangelog cluster finalize-upgrade'"));
-      return;
-    }
     GroupKey key = GroupKey.fromRequest(request);
     if (request.getGroupRequest().hasHeartbeat()
         && findSender(key, request.getGroupRequest().getHeartbeat()) != null) {
@@ -102,9 +93,7 @@ final class GroupCoordinator {
     }
     GroupRequest.Join join = request.getGroupRequest().getJoin();
     // The rows of a checkpoint store replace the start.
-    boolean defersToStore =
-        join.getUsesCheckpointStore() && featureVersion.get().isAtLeast(FeatureVersion.V0_3);
-    if (maySkipRecords(key, join) && !defersToStore) {
+    if (maySkipRecords(key, join) && !join.getUsesCheckpointStore()) {
       proposer.confirmLeadership(() -> responder.accept(createErasedGroupFailure(key)));
       return;
     }
@@ -178,7 +167,7 @@ final class GroupCoordinator {
               change
                   .setReset(body.getReset())
                   .setCreatesGroup(mayBeErased(key))
-                  .setAwaitsFilter(context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3))
+                  .setAwaitsFilter(true)
                   .setResetId(loop.getRandom().nextLong(1, MAX_RESET_ID)),
               outcome -> {
                 // The planner drops a group with its topic.
@@ -336,7 +325,7 @@ final class GroupCoordinator {
                         generation == worker.generation()
                             ? ByteString.EMPTY
                             : encodeTimedOutEnds(group, worker))
-                    .setSupportsSkips(featureVersion.get().isAtLeast(FeatureVersion.V0_3))
+                    .setSupportsSkips(true)
                     .setInstanceId(hasInstanceIds() ? group.getInstanceId() : 0)
                     .setEpochId(table.getGenerations().getEpochId()));
   }

@@ -113,9 +113,7 @@ final class GroupProposer {
   }
 
   private byte[] encodeCommand(GroupCommand.Builder builder) {
-    if (context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
-      builder.setMaxStateBytes(maxStateBytes);
-    }
+    builder.setMaxStateBytes(maxStateBytes);
     builder.setRemembersSlices(context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4));
     return builder.setWallClockMillis(loop.getWallClockNanos() / 1_000_000).build().toByteArray();
   }

@@ -39,15 +39,6 @@ final class GroupRequestValidator {
         .or(() -> findTimelineError(body.getHeartbeat().getCurrentTimeline()));
   }
 
-  /** Returns whether a valid request has a cursor that release 0.2.0 cannot decode. */
-  static boolean hasHistoryId(GroupRequest request) {
-    return Stream.of(
-            request.getJoin().getStartCursor(),
-            request.getHeartbeat().getCursor(),
-            request.getReset().getCursor())
-        .anyMatch(cursor -> CursorCodec.readHistoryId(cursor) != 0);
-  }
-
   private static Optional<String> findTimelineError(ByteString bytes) {
     if (bytes.size() > MAX_TIMELINE_BYTES) {
       return Optional.of(

@@ -5,7 +5,6 @@ import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.Command;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -72,10 +71,7 @@ public final class ChangeProposer {
     Command command =
         Command.newBuilder()
             .setFormatVersion(ShardMetadata.getFormatVersion(context.getFeatureVersion()))
-            .setElectionCount(
-                context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)
-                    ? context.getElectionCount()
-                    : 0)
+            .setElectionCount(context.getElectionCount())
             .setElapsedNanos(getElapsedNanos())
             .setWallClockNanos(loop.getWallClockNanos())
             .addAllChanges(changes)

@@ -9,10 +9,6 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
-import io.rangelog.protocol.version.RequestFeatures;
-import io.rangelog.protocol.version.VersionFailures;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
@@ -27,7 +23,6 @@ import java.util.function.Consumer;
 
 /** The entry point of every connection to a broker that has tokens. Thread-safe. */
 public final class AccessControl {
-  private final FeatureGate features;
   private final EventLoop controlLoop;
   private final BiConsumer<ControlRequest, Consumer<ControlResponse>> router;
   private final TopicNames names;
@@ -43,11 +38,9 @@ public final class AccessControl {
    */
   public AccessControl(
       TokenTable tokens,
-      FeatureGate features,
       EventLoop controlLoop,
       BiConsumer<ControlRequest, Consumer<ControlResponse>> router) {
     this.tokens = tokens;
-    this.features = features;
     this.controlLoop = controlLoop;
     this.router = router;
     this.names = new TopicNames(controlLoop, router);
@@ -56,13 +49,9 @@ public final class AccessControl {
   /**
    * Closes the connections of each token that was removed or whose rights differ.
    *
-   * @throws IllegalArgumentException if a token's namespace would change, or if {@code newTokens}
-   *     needs a feature version that the cluster does not have yet
+   * @throws IllegalArgumentException if a token's namespace would change
    */
   public synchronized void replaceTokens(TokenTable newTokens) {
-    if (newTokens.supportsIsolation() && isRollbackPossible()) {
-      throw new IllegalArgumentException(createVersionFailure().getMessage());
-    }
     newTokens.requireNamespacesOf(tokens);
     tokens = newTokens;
     connections.forEach(connection -> connection.closeIfGrantChanged(newTokens));
@@ -162,25 +151,8 @@ public final class AccessControl {
     if (namespace == null) {
       return acceptor.apply(hello, createAccess(grant));
     }
-    if (isRollbackPossible()) {
-      // The client retries, because this broker may only have missed the finalization.
-      return new Network.Refuse(
-          createVersionFailure().toBuilder().setCode(StatusCode.UNAVAILABLE).build());
-    }
     return acceptor.apply(
         hello, new NamespacedAccess(createAccess(grant), namespace.createIdMapper()));
-  }
-
-  /**
-   * A broker without a cluster has no data plane, and needs its tokens for {@code cluster init}.
-   */
-  private boolean isRollbackPossible() {
-    return features.isKnown() && !features.isEnabled(FeatureVersion.V0_3);
-  }
-
-  private static Failure createVersionFailure() {
-    return VersionFailures.createNotFinalized(
-        new RequestFeatures.Feature("version 2 of the tokens file", FeatureVersion.V0_3));
   }
 
   private TopicAccess createAccess(Grant grant) {

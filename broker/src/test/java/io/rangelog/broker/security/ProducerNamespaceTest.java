@@ -10,9 +10,6 @@ import io.rangelog.protocol.Tokens;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
-import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.Network;
 import io.rangelog.simulated.Scheduler;
 import java.util.ArrayList;
@@ -26,7 +23,6 @@ class ProducerNamespaceTest {
   private static final String HEADER = Tokens.VERSION_2_HEADER_PREFIX + "01".repeat(32);
   private static final ProducerId ID = new ProducerId(1, 2);
 
-  private final FeatureGate features = new FeatureGate(FeatureVersion.NEWEST);
   private final List<TopicAccess> admitted = new ArrayList<>();
 
   /** The expected values come from OpenSSL. Stored IDs depend on them. */
@@ -74,24 +70,6 @@ class ProducerNamespaceTest {
     assertThat(mapId(control, "x", ID)).isEqualTo(ID);
   }
 
-  @Test
-  void version2WaitsForTheFinalization() {
-    features.raiseVersion(FeatureVersion.V0_2);
-    String line = formatLine("x", "a", "a");
-    AccessControl control = createControl(line);
-
-    assertThatThrownBy(() -> control.replaceTokens(createTable(line)))
-        .hasMessageContaining("finalize-upgrade");
-    Failure refusal = connectProducer(control, "x");
-    assertThat(refusal.getCode()).isEqualTo(StatusCode.UNAVAILABLE);
-    assertThat(refusal.getMessage()).contains("finalize-upgrade");
-    assertThat(admitted).isEmpty();
-
-    features.raiseVersion(FeatureVersion.V0_3);
-    control.replaceTokens(createTable(line));
-    assertThat(mapId(control, "x", ID)).isNotEqualTo(ID);
-  }
-
   private ProducerId mapId(AccessControl control, String token, ProducerId id) {
     connectProducer(control, token);
     ProducerSummary section = new ProducerSummary(id, 0, new SpanSet());
@@ -113,7 +91,6 @@ class ProducerNamespaceTest {
   private AccessControl createControl(String... lines) {
     return new AccessControl(
         createTable(lines),
-        features,
         new Scheduler(1).createProcess("broker").createLoop("control"),
         (_, _) -> {});
   }

@@ -15,11 +15,9 @@ import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.proto.ControlResponse;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +28,6 @@ public final class ArchiveDriver {
   private static final int MAX_SCANNED_STREAMS_PER_INTERVAL = 32_768;
 
   private final CoordinatorContext services;
-  private final BooleanSupplier isFinalized;
   private final ArchiveBrokers brokers;
   private final CheckJobs checks;
   private final UploadDriver uploads;
@@ -55,7 +52,6 @@ public final class ArchiveDriver {
       @Nullable Backups backups,
       ShardContext<?> context) {
     this.services = services;
-    this.isFinalized = () -> context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3);
     backupAge = new BackupAge(services, this::mayLackObjects);
     brokers = new ArchiveBrokers(services);
     checks = new CheckJobs(services);
@@ -216,7 +212,7 @@ public final class ArchiveDriver {
   }
 
   private boolean hasArchive() {
-    return (isFinalized.getAsBoolean() && brokers.isArchiveInUse())
+    return brokers.isArchiveInUse()
         || !services.metadata().getArchiveLedger().getDamage().isEmpty();
   }
 

@@ -21,7 +21,6 @@ import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StreamClosure;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -88,7 +87,7 @@ public final class ArchiveInventory {
    * the lost log entries had reached, once the store has answered.
    */
   public OptionalLong findLastStreamNumber() {
-    if (backups == null || !context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+    if (backups == null) {
       return OptionalLong.of(0);
     }
     if (isOwnPointRead) {

@@ -15,7 +15,6 @@ import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -67,10 +66,6 @@ final class RestorableCoordinator implements ShardCoordinator {
           Responses.createFailure(
               StatusCode.INVALID_ARGUMENT,
               "cannot restore: the brokers were started without --archive"));
-    } else if (!context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
-      responder.accept(
-          Responses.createFailure(
-              StatusCode.UNAVAILABLE, "the coordinator has not learned of the finalization yet"));
     } else {
       services.brokers().updateGossip(context.getBrokers());
       steps.get().onRequest(request.getRestoreFromArchive(), responder);

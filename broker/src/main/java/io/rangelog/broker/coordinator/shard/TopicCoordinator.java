@@ -48,7 +48,6 @@ import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -186,12 +185,6 @@ final class TopicCoordinator implements ShardCoordinator {
   }
 
   private void acknowledgeLosses(Consumer<ControlResponse> responder) {
-    if (!context.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
-      responder.accept(
-          Responses.createFailure(
-              StatusCode.UNAVAILABLE, "the coordinator has not learned of the finalization yet"));
-      return;
-    }
     services
         .proposer()
         .propose(

@@ -21,7 +21,6 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Marker;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.RecoveredStream;
@@ -266,7 +265,7 @@ public final class StreamReplica implements RepairTarget {
   /** Precedes each copied block, so that none is durable without this position. */
   private void recordCopyStart() {
     positionBeforeCopy = Math.min(positionBeforeCopy, lastPosition);
-    if (!metadata.hasPositionBeforeCopy() && context.features().isEnabled(FeatureVersion.V0_3)) {
+    if (!metadata.hasPositionBeforeCopy()) {
       storeMetadata(metadata.toBuilder().setPositionBeforeCopy(positionBeforeCopy).build());
     }
   }

@@ -15,8 +15,6 @@ import io.rangelog.protocol.Tokens;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -198,7 +196,6 @@ class ChannelTest {
     fixture.accessControl =
         new AccessControl(
             TokenTable.parse(keptLines + formatTokenLine("revoked")),
-            FeatureGate.createAt(FeatureVersion.NEWEST),
             fixture.services.get(1).getLoop(),
             (_, _) -> {});
     RecordingHandler kept =

@@ -44,8 +44,6 @@ public final class ProducerState {
    */
   static final int FORMAT_VERSION = 4;
 
-  private static final int V0_2_FORMAT_VERSION = 3;
-
   /**
    * A page that a seal waits for is this many times larger, to save round trips and loop passes.
    */
@@ -183,25 +181,18 @@ public final class ProducerState {
    * position}. It must precede the coverage that stands in for them.
    */
   public void addLostHistory(HashInterval interval, long position, long operationId) {
-    boolean needsAcknowledgement = features.isEnabled(FeatureVersion.V0_3);
     LOG.warn(
         "Every copy of the producer state of topic {} in {} is lost, and retention has deleted its"
-            + " records through {}. Until {}, these keys refuse named producers unless the producer"
-            + " ID is new and ends with {}<current Unix time in seconds>",
+            + " records through {}. Until 'rangelog cluster acknowledge-loss', these keys refuse named"
+            + " producers unless the producer ID is new and ends with {}<current Unix time in seconds>",
         topicId,
         interval,
         Instant.EPOCH.plusNanos(position),
-        needsAcknowledgement
-            ? "'rangelog cluster acknowledge-loss'"
-            : Instant.EPOCH.plusNanos(position).plusNanos(getIdleTimeoutNanos()),
         ProducerId.FIRST_USE_SEPARATOR);
     lostHistory.addLoss(
         interval,
         new LostHistory.Loss(
-            position,
-            getIdleTimeoutNanos(),
-            needsAcknowledgement ? operationId : 0,
-            loop.getMonotonicNanos()));
+            position, getIdleTimeoutNanos(), operationId, loop.getMonotonicNanos()));
     table.raiseMinWatermarkTime(position);
   }
 
@@ -369,8 +360,7 @@ public final class ProducerState {
   public ProducerStatePage.Builder createPage(WireWriter entries) {
     long sendSeconds = getSendSeconds();
     return ProducerStatePage.newBuilder()
-        .setFormatVersion(
-            features.isEnabled(FeatureVersion.V0_3) ? FORMAT_VERSION : V0_2_FORMAT_VERSION)
+        .setFormatVersion(FORMAT_VERSION)
         .setTableId(tableId)
         .setRetentionMillis(retentionMillis)
         .setSendClockSeconds(sendSeconds)

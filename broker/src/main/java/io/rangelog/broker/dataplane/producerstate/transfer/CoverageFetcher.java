@@ -10,7 +10,6 @@ import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerEndpoint;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.StateLog;
 import java.util.ArrayList;
@@ -355,9 +354,6 @@ public final class CoverageFetcher {
       }
       TransferRequest.Builder request = TransferRequest.newBuilder();
       request.setFetchProducerState(scan.toBuilder().setTopicId(topicId));
-      if (!context.features().isEnabled(FeatureVersion.V0_3)) {
-        request.getFetchProducerStateBuilder().clearPageSizeFactor();
-      }
       transferClient.send(broker, request, callback);
     }
   }
