@@ -3,6 +3,7 @@ package io.rangelog.client.group;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
@@ -23,6 +24,7 @@ final class RecordScan {
   private final CompletableFuture<Void> result = new CompletableFuture<>();
   private Consumer consumer;
   private EventLoop.Timer timer = () -> {};
+  private boolean countsAdvancesAsProgress;
 
   /** The scan fails if nothing is delivered for {@code timeoutNanos}. */
   RecordScan(
@@ -47,9 +49,15 @@ final class RecordScan {
     this.consumer = consumerFactory.apply(start);
   }
 
+  /** Restarts the timeout also if the cursor has advanced over records that do not match. */
+  RecordScan countAdvancesAsProgress() {
+    countsAdvancesAsProgress = true;
+    return this;
+  }
+
   /** Completes at the end, or when {@code visitor} returns false. */
   CompletableFuture<Void> visitRecords(Predicate<ConsumerRecord> visitor) {
-    readRecords(visitor);
+    readRecords(visitor, /* hasTimedOut= */ false);
     return result.whenComplete(
         (unused, error) -> {
           timer.cancel();
@@ -57,8 +65,9 @@ final class RecordScan {
         });
   }
 
-  private void readRecords(Predicate<ConsumerRecord> visitor) {
+  private void readRecords(Predicate<ConsumerRecord> visitor, boolean hasTimedOut) {
     timer.cancel();
+    Cursor previousCursor = consumer.getCursor();
     try {
       for (ConsumerRecord record : consumer.pollNow()) {
         if (!visitor.test(record)) {
@@ -70,7 +79,7 @@ final class RecordScan {
       // The group's workers report the loss themselves.
       consumer.close();
       consumer = consumerFactory.apply(GroupId.decodeCursor(e.getResumeCursor()));
-      loop.execute(() -> readRecords(visitor));
+      loop.execute(() -> readRecords(visitor, /* hasTimedOut= */ false));
       return;
     } catch (RangelogException e) {
       result.completeExceptionally(e);
@@ -78,9 +87,13 @@ final class RecordScan {
     }
     if (consumer.isAtEnd()) {
       result.complete(null);
+    } else if (hasTimedOut
+        && (!countsAdvancesAsProgress || consumer.getCursor().equals(previousCursor))) {
+      failWithTimeout();
     } else {
-      timer = loop.schedule(timeoutNanos, this::failWithTimeout);
-      consumer.notifyWhenReady(() -> loop.execute(() -> readRecords(visitor)));
+      timer = loop.schedule(timeoutNanos, () -> readRecords(visitor, /* hasTimedOut= */ true));
+      consumer.notifyWhenReady(
+          () -> loop.execute(() -> readRecords(visitor, /* hasTimedOut= */ false)));
     }
   }
 

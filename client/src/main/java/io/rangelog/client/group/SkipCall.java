@@ -157,6 +157,7 @@ final class SkipCall {
             createPositions(endPosition),
             options.withFilter(GroupDescriber.toFilter(summary)),
             context.loopContext().config().requestTimeout().toNanos())
+        .countAdvancesAsProgress()
         .visitRecords(
             record -> {
               positions.accept(record.getAppendTimeNanos());

@@ -14,6 +14,7 @@ import io.rangelog.client.GroupOptions;
 import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
 import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.MemoryCheckpointStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -159,6 +160,28 @@ class GroupSkipTest {
     assertThat(output).containsExactly(sent);
     assertThatThrownBy(() -> run.await(admin.skipBacklogAsync(topic, GROUP, key)))
         .hasMessageContainingAll("INVALID_ARGUMENT", "nothing was skipped");
+  }
+
+  @Test
+  void skipOfABacklogOutlastsTheRequestTimeoutWhileItsReadAdvances() {
+    run.await(startWorker().getConsumer().closeAsync());
+    for (int streamCount = 0; streamCount < 60; streamCount++) {
+      producer.sendAndWait("other");
+      run.handOff("other", run.selectReplicas(streamCount % 3));
+    }
+    producer.sendAndWait("rare");
+    ClientHost operator =
+        run.createClient(config -> config.setRequestTimeout(Duration.ofSeconds(2)));
+    run.getNetwork().setExtraLatency(operator.getHost(), Duration.ofMillis(60).toNanos());
+    GroupAdmin distantAdmin = operator.getSession().client().getGroupAdmin();
+    long startNanos = run.getNowNanos();
+
+    SkippedRecords skipped =
+        run.await(distantAdmin.skipBacklogAsync(topic, GROUP, "rare".getBytes(UTF_8)));
+
+    assertThat(skipped.recordCount()).isEqualTo(1);
+    assertThat(Duration.ofNanos(run.getNowNanos() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(3));
   }
 
   private List<SentRecord> sendRecords(int recordCount) {
