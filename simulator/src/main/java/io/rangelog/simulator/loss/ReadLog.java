@@ -32,7 +32,7 @@ final class ReadLog {
   /** A record with the append time that the client reported. */
   record Delivery(SentRecord record, long position) {}
 
-  /** The cursor with which a plain consumer ended in an error. */
+  /** The cursor with which a plain consumer ended in an error, or the oldest of a store. */
   record Refusal(TopicCursor cursor, long nanos) {}
 
   /**
@@ -173,7 +173,7 @@ final class ReadLog {
     refusal = new Refusal(CursorCodec.decode(cursor.toBytes()), nowNanos);
   }
 
-  /** Returns nothing for a group, whose error may be about any worker's or stored cursor. */
+  /** Returns nothing for a group without a store, whose cursor an incident may have moved back. */
   Optional<Refusal> findRefusal() {
     return Optional.ofNullable(refusal);
   }

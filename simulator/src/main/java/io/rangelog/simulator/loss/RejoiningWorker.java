@@ -1,5 +1,7 @@
 package io.rangelog.simulator.loss;
 
+import io.rangelog.client.Checkpoint;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupBatch;
@@ -7,9 +9,14 @@ import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.workload.ClientSession;
 import io.rangelog.simulator.workload.MemoryCheckpointStore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +43,26 @@ record RejoiningWorker(
     if (ClientSession.hasCode(failure, ErrorCode.TIMEOUT, ErrorCode.GROUP_NOT_FOUND)) {
       joinGroup();
     } else {
+      if (store != null && ClientSession.hasCode(failure, ErrorCode.CURSOR_EXPIRED)) {
+        findOldestCursor(store)
+            .ifPresent(cursor -> log.setRefusedCursor(cursor, session.scheduler().getNowNanos()));
+      }
       log.addFinalError(failure);
     }
+  }
+
+  /** Returns nothing while some keys have no row, because those continue from the group's start. */
+  private static Optional<Cursor> findOldestCursor(MemoryCheckpointStore store) {
+    List<Cursor> cursors = store.getCheckpoints().stream().map(Checkpoint::cursor).toList();
+    IntervalSet coveredKeys =
+        cursors.stream()
+            .map(cursor -> PositionMaps.getKeys(ReadLog.decodePositions(cursor)))
+            .reduce(IntervalSet.EMPTY, IntervalSet::union);
+    return cursors.stream()
+        .min(
+            Comparator.comparingLong(
+                cursor -> PositionMaps.findMinPosition(ReadLog.decodePositions(cursor))))
+        .filter(_ -> coveredKeys.equals(IntervalSet.ALL));
   }
 
   private void awaitRecords(GroupConsumer consumer) {

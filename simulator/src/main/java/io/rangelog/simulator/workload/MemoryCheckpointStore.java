@@ -19,6 +19,10 @@ public final class MemoryCheckpointStore implements CheckpointStore {
     storeId++;
   }
 
+  public List<Checkpoint> getCheckpoints() {
+    return checkpoints;
+  }
+
   @Override
   public long readStoreId() {
     return storeId;
