@@ -12,5 +12,7 @@
 
 **Cost.** None.
 
-**Still open.** Another independent model tester ran 43 orders of leaving and joining. Keys still move in 5 of them, against 11 before the fix, mostly because a worker that returns under its name takes back a slice that a newcomer holds.
-`cases/groups/new-coordinator-still-moves-keys` is expected to fail.
+**The first fix was incomplete.** Another independent model tester ran 43 orders of leaving and joining. Keys still moved in 5 of them, against 11 before the fix, mostly because a worker that returns under its name took back a slice that a newcomer held.
+
+**Second fix.** The balancer no longer depends on that guess: without a join or leave, slices that are equal shares stay as they are. The guess now only decides which slice a later worker gets, and it prefers the slice of which a worker has most keys.
+`GroupRebalanceTest.newCoordinatorMovesNoKeysOfAStableGroupWithVacancies` failed in all four schedules without it. The tester's case is `cases/groups/new-coordinator-still-moves-keys`.

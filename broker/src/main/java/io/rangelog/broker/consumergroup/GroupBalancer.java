@@ -245,9 +245,12 @@ final class GroupBalancer {
     participants.forEach(worker -> targetsByWorkerId.remove(worker.workerId()));
     balanced = targetsByWorkerId.isEmpty();
     IntervalSet availableKeys = SliceLayout.uniteSlices(targetsByWorkerId.values()).getComplement();
-    List<IntervalSet> slices =
-        layout.rebalanceSlices(
-            stickySlices.restoreSlices(participants, availableKeys), availableKeys);
+    List<IntervalSet> restoredSlices = stickySlices.restoreSlices(participants, availableKeys);
+    List<IntervalSet> slices = participants.stream().map(GroupMember::targetKeys).toList();
+    // A new coordinator only infers which vacancies were filled, so equal shares must stay.
+    if (group.needsTargets() || !layout.rebalanceSlices(slices, availableKeys).equals(slices)) {
+      slices = layout.rebalanceSlices(restoredSlices, availableKeys);
+    }
     for (int i = 0; i < slices.size(); i++) {
       targetsByWorkerId.put(participants.get(i).workerId(), slices.get(i));
     }

@@ -62,9 +62,16 @@ final class StickySlices {
    * its remembered slice. A new worker fills the vacancy of its name, or else the oldest one.
    */
   List<IntervalSet> restoreSlices(List<GroupMember> workers, IntervalSet availableKeys) {
-    fillVacancies(workers, (worker, slice) -> worker.name().equals(slice.workerName()));
-    // An earlier coordinator may have given a vacancy to a worker of another name.
-    fillVacancies(workers, (worker, slice) -> worker.targetKeys().containsAll(slice.keys()));
+    // An earlier coordinator may have filled a vacancy, also with a worker of another name.
+    BiPredicate<GroupMember, Slice> hasName =
+        (worker, slice) -> worker.name().equals(slice.workerName());
+    BiPredicate<GroupMember, Slice> hasMostKeys =
+        (worker, slice) ->
+            2 * SliceLayout.computeKeyShare(worker.targetKeys().intersect(slice.keys()))
+                > SliceLayout.computeKeyShare(slice.keys());
+    fillVacancies(workers, hasName.and(hasMostKeys));
+    fillVacancies(workers, hasMostKeys);
+    fillVacancies(workers, hasName);
     fillVacancies(workers, (_, _) -> true);
     IntervalSet rememberedKeys = GroupMember.uniteKeys(workers, this::getRememberedKeys);
     return workers.stream()

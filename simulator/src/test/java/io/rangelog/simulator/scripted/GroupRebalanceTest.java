@@ -140,6 +140,35 @@ class GroupRebalanceTest {
     assertThat(sampleKeys(running)).isEqualTo(expectedKeys);
   }
 
+  /** A schedule has the initial worker count, and then each leave (-) or join (+) by name. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"4 -0 -1 -2 +8 +0", "5 -1 -3 -4 +8 +1", "8 -1 -3 -5 +8 +1", "7 -0 -6 -1 +8"})
+  void newCoordinatorMovesNoKeysOfAStableGroupWithVacancies(String schedule) {
+    List<String> steps = List.of(schedule.split(" ", -1));
+    List<PollingWorker> running = new ArrayList<>(startWorkers(Integer.parseInt(steps.getFirst())));
+    List<PollingWorker> initialWorkers = List.copyOf(running);
+    for (String step : steps.subList(1, steps.size())) {
+      int index = Integer.parseInt(step.substring(1));
+      if (step.startsWith("-")) {
+        running.remove(initialWorkers.get(index));
+        initialWorkers.get(index).commitAndClose();
+      } else {
+        running.add(new PollingWorker(DEFAULTS.withWorkerName("worker-" + index)));
+      }
+      run.runFor(Duration.ofSeconds(8));
+    }
+    List<Set<String>> expectedKeys = sampleKeys(running);
+
+    for (int brokerId = 0; brokerId < 3; brokerId++) {
+      run.getBroker(brokerId).crash();
+      run.getBroker(brokerId).start();
+      run.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(sampleKeys(running)).isEqualTo(expectedKeys);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void workersGetTheSlicesOfTheirNamesBackInAnyOrder(boolean restartsBrokers) {
