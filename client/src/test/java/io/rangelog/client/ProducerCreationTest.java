@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Limits;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,28 @@ class ProducerCreationTest {
     }
 
     assertThat(simulation.cluster.produceConnections).hasSizeLessThan(100);
+  }
+
+  /** A forgotten topic is terminated, so its producer fails without a request. */
+  @Test
+  void deletedTopicsAreForgottenWithoutAFurtherSend() {
+    Producer liveProducer = simulation.createProducer();
+    List<Producer> producers = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      String name = "temporary-" + index;
+      simulation.cluster.createTopic(name);
+      producers.add(simulation.awaitResult(simulation.client.createProducerAsync(name)));
+      simulation.cluster.topics.remove(name);
+      simulation.runForMillis(100);
+    }
+    sendRecord(liveProducer);
+    simulation.cluster.metadataAvailable = false;
+
+    List<CompletableFuture<SendResult>> sends =
+        producers.stream().map(producer -> producer.send(new byte[1], new byte[1])).toList();
+    simulation.runForMillis(100);
+
+    assertThat(sends).filteredOn(send -> !send.isCompletedExceptionally()).hasSizeLessThan(100);
   }
 
   @Test

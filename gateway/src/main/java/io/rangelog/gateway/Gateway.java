@@ -2,6 +2,7 @@ package io.rangelog.gateway;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.RangelogClient;
 import io.rangelog.client.assembly.SharedClientThreads;
 import io.rangelog.gateway.api.Api;
 import io.rangelog.gateway.api.ApiLimits;
@@ -9,6 +10,7 @@ import io.rangelog.gateway.http.HttpException;
 import io.rangelog.gateway.http.HttpServer;
 import io.rangelog.gateway.http.OriginPolicy;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.runtime.RepeatingTask;
 import io.rangelog.runtime.netty.TlsContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -62,7 +64,8 @@ public final class Gateway implements AutoCloseable {
                         .apply(token)
                         .setSendBufferBytes(apiLimits.getSendBufferBytes())
                         .setSendTimeout(apiLimits.sendTimeout())
-                        .build()),
+                        .build(),
+                    this::discardClient),
             apiLimits);
     if (tls == null) {
       // A client without TLS sends no token, so all callers share one.
@@ -76,7 +79,8 @@ public final class Gateway implements AutoCloseable {
     routes.addAll(StaticFiles.createRoutes());
     processRoutes.forEach(route -> routes.add(route.toProbe()));
     server.serveRoutes(routes);
-    closeIdleResources();
+    RepeatingTask.startTask(
+        server.getScheduler(), "maintenance of the HTTP API", api::closeIdleResources);
   }
 
   /**
@@ -145,11 +149,7 @@ public final class Gateway implements AutoCloseable {
     api.abortClients(error);
   }
 
-  private void closeIdleResources() {
-    var _ =
-        server
-            .getScheduler()
-            .schedule(
-                this::closeIdleResources, api.closeIdleResources().toNanos(), TimeUnit.NANOSECONDS);
+  private void discardClient(RangelogClient client) {
+    api.discardClient(client);
   }
 }

@@ -29,6 +29,7 @@ import io.rangelog.server.process.LoggingConfigurator;
 import io.rangelog.server.process.NetworkWarmUp;
 import io.rangelog.server.process.SignalHook;
 import io.rangelog.server.process.ThreadPriorities;
+import io.rangelog.server.process.ZstdLibrary;
 import io.rangelog.storage.engine.LogStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -114,6 +115,9 @@ public final class BrokerServer {
     NamespaceFile namespaces = new NamespaceFile(config.dataDirectory());
     TokenTable tokens = namespaces.selectStartTokens(fileTokens);
     LogStorage storage = openStorage(config.broker(), brokerRuntime);
+    if (config.archive().isPresent()) {
+      ZstdLibrary.loadLibrary(List.of(StateDirectory.getStateHome(), config.dataDirectory()));
+    }
     warmUp.join();
     Broker broker =
         Broker.startWithStorage(config.broker(), brokerRuntime, storage, memory, tokens);
@@ -182,7 +186,9 @@ public final class BrokerServer {
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / 2, 1, memory.getMaxArchiveReadLoopCount());
     ArchiveStore store =
-        new ArchiveStore(new ThreadedObjectStoreQueue(archive.store()), archive.sourceOpener());
+        new ArchiveStore(
+            new ThreadedObjectStoreQueue(archive.store(), archive.maxRequestCount()),
+            archive.sourceOpener());
     ArchiveSizes sizes = ArchiveSizes.createForRowGroups(memory.getRowGroupBytes());
     return new ArchiveRuntime(
         store,

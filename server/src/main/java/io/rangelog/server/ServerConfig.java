@@ -38,5 +38,8 @@ public record ServerConfig(
 
   /** {@code sourceOpener} returns the store at the URI of a restore's source. */
   public record Archive(
-      ObjectStore store, Function<String, ObjectStore> sourceOpener, Duration backupRetention) {}
+      ObjectStore store,
+      Function<String, ObjectStore> sourceOpener,
+      Duration backupRetention,
+      int maxRequestCount) {}
 }

@@ -2,6 +2,7 @@ package io.rangelog.broker.archive;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,15 +45,23 @@ public final class AsyncSteps {
         .thenApply(_ -> results.stream().map(CompletableFuture::resultNow).toList());
   }
 
-  /** Runs {@code call} on {@code loop}, and completes the result on {@code resultLoop}. */
+  /**
+   * Runs {@code call} on {@code loop}, and completes the result on {@code resultLoop}. Only
+   * malformed input fails the result. Any other exception is fatal, as in every task of {@code
+   * loop}.
+   */
   static <T> CompletableFuture<T> callOnLoop(
       EventLoop loop, Supplier<T> call, EventLoop resultLoop) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    ArchiveStore.deliverOutcome(
-        ArchiveStore.runOnLoop(loop, () -> completedFuture(call.get())),
-        resultLoop,
-        result::complete,
-        result::completeExceptionally);
+    loop.execute(
+        () -> {
+          try {
+            T value = call.get();
+            resultLoop.execute(() -> result.complete(value));
+          } catch (MalformedDataException e) {
+            resultLoop.execute(() -> result.completeExceptionally(e));
+          }
+        });
     return result;
   }
 

@@ -46,7 +46,7 @@ final class RunCommand implements Callable<Integer> {
     int deliveryThreadCount = options.getDeliveryThreadCount();
     security.requireProtection(config.cluster().listenAddress());
     TlsContext tls = security.loadTls(config.cluster().advertisedAddress());
-    SocketBudget.PROCESS.setMaxSocketCount(limits.computeMaxSocketCount());
+    SocketBudget.PROCESS.setMaxSocketCount(limits.computeMaxSocketCount(memory.hasArchive()));
     BrokerServer.run(
         new ServerConfig(
             config,
@@ -67,7 +67,10 @@ final class RunCommand implements Callable<Integer> {
                 .map(
                     store ->
                         new ServerConfig.Archive(
-                            store, uri -> ArchiveOption.openStore("--from", uri), backupRetention)),
+                            store,
+                            uri -> ArchiveOption.openStore("--from", uri),
+                            backupRetention,
+                            limits.computeMaxStoreRequestCount())),
             deliveryThreadCount,
             options.getWarmUpDuration()),
         List.of(

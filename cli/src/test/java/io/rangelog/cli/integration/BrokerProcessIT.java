@@ -119,6 +119,38 @@ class BrokerProcessIT {
   }
 
   @Test
+  void archiveWorksWithoutAUsableTemporaryDirectory() throws Exception {
+    String archivingAddress = LoopbackAddresses.findFreeAddress(List.of(address));
+    Path archive = Files.createDirectory(directory.resolve("archive"));
+    Process process =
+        startProcess(
+            "archiving.log",
+            "broker run --data-dir=archiving --warm-up=0s --http-listen=off --listen=%s --archive=%s"
+                .formatted(archivingAddress, archive.toUri()),
+            "-Djava.io.tmpdir=missing");
+    try {
+      String bootstrap = "--bootstrap=" + archivingAddress;
+      CommandResult.runCommand("cluster", "init", "--timeout=60s", bootstrap).requireSuccess();
+      CommandResult.runCommand("topic", "create", "parcels", "--ranges=1", bootstrap)
+          .requireSuccess();
+      CommandResult.runCommand(createInput(0, 1), List.of("produce", "parcels", bootstrap))
+          .requireSuccess();
+      CommandResult.runCommand("topic", "handoff", "parcels", bootstrap).requireSuccess();
+
+      TestCluster.waitUntil(
+          "the closed stream is archived",
+          () ->
+              CommandResult.runCommand("topic", "describe", "parcels", "--json", bootstrap)
+                      .parseOutput()
+                      .path("archivedBytes")
+                      .asLong(0)
+                  > 0);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
   void stateInsideTheDataDirectoryIsRefusedBeforeAnyWrite() throws Exception {
     ProcessBuilder builder = prepareProcess("broker run --data-dir=unsafe --listen=" + address);
     builder.environment().put("XDG_STATE_HOME", directory.resolve("unsafe/state").toString());

@@ -1,6 +1,7 @@
 package io.rangelog.client.assembly;
 
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.Futures;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.netty.ClientLimits;
@@ -31,13 +32,24 @@ public final class SharedClientThreads implements AutoCloseable {
             ClientLimits.createDefault());
   }
 
-  public synchronized RangelogClient createClient(ClientConfig config) {
+  /** An exception of the client goes to the handler of all clients. */
+  public RangelogClient createClient(ClientConfig config) {
+    return RangelogClient.create(config, selectLoop(), runtime.getNetwork());
+  }
+
+  /** An exception of the client aborts only that client, which {@code onAborted} then receives. */
+  public RangelogClient createClient(ClientConfig config, Consumer<RangelogClient> onAborted) {
+    return new ExceptionScope(selectLoop(), runtime.getNetwork()).createClient(config, onAborted);
+  }
+
+  synchronized EventLoop selectLoop() {
     if (nextLoopIndex == loops.size()) {
       loops.add(runtime.createLoop("client-" + nextLoopIndex));
+      loops.get(nextLoopIndex).execute(Futures::markIoThread);
     }
     EventLoop loop = loops.get(nextLoopIndex);
     nextLoopIndex = (nextLoopIndex + 1) % THREAD_COUNT;
-    return RangelogClient.create(config, loop, runtime.getNetwork());
+    return loop;
   }
 
   @Override

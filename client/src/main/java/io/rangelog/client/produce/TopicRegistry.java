@@ -9,12 +9,14 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.runtime.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,12 @@ final class TopicRegistry {
 
   private static final long BURST_PAUSE_NANOS = 1_000_000_000;
 
+  /** Above this count of topics, each new one starts a search for deleted ones. */
+  private static final int MAX_UNCHECKED_TOPIC_COUNT = 64;
+
+  /** More than one, so that the checks outpace the creations. */
+  private static final int CHECK_COUNT_PER_NEW_TOPIC = 2;
+
   private record KnownName(TopicSender topic, long sendNanos, int lookupCount) {}
 
   private record Waiter(Consumer<TopicSender> onResolved, Consumer<RangelogException> onFailure) {}
@@ -44,6 +52,9 @@ final class TopicRegistry {
   private final Map<Long, TopicSender> topicsById = new LinkedHashMap<>();
   private final Map<String, KnownName> knownNames = new HashMap<>();
   private final Map<String, Lookup> lookups = new HashMap<>();
+
+  /** The topics in the order of their next existence checks. */
+  private final Queue<TopicSender> checkQueue = new ArrayDeque<>();
 
   TopicRegistry(
       LoopContext context,
@@ -88,8 +99,41 @@ final class TopicRegistry {
   }
 
   void removeTerminatedTopics() {
-    topicsById.values().removeIf(TopicSender::isTerminated);
+    if (topicsById.values().removeIf(TopicSender::isTerminated)) {
+      checkQueue.removeIf(TopicSender::isTerminated);
+    }
     knownNames.values().removeIf(known -> known.topic().isTerminated());
+  }
+
+  private TopicSender createTopic(String name, Routes routes) {
+    if (checkQueue.size() >= MAX_UNCHECKED_TOPIC_COUNT) {
+      for (int count = 0; count < CHECK_COUNT_PER_NEW_TOPIC; count++) {
+        TopicSender checkedTopic = checkQueue.remove();
+        checkQueue.add(checkedTopic);
+        loop.execute(() -> checkExistence(checkedTopic));
+      }
+    }
+    TopicSender topic = topicFactory.apply(name, routes);
+    checkQueue.add(topic);
+    return topic;
+  }
+
+  /** Nothing else tells a client that a topic to which it no longer sends was deleted. */
+  private void checkExistence(TopicSender topic) {
+    control.sendRequest(
+        createRoutesRequest().setTopicId(topic.getTopicId()),
+        response -> {},
+        error -> {
+          if (error.getCode() == ErrorCode.TOPIC_NOT_FOUND) {
+            // The topic terminates itself when its own request gets that answer.
+            topic.scheduleRefresh();
+          }
+        });
+  }
+
+  private static ControlRequest.Builder createRoutesRequest() {
+    return ControlRequest.newBuilder()
+        .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.PRODUCE));
   }
 
   private @Nullable KnownName findKnownName(String name, long maxAgeNanos) {
@@ -138,9 +182,7 @@ final class TopicRegistry {
       sent = true;
       sendNanos = loop.getMonotonicNanos();
       control.sendRequest(
-          ControlRequest.newBuilder()
-              .setTopicName(name)
-              .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.PRODUCE)),
+          createRoutesRequest().setTopicName(name),
           response -> completeWaiters(response.getRoutes()),
           this::failWaiters);
       fallbackTimer =
@@ -211,7 +253,7 @@ final class TopicRegistry {
 
     private void completeWaiters(Routes routes) {
       TopicSender topic =
-          topicsById.computeIfAbsent(routes.getTopicId(), id -> topicFactory.apply(name, routes));
+          topicsById.computeIfAbsent(routes.getTopicId(), id -> createTopic(name, routes));
       if (finish()) {
         storeName(name, topic, sendNanos);
       }

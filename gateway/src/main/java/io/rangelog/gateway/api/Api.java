@@ -76,6 +76,11 @@ public final class Api implements AutoCloseable {
     return workers.drainWorkers(commitTimeout);
   }
 
+  /** Must follow the abort of one client. Later requests with its token open a new one. */
+  public void discardClient(RangelogClient client) {
+    clients.discardClient(client);
+  }
+
   /** Must follow an exception on a loop of the clients. */
   public void abortClients(Throwable error) {
     clients.abortClients(error);

@@ -148,11 +148,22 @@ final class ClientPool implements AutoCloseable {
   /** Fails the calls of all clients. Later requests open new ones. */
   synchronized void abortClients(Throwable error) {
     for (Session session : List.copyOf(sessions.values())) {
-      session.retain();
       session.client.abortAfterFatalError(error);
-      session.reportFailure(ErrorCode.INTERNAL);
-      session.release();
+      discardSession(session);
     }
+  }
+
+  synchronized void discardClient(RangelogClient client) {
+    sessions.values().stream()
+        .filter(session -> session.client.equals(client))
+        .findFirst()
+        .ifPresent(ClientPool::discardSession);
+  }
+
+  private static void discardSession(Session session) {
+    session.retain();
+    session.reportFailure(ErrorCode.INTERNAL);
+    session.release();
   }
 
   synchronized void closeIdleClients() {

@@ -99,6 +99,15 @@ class ClientPoolTest {
     assertThat(pool.acquireSession("a").getClient()).isNotSameAs(client);
   }
 
+  @Test
+  void discardedClientIsReplacedAndOthersStay() {
+    RangelogClient discarded = pool.acquireSession("a").getClient();
+    RangelogClient other = pool.acquireSession("b").getClient();
+    pool.discardClient(discarded);
+    assertThat(pool.acquireSession("a").getClient()).isNotSameAs(discarded);
+    assertThat(pool.acquireSession("b").getClient()).isSameAs(other);
+  }
+
   private void useToken(String token) {
     nowNanos++;
     pool.acquireSession(token).release();

@@ -15,17 +15,19 @@ public final class ThreadedObjectStoreQueue implements ObjectStoreQueue {
   public static final int MAX_THREAD_COUNT = 176;
 
   private final ObjectStore store;
-  private final ThreadPoolExecutor executor =
-      new ThreadPoolExecutor(
-          MAX_THREAD_COUNT,
-          MAX_THREAD_COUNT,
-          1,
-          TimeUnit.MINUTES,
-          new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("object-store", /* daemon= */ true));
+  private final ThreadPoolExecutor executor;
 
-  public ThreadedObjectStoreQueue(ObjectStore store) {
+  /** Each of the {@code threadCount} concurrent requests needs a file descriptor. */
+  public ThreadedObjectStoreQueue(ObjectStore store, int threadCount) {
     this.store = store;
+    this.executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("object-store", /* daemon= */ true));
     executor.allowCoreThreadTimeOut(true);
   }
 

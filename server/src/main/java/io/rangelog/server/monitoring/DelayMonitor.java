@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -130,13 +131,18 @@ public final class DelayMonitor implements MetricSource {
   /** Returns how long this thread has waited for a core since the previous call. */
   private long takeRunQueueNanos() {
     long previousNanos = totalRunQueueNanos;
-    try {
-      totalRunQueueNanos =
-          Long.parseLong(Files.readString(SCHEDULER_STATISTICS_FILE).split(" ", -1)[1]);
-    } catch (IOException _) {
-      // Only Linux has the file. Elsewhere, a wait for a core counts as a pause.
-    }
+    totalRunQueueNanos = readRunQueueNanos(SCHEDULER_STATISTICS_FILE).orElse(previousNanos);
     return totalRunQueueNanos - previousNanos;
+  }
+
+  /** Without Linux's format of {@code statisticsFile}, a wait for a core counts as a pause. */
+  static OptionalLong readRunQueueNanos(Path statisticsFile) {
+    try {
+      String[] fields = Files.readString(statisticsFile).split(" ", -1);
+      return fields.length < 2 ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(fields[1]));
+    } catch (IOException | NumberFormatException _) {
+      return OptionalLong.empty();
+    }
   }
 
   @Override

@@ -1,10 +1,11 @@
 package io.rangelog.server.process;
 
+import io.rangelog.runtime.RepeatingTask;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
+import java.time.Duration;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
@@ -14,7 +15,7 @@ import java.util.function.LongSupplier;
  */
 public final class HeapMonitor {
   private static final String OLD_GENERATION_NAME = "ZGC Old Generation";
-  private static final long INTERVAL_MILLIS = 100;
+  private static final Duration INTERVAL = Duration.ofMillis(100);
 
   /** The estimate suffices while it and the charged bytes fill less than this part of the heap. */
   private static final int ESTIMATE_LIMIT_DIVISOR = 3;
@@ -53,11 +54,14 @@ public final class HeapMonitor {
                 Runtime.getRuntime().maxMemory(),
                 () -> pool.getUsage().getUsed(),
                 System::gc);
-        var _ =
+        RepeatingTask.startTask(
             Executors.newSingleThreadScheduledExecutor(
-                    Thread.ofPlatform().name("heap-monitor").daemon().factory())
-                .scheduleWithFixedDelay(
-                    monitor::updateBudget, 0, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+                Thread.ofPlatform().name("heap-monitor").daemon().factory()),
+            "measurement of the heap",
+            () -> {
+              monitor.updateBudget();
+              return INTERVAL;
+            });
       }
     }
   }

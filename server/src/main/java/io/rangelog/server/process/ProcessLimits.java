@@ -5,6 +5,7 @@ import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import com.sun.management.VMOption;
 import io.rangelog.runtime.MemoryBudgets;
+import io.rangelog.runtime.file.ThreadedObjectStoreQueue;
 import java.lang.management.ManagementFactory;
 
 /**
@@ -38,6 +39,11 @@ public record ProcessLimits(
    * Storage keeps files open until they are synced, and deleted ones until their space is freed.
    */
   private static final int STORAGE_DESCRIPTOR_SIXTEENTHS = 5;
+
+  /** The archive and the source of a restore each keep a pool of connections. */
+  private static final int DESCRIPTORS_PER_STORE_REQUEST = 2;
+
+  private static final int SPARE_DESCRIPTORS_PER_STORE_REQUEST = 8;
 
   public static ProcessLimits readCurrent() {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -92,8 +98,20 @@ public record ProcessLimits(
     return MemoryBudgets.createForSizes(heapBytes, Math.min(directBytes, remainingBytes));
   }
 
-  /** Returns the descriptors that neither the JVM nor storage needs. */
-  public int computeMaxSocketCount() {
+  /** Returns the descriptors that neither the JVM, storage nor the object store needs. */
+  public int computeMaxSocketCount(boolean hasArchive) {
+    return countSpareDescriptors()
+        - (hasArchive ? DESCRIPTORS_PER_STORE_REQUEST * computeMaxStoreRequestCount() : 0);
+  }
+
+  /** Returns the limit on concurrent requests to the object store. */
+  public int computeMaxStoreRequestCount() {
+    return Math.min(
+        countSpareDescriptors() / SPARE_DESCRIPTORS_PER_STORE_REQUEST,
+        ThreadedObjectStoreQueue.MAX_THREAD_COUNT);
+  }
+
+  private int countSpareDescriptors() {
     if (descriptorCount < MIN_DESCRIPTOR_COUNT) {
       throw new IllegalArgumentException(
           "the limit of open files is %d, but a broker needs at least %d: raise it with ulimit -n or LimitNOFILE"

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * they never enter the producer table from here, and they end with the leader.
  *
  * <p>Producers are held in two generations, each of which is dropped whole once its blocks are
- * committed. A commit thus visits no producer, and a committed sequence may still look pending.
+ * committed. A committed sequence may thus still look pending, but only while a block is
+ * uncommitted.
  *
  * <p>A block also passes on the spans that producers report as acknowledged. Those that reach a
  * producer's lowest unresolved sequence go into a second summary, so that the block's own sequences
@@ -176,8 +177,14 @@ final class PendingSequences {
       if (--olderBlockCount == 0) {
         olderProducers.clear();
       }
-    } else if (uncommittedBlockCount == 0 && nextBlockProducers.isEmpty()) {
+    } else if (uncommittedBlockCount == 0) {
       producers.clear();
+      // Reports alone start no block, so these producers can stay for any time.
+      for (Producer producer : nextBlockProducers) {
+        producer.earlierSequences = null;
+        producer.older = null;
+        producers.put(producer.producerId, producer);
+      }
     }
   }
 

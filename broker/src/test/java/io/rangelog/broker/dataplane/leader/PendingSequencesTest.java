@@ -28,4 +28,25 @@ class PendingSequencesTest {
     assertThat(summary.sequences()).hasToString("[5001..5001]");
     assertThat(summary.lowestUnresolvedSequence()).isEqualTo(2);
   }
+
+  /** A leader adds the duplicate of a pending sequence to its newest uncommitted block. */
+  @Test
+  void noSequenceIsPendingAfterTheLastCommitAlthoughAReportWaits() {
+    ProducerId producerId = new ProducerId(1, 2);
+    ProducerSummary section = new ProducerSummary(producerId, 0, new SpanSet());
+    SpanSet reported = new SpanSet();
+    reported.add(0);
+    PendingSequences pending = new PendingSequences();
+    for (long sequence = 0; sequence < 2; sequence++) {
+      pending.add(section, sequence);
+      pending.finishBlock();
+    }
+    pending.releaseBlock();
+    pending.addReport(new ProducerSummary(producerId, 1, reported));
+
+    pending.releaseBlock();
+
+    assertThat(pending.contains(producerId, 1)).isFalse();
+    assertThat(pending.finishBlock().getLast().producerId()).isEqualTo(producerId);
+  }
 }
