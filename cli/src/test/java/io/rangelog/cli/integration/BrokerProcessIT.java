@@ -127,7 +127,7 @@ class BrokerProcessIT {
             "archiving.log",
             "broker run --data-dir=archiving --warm-up=0s --http-listen=off --listen=%s --archive=%s"
                 .formatted(archivingAddress, archive.toUri()),
-            "-Djava.io.tmpdir=missing");
+            "-Djava.io.tmpdir=/dev/null");
     try {
       String bootstrap = "--bootstrap=" + archivingAddress;
       CommandResult.runCommand("cluster", "init", "--timeout=60s", bootstrap).requireSuccess();
