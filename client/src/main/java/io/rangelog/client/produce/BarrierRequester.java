@@ -36,13 +36,13 @@ public final class BarrierRequester {
 
   private final LoopContext context;
   private final ControlClient control;
-  private final ConnectionPool connections;
+  private final BarrierConnections connections;
   private final Map<Long, Barrier> barriers = new LinkedHashMap<>();
   private final Map<Long, Runnable> commitCallbacks = new HashMap<>();
   private final Map<Long, Consumer<BarrierResponse>> sequenceCallbacks = new HashMap<>();
   private long nextRequestId = 1;
 
-  BarrierRequester(LoopContext context, ControlClient control, ConnectionPool connections) {
+  BarrierRequester(LoopContext context, ControlClient control, BarrierConnections connections) {
     this.context = context;
     this.control = control;
     this.connections = connections;
@@ -133,7 +133,7 @@ public final class BarrierRequester {
       long topicId, Collection<String> leaderAddresses, Runnable onCommitted) {
     BarrierRequest request = createRequest(topicId);
     commitCallbacks.put(request.getRequestId(), onCommitted);
-    leaderAddresses.forEach(address -> connections.getOrConnect(address).sendBarrier(request));
+    leaderAddresses.forEach(address -> connections.sendBarrier(address, request));
     return () -> commitCallbacks.remove(request.getRequestId());
   }
 
@@ -145,7 +145,7 @@ public final class BarrierRequester {
       Consumer<BarrierResponse> onResponse) {
     BarrierRequest request = createRequest(topicId).toBuilder().setSequenceQuery(query).build();
     sequenceCallbacks.put(request.getRequestId(), onResponse);
-    leaderAddresses.forEach(address -> connections.getOrConnect(address).sendBarrier(request));
+    leaderAddresses.forEach(address -> connections.sendBarrier(address, request));
     return () -> sequenceCallbacks.remove(request.getRequestId());
   }
 
@@ -225,8 +225,7 @@ public final class BarrierRequester {
       if (finished) {
         return;
       }
-      listLeaders(routes, unanswered)
-          .forEach(address -> connections.getOrConnect(address).sendBarrier(request));
+      listLeaders(routes, unanswered).forEach(address -> connections.sendBarrier(address, request));
       retryTimer = context.loop().schedule(backoff.computeNextDelayNanos(), this::refreshRoutes);
     }
 

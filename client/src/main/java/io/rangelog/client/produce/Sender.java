@@ -51,6 +51,7 @@ public final class Sender implements Ticker.Listener {
   private final UnresolvedRecords unresolvedRecords;
   private final ConnectionPool connections;
   private final TopicRegistry topics;
+  private final BarrierConnections barrierConnections;
   private final BarrierRequester barriers;
   private final AvailabilityMonitor availability;
   private final RecordShedder shedder;
@@ -87,7 +88,10 @@ public final class Sender implements Ticker.Listener {
     this.availability = new AvailabilityMonitor(context);
     this.shedder =
         new RecordShedder(availability, timeoutClock, buffer, context.config().sendBufferBytes());
-    this.barriers = new BarrierRequester(context, control, pool);
+    this.barrierConnections =
+        new BarrierConnections(
+            context, control, pool, response -> getBarrierRequester().handleResponse(response));
+    this.barriers = new BarrierRequester(context, control, barrierConnections);
   }
 
   public CompletableFuture<Producer> submitProducerCreation(
@@ -156,6 +160,7 @@ public final class Sender implements Ticker.Listener {
       topics.getTopics().forEach(topic -> topic.terminate(failure));
       dispatchBufferedRecords();
       barriers.close();
+      barrierConnections.close();
       connections.close();
       context.ticker().removeListener(this);
     } finally {
@@ -179,6 +184,7 @@ public final class Sender implements Ticker.Listener {
     long nowNanos = loop.getMonotonicNanos();
     timeoutClock.onTick(nowNanos);
     connections.onTick(timeoutClock.getNanos(nowNanos));
+    barrierConnections.onTick(timeoutClock.getNanos(nowNanos));
     failExpiredRecords(nowNanos);
     topics.removeTerminatedTopics();
     topics.getTopics().forEach(topic -> topic.onTick(nowNanos));
@@ -356,6 +362,7 @@ public final class Sender implements Ticker.Listener {
     @Override
     public void onQuotaPause(long pauseNanos) {
       timeoutClock.addQuotaPause(pauseNanos, loop.getMonotonicNanos());
+      barrierConnections.onQuotaPause();
     }
 
     @Override

@@ -104,6 +104,23 @@ class QuotaTest {
     assertRateIsReached((int) sends.stream().filter(CompletableFuture::isDone).count());
   }
 
+  @Test
+  void produceQuotaDoesNotDelayTheEndOfAnotherTopic() {
+    createTopic("input");
+    createTopic("output");
+    Producer producer = waitForResult(limited.createProducerAsync("output"));
+    for (int count = 0; count < 16; count++) {
+      var _ = producer.trySend(KEY, value);
+    }
+    scheduler.runFor(Duration.ofSeconds(1).toNanos());
+    long startNanos = scheduler.getNowNanos();
+
+    waitForResult(limited.resolveCursorAsync("input", StartPosition.latest()));
+
+    assertThat(Duration.ofNanos(scheduler.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(500));
+  }
+
   private void sendRepeatedly(Producer producer, List<CompletableFuture<SendResult>> sends) {
     CompletableFuture<SendResult> send = producer.trySend(KEY, value);
     sends.add(send);
