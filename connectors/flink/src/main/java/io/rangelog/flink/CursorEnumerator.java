@@ -21,21 +21,24 @@ import org.apache.flink.api.connector.source.SplitsAssignment;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.metrics.scope.ScopeFormat;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Divides the start cursor once, and gives each reader adjacent slices. Its state is the unassigned
  * splits.
  */
 final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<CursorSplit>> {
+  private static final Logger LOG = LoggerFactory.getLogger(CursorEnumerator.class);
   private static final long PROGRESS_INTERVAL_MILLIS = 1000;
   private static final String HYBRID_SOURCE_PACKAGE =
       "org.apache.flink.connector.base.source.hybrid.";
 
   private final SplitEnumeratorContext<CursorSplit> context;
   private final SourceSettings settings;
-  private final RangelogClient client;
   private final @Nullable List<CursorSplit> restoredSplits;
   private final Map<Integer, List<CursorSplit>> unassignedBySubtask = new TreeMap<>();
+  private RangelogClient client;
   private CompletableFuture<?> progressRequest = CompletableFuture.completedFuture(null);
 
   /** Is set from the start of a job without state until the first reader's event. */
@@ -153,9 +156,18 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
 
   /**
    * Cursors do not advance on idle keys. A lookup of the topic's end appends a barrier to every
-   * stream, which advances them. A failed lookup only delays the watermarks.
+   * stream, which advances them. A failed lookup replaces the client, because its token or its
+   * cluster may have been replaced.
    */
   private void requestProgress() {
+    if (progressRequest.isCompletedExceptionally()) {
+      LOG.warn(
+          "The watermarks of topic {} wait for a new connection: {}",
+          settings.topic(),
+          progressRequest.handle((result, failure) -> failure.toString()).join());
+      client.close();
+      client = settings.connectClient();
+    }
     if (progressRequest.isDone()) {
       progressRequest = client.resolveCursorAsync(settings.topic(), StartPosition.latest());
     }
