@@ -41,6 +41,7 @@ public final class ScannerGateway {
     }
     try (Outbox outbox = new Outbox(arguments[1]);
         RangelogClient client = RangelogClient.connect(arguments[0])) {
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOutbox(outbox)));
       FutureTask<?> input =
           new FutureTask<>(
               () -> {
@@ -62,6 +63,15 @@ public final class ScannerGateway {
         }
       }
       input.get();
+    }
+  }
+
+  /** Moves SQLite's write-ahead log into the outbox file, so that this file alone is complete. */
+  private static void closeOutbox(Outbox outbox) {
+    try {
+      outbox.close();
+    } catch (SQLException e) {
+      LOG.error("The outbox keeps its write-ahead log", e);
     }
   }
 

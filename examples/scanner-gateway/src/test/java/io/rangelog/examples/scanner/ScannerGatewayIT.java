@@ -96,6 +96,24 @@ class ScannerGatewayIT {
   }
 
   @Test
+  void copyOfTheOutboxOfATerminatedGatewayHasEveryScan() throws Exception {
+    LocalBrokerProcess broker = fixture.getCluster().getBroker(0);
+    broker.pause();
+    ExampleProcess gateway = startGateway("outbox.db");
+    expectedScans.addAll(writeScans(gateway));
+    waitForAnswers(gateway, SCANS_PER_PROCESS);
+    gateway.process().toHandle().destroy();
+    gateway.process().waitFor();
+    broker.resume();
+
+    assertThat(directory.resolve("outbox.db-wal")).doesNotExist();
+    Files.copy(directory.resolve("outbox.db"), directory.resolve("restored.db"));
+    runUntilEndOfInput("restored.db");
+
+    assertThat(groupByParcel(readTopic())).isEqualTo(groupByParcel(expectedScans));
+  }
+
+  @Test
   void scansOfAnOutboxWithOneProducerIdKeepThatId() throws Exception {
     try (Connection connection = connectToOutbox();
         Statement statement = connection.createStatement()) {
