@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,13 +168,51 @@ public final class ForcedRequestDriver {
               Math.min(count, services.rangeBudget().getPlannableRangeCount(/* isForced= */ true)));
       case MERGE -> ForcedPolicy.planMerges(ranges, count);
       case HANDOFF ->
-          planner.isHistoryFull(topic) ? Plan.EMPTY : planHandoffs(ranges, count, operations);
+          planner.isHistoryFull(topic)
+              ? Plan.EMPTY
+              : planHandoffs(topic, ranges, count, operations);
       case KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new IllegalStateException("unvalidated forced request: " + request);
     };
   }
 
-  private Plan planHandoffs(List<RangeLoad> ranges, int count, ForceOperations operations) {
+  /**
+   * Prefers the ranges that no recent handoff has placed, and then those that are not on {@code
+   * targetIds} yet.
+   */
+  private List<RangeLoad> selectSourceRanges(
+      Topic topic, List<RangeLoad> ranges, List<Integer> targetIds) {
+    if (targetIds.isEmpty()) {
+      return ranges;
+    }
+    List<List<Integer>> heldTargets =
+        findHeldOperations(services, topic).map(ForceOperations::getTargetBrokerIdsList).toList();
+    List<RangeLoad> movable = excludeRanges(topic, ranges, List.of(targetIds));
+    return Stream.of(excludeRanges(topic, movable, heldTargets), movable)
+        .filter(candidates -> !candidates.isEmpty())
+        .findFirst()
+        .orElse(ranges);
+  }
+
+  /** Omits the ranges whose stream has the leader and the brokers of one of {@code targets}. */
+  private static List<RangeLoad> excludeRanges(
+      Topic topic, List<RangeLoad> ranges, List<List<Integer>> targets) {
+    Set<Long> excludedIds =
+        topic.getOpenStreams().stream()
+            .filter(stream -> targets.stream().anyMatch(target -> isOnTarget(stream, target)))
+            .map(OpenStream::getStreamId)
+            .collect(Collectors.toSet());
+    return ranges.stream().filter(range -> !excludedIds.contains(range.streamId())).toList();
+  }
+
+  private static boolean isOnTarget(OpenStream stream, List<Integer> targetIds) {
+    return !targetIds.isEmpty()
+        && stream.getBrokerIds().getFirst().equals(targetIds.getFirst())
+        && stream.getBrokerIds().containsAll(targetIds);
+  }
+
+  private Plan planHandoffs(
+      Topic topic, List<RangeLoad> ranges, int count, ForceOperations operations) {
     PlacementView cluster = services.brokers().getView();
     RandomGenerator random = services.loop().getRandom();
     List<Integer> targetIds = operations.getTargetBrokerIdsList();
@@ -182,7 +221,8 @@ public final class ForcedRequestDriver {
       return Plan.EMPTY;
     }
     if (!operations.hasKeyHash()) {
-      return ForcedPolicy.planHandoffs(ranges, count, targetIds, cluster, random);
+      return ForcedPolicy.planHandoffs(
+          selectSourceRanges(topic, ranges, targetIds), count, targetIds, cluster, random);
     }
     for (RangeLoad range : ranges) {
       if (range.interval().contains(operations.getKeyHash())) {
