@@ -40,6 +40,13 @@ STORED = Reply(200, {"topicId": "1", "duplicateLines": [], "failures": []})
 UNAUTHENTICATED = Reply(401, {"code": "UNAUTHENTICATED", "message": "unknown token"})
 
 
+def send_until_refused(producer: rangelog.Producer) -> str:
+    for _ in range(400):
+        producer.send("k", "v").wait_for_result()
+        time.sleep(0.05)
+    return "never refused"
+
+
 def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str:
     """Returns the outcome of a send, the records of a poll, or the error's code and outcome."""
     client = rangelog.Client(urls, ca_file=ca_file or None, retry_timeout=retry_timeout)
@@ -51,6 +58,8 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
                 selection: Any = {"key": b"k"} if call == "key-to-end" else {"cursor": "c"}
                 consumer = client.create_consumer("parcels", stop_at_end=True, **selection)
                 return consumer.poll().cursor
+            if call == "reload":
+                return send_until_refused(client.create_producer("parcels"))
             if call == "backlog":
                 producer = client.create_producer("parcels")
                 deliveries = [producer.send("k", bytes(700_000)) for _ in range(2)]
@@ -81,11 +90,16 @@ class FaultTestCase(unittest.TestCase):
         return self.start_routing_server(lambda _, body: select_reply(body), key_path)
 
     def start_routing_server(
-        self, select_reply: Callable[[str, bytes], Reply], key_path: Path | None = None
+        self,
+        select_reply: Callable[[str, bytes], Reply],
+        key_path: Path | None = None,
+        keeps_connections: bool = False,
     ) -> str:
         """Returns the URL. `select_reply` takes a request's target and body."""
 
         class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1" if keeps_connections else "HTTP/1.0"
+
             def do_POST(self) -> None:
                 content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 reply = select_reply(self.path, content)
@@ -412,6 +426,29 @@ class RevocationTest(FaultTestCase):
 
         with mock.patch("ssl.create_default_context", return_value=context):
             self.assert_result("send", lambda: url, "APPENDED", ca_file)
+
+    def test_running_client_leaves_a_broker_once_its_ca_file_revokes_it(self) -> None:
+        command = "ca -config ca.cnf -cert ca.pem -keyfile ca.key"
+        self.run_openssl(f"{command} -revoke direct.pem")
+        self.run_openssl(f"{command} -gencrl -crldays 1 -out list.pem")
+        ca_path = self.directory / "trusted"
+        ca_text, list_text = [(self.directory / n).read_text() for n in ("ca.pem", "list.pem")]
+
+        def start_broker() -> str:
+            """An invalid file, which must change nothing, precedes the revocation by 3 s."""
+            ca_path.write_text(ca_text)
+            pending_texts = [ca_text + list_text, *[None] * 60, "invalid"]
+
+            def select_reply(_: str, body: bytes) -> Reply:
+                if body and pending_texts and (text := pending_texts.pop()):
+                    ca_path.write_text(text)
+                return STORED
+
+            self.addCleanup(self.assertFalse, pending_texts)
+            key_path = self.directory / "direct.key"
+            return self.start_routing_server(select_reply, key_path, keeps_connections=True)
+
+        self.assert_result("reload", start_broker, "TLS_FAILED NOT_STORED", str(ca_path))
 
     def test_revoked_broker_gets_no_request(self) -> None:
         self.assert_only_revoked_is_refused("direct", refused="direct", accepted="indirect")

@@ -14,4 +14,6 @@ A connected client did the same while the application's tasks filled the common 
 
 **Cost.** An idle client with a CA file reads it every 2 s.
 
-**Still open.** Another independent model tester found that a process at its thread limit ends the polls for good, because the failed start of a thread cancels their timer. `cases/tokens/thread-limit-ends-ca-reload` is expected to fail. Catching that error should fix it.
+**Two further bugs.** Another independent model tester found that a process at its thread limit ended the polls for good, because the failed start of a thread cancelled their timer. The poll now runs on the event loop if no thread starts.
+A failed reload was also never repeated, because the bytes counted as loaded before they were read again and parsed. The watcher now parses the bytes that it has compared, and records them only after a success.
+The tests are `RevocationTest.reloadContinuesAtTheThreadLimit`, `failedReloadIsRepeated` and `reloadNeedsNoThreadOfTheCommonPool`, and `cases/tokens/thread-limit-ends-ca-reload`.

@@ -29,6 +29,13 @@ class Network:
         run_command("ip", "link", "add", BRIDGE_NAME, "up", "type", "bridge")
         run_command("ip", "address", "add", f"{SUBNET}.1/24", "dev", BRIDGE_NAME)
 
+    def delete_network(self):
+        for number in range(2, next(self.host_numbers)):
+            # A deleted pod has neither, and a namespace releases its link only later.
+            subprocess.run(["ip", "link", "delete", f"pod{number}"], capture_output=True)
+            subprocess.run(["ip", "netns", "delete", f"pod{number}"], capture_output=True)
+        run_command("ip", "link", "delete", BRIDGE_NAME)
+
     def create_namespace(self, host):
         """Returns the name and the address of a new namespace, to which host now resolves."""
         number = next(self.host_numbers)
@@ -113,8 +120,10 @@ class Pod:
         command += ["--ro-bind", shutil.which("chroot"), "/chroot"]
         for mount in self.container["volumeMounts"]:
             option = "--ro-bind" if mount.get("readOnly") else "--bind"
-            command += ["--dir", mount["mountPath"]]
-            command += [option, self.prepare_volume(mount["name"]), mount["mountPath"]]
+            sub_path = expand_variables(mount.get("subPathExpr", ""), self.build_environment())
+            source = self.prepare_volume(mount["name"]) / sub_path
+            target = Path(mount["mountPath"])
+            command += ["--dir", target.parent if sub_path else target, option, source, target]
         for name, value in self.build_environment().items():
             command += ["--setenv", name, value]
         user = "{runAsUser}:{runAsGroup}".format(**self.spec["securityContext"])

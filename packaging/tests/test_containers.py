@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import ssl
 import subprocess
 import tempfile
 import threading
@@ -20,6 +21,7 @@ KUBERNETES_VERSION = "--kube-version=1.35.0"
 SECURE_VALUES = "--set=security.tlsSecret=tls,security.tokensSecret=tokens"
 BROKER_DOMAIN = "parcels-brokers.freight.svc.cluster.local"
 KEY_COUNT = 50
+CERTIFICATE_REQUEST = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
 
 
 def render_stateful_set(*options):
@@ -69,10 +71,14 @@ class ChartTest(unittest.TestCase):
 class ContainerClusterTest(unittest.TestCase):
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        image = self.build_image()
         self.token = self.create_secrets()
-        stateful_set = render_stateful_set(SECURE_VALUES, "--set=properties.warm-up=0s")
+        self.pods = []
+
+    def prepare_pods(self, *options):
+        image = self.build_image()
+        stateful_set = render_stateful_set(SECURE_VALUES, "--set=properties.warm-up=0s", *options)
         self.network = Network(self.directory)
+        self.addCleanup(self.network.delete_network)
         self.pods = [
             Pod(
                 stateful_set, i, f"parcels-{i}.{BROKER_DOMAIN}", image, self.network, self.directory
@@ -88,6 +94,7 @@ class ContainerClusterTest(unittest.TestCase):
                     pod.stop_container(signal.SIGKILL)
 
     def test_keeps_records_through_replaced_pods_and_killed_containers(self):
+        self.prepare_pods()
         for pod in self.pods:
             pod.create_pod()
         for pod in self.pods:
@@ -113,6 +120,37 @@ class ContainerClusterTest(unittest.TestCase):
             sorted(range(sent_count.result()), key=lambda number: number % KEY_COUNT),
             [int(record["value"]) for record in records],
         )
+
+    def test_each_pod_serves_its_own_certificate_and_sees_no_other_key(self):
+        tls, certificates = self.directory / "secrets/tls", self.directory / "secrets/certificates"
+        certificates.mkdir()
+        for index in range(3):
+            options = f"-subj /CN=broker-{index} -keyout {index}.key -out {index}.crt"
+            options += f" -CA {tls}/ca.crt -CAkey {tls}/ca.key -addext basicConstraints=CA:FALSE"
+            options += f" -addext subjectAltName=DNS:parcels-{index}.{BROKER_DOMAIN}"
+            run_command(*CERTIFICATE_REQUEST.split(), *options.split(), cwd=certificates)
+            (certificates / f"{index}.key").chmod(0o644)
+        for name in ("tls.crt", "tls.key", "ca.key"):
+            (tls / name).unlink()
+        self.prepare_pods("--set=security.podCertificatesSecret=certificates")
+        for pod in self.pods:
+            pod.create_pod()
+        for pod in self.pods:
+            pod.wait_for_probe("startupProbe")
+
+        self.run_client("cluster", "init")
+
+        for index, pod in enumerate(self.pods):
+            pod.wait_for_probe("readinessProbe")
+            self.assertEqual(
+                (certificates / f"{index}.crt").read_text(),
+                ssl.get_server_certificate((pod.address, 8400)),
+            )
+            listing = "cd /etc/rangelog && echo pod/* tls/*"
+            self.assertEqual(
+                "pod/tls.crt pod/tls.key tls/ca.crt",
+                run_command(*pod.build_command("bash", "-c", listing)),
+            )
 
     def restart_brokers(self):
         for pod in self.pods:
@@ -171,14 +209,13 @@ class ContainerClusterTest(unittest.TestCase):
         tls, tokens = self.directory / "secrets/tls", self.directory / "secrets/tokens"
         tls.mkdir(parents=True)
         tokens.mkdir()
-        request = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
         for options in [
             "-subj /CN=authority -keyout ca.key -out ca.crt",
             "-subj /CN=broker -keyout tls.key -out tls.crt -CA ca.crt -CAkey ca.key"
             f" -addext subjectAltName=DNS:*.{BROKER_DOMAIN} -addext basicConstraints=CA:FALSE"
             " -addext extendedKeyUsage=serverAuth,clientAuth",
         ]:
-            run_command(*request.split(), *options.split(), cwd=tls)
+            run_command(*CERTIFICATE_REQUEST.split(), *options.split(), cwd=tls)
         rights = ["--cluster-admin", "--admin=*", "--produce=*", "--consume=*"]
         token = run_command(
             RANGELOG, "token", "create", "ops", "--tokens-file=tokens", *rights, cwd=tokens

@@ -4,16 +4,17 @@ import { stringify } from "node:querystring";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { gunzip } from "node:zlib";
-import { Agent } from "undici";
+import { AgentSource } from "./agents.js";
 import { AccessError, hasCode, RangelogError, UnavailableError } from "./errors.js";
 import { decodeResponse, MESSAGE_PACK_TYPE, requireFields } from "./responses.js";
-import { createRevocationOptions } from "./revocation.js";
 
 export interface ClientOptions {
   /** The bearer token. It requires HTTPS. */
   token?: string | undefined;
   /** The trusted certificates and revocation lists in PEM format; by default, those of Node.js. */
   ca?: string | Buffer | undefined;
+  /** Replaces `ca` with a file of that format, which the client reloads after each change. */
+  caFile?: string | undefined;
   /** For how long a request is repeated through other brokers; by default, 60,000. */
   retryTimeoutMillis?: number;
   /**
@@ -62,7 +63,7 @@ export class Transport {
   readonly retryTimeoutMillis: number;
   readonly onRetry: (error: unknown) => void;
   readonly #origins: string[];
-  readonly #agent: Agent;
+  readonly #agents: AgentSource;
   readonly #headers: Record<string, string>;
   #originIndex = 0;
   #clusterId: string | undefined;
@@ -89,9 +90,7 @@ export class Transport {
     for (const url of urls) {
       this.#origins.splice(randomInt(this.#origins.length + 1), 0, new URL(url).origin);
     }
-    this.#agent = new Agent({
-      connect: { ca: options.ca, ...createRevocationOptions(options.ca) },
-    });
+    this.#agents = new AgentSource(options.ca, options.caFile, this.onRetry);
     this.#headers = {
       accept: `${MESSAGE_PACK_TYPE}, application/json`,
       // Asks for interim responses while a quota delays a request.
@@ -128,7 +127,7 @@ export class Transport {
     const target = `${request.method} ${origin}${path.split("?")[0]}`;
     const timeout = Math.ceil(timeoutMillis + (request.pollTimeoutMillis ?? 0));
     try {
-      const { statusCode, headers, body } = await this.#agent.request({
+      const { statusCode, headers, body } = await this.#agents.getAgent().request({
         origin,
         path,
         method: request.method,
@@ -152,7 +151,7 @@ export class Transport {
     if (cause instanceof RangelogError) {
       return cause;
     }
-    if (this.#agent.destroyed) {
+    if (this.#agents.isDestroyed) {
       return new RangelogError({ code: "CLOSED", message: "the client is closed" });
     }
     const message = `${target}: ${cause}`;
@@ -168,7 +167,8 @@ export class Transport {
     const signal = AbortSignal.timeout(
       Math.min(FIRST_PROBE_TIMEOUT_MILLIS * 2 ** exponent, maxTimeoutMillis),
     );
-    const response = this.#agent
+    const response = this.#agents
+      .getAgent()
       .request({ origin, path: "/healthz", method: "GET", signal })
       .then(({ body }) => body.dump());
     // undici applies the signal only once it has a connection.
@@ -244,7 +244,7 @@ export class Transport {
   }
 
   close(): Promise<void> {
-    return this.#agent.destroy();
+    return this.#agents.destroy();
   }
 
   /**

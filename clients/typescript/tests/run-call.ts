@@ -1,13 +1,14 @@
 // Makes the call of clients/tests/test_faults.py, and prints its result as that file describes it.
 
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 import pg from "pg";
 import { Client, PostgresStore, RangelogError, SendError } from "rangelog";
 
 const [call, urls = "", caFile, retryTimeoutSeconds, connectionString] = process.argv.slice(2);
 const client = new Client(urls, {
   retryTimeoutMillis: 1000 * Number(retryTimeoutSeconds),
-  ca: caFile && readFileSync(caFile),
+  ...(call === "reload" ? { caFile } : { ca: caFile && readFileSync(caFile) }),
 });
 
 async function commitBatch(pool: pg.Pool): Promise<string> {
@@ -30,6 +31,13 @@ async function commitBatch(pool: pg.Pool): Promise<string> {
 async function makeCall(): Promise<string> {
   if (call === "send") {
     return await client.createProducer("parcels").send("k", "v");
+  }
+  if (call === "reload") {
+    const producer = client.createProducer("parcels");
+    for (const end = performance.now() + 20_000; performance.now() < end; await sleep(50)) {
+      await producer.send("k", "v");
+    }
+    return "never refused";
   }
   if (call === "backlog") {
     const producer = client.createProducer("parcels");

@@ -15,6 +15,9 @@ clusterId: ""
 security:
   # A secret with the keys tls.crt, tls.key and ca.crt.
   tlsSecret: ""
+  # A secret with the keys ID.crt and ID.key of each broker, so that you can revoke one alone.
+  # tlsSecret then needs only ca.crt. A pod must be replaced to see a renewed certificate.
+  podCertificatesSecret: ""
   # A secret with the key tokens.
   tokensSecret: ""
   # Runs without TLS and tokens, so that every pod can read and change everything. For trials only.

@@ -7,7 +7,6 @@ import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
-from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -17,6 +16,7 @@ import httpx
 from rangelog._pools import ConnectionPools
 from rangelog._process import ProcessLocal
 from rangelog._responses import CLUSTER_ID_HEADER, MESSAGE_PACK_TYPE, decode_response
+from rangelog._trust import TrustStore
 from rangelog.errors import AccessError, InvalidArgumentError, RangelogError, UnavailableError
 
 T = TypeVar("T")
@@ -59,19 +59,6 @@ def _is_untrusted_certificate(error: BaseException | None) -> bool:
     return error is not None
 
 
-def _create_tls_context(ca_file: str | PathLike[str] | None) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=ca_file)
-    if ca_file is not None:
-        # From Python 3.13, it would refuse a CA without a key usage, which brokers accept.
-        context.verify_flags &= ~ssl.VERIFY_X509_STRICT
-    if ca_file is not None and context.cert_store_stats()["crl"] > 0:
-        # Most CA files have no list, and need not load its library.
-        from rangelog._revocation import apply_revocation_lists
-
-        apply_revocation_lists(context, Path(ca_file).read_bytes())
-    return context
-
-
 class Transport:
     """The connections of one client, to the configured cluster or the first that answers.
 
@@ -102,9 +89,9 @@ class Transport:
         self._cluster_ids = [cluster_id.lower()] if cluster_id else []
         self._urls = [url.rstrip("/") for url in random.sample(urls, len(urls))]
         self._url_index = 0
-        tls_context = _create_tls_context(ca_file)
+        trust_store = TrustStore(ca_file)
 
-        def create_pool() -> httpx.Client:
+        def create_pool(tls_context: ssl.SSLContext) -> httpx.Client:
             return httpx.Client(
                 headers={
                     "Accept": f"{MESSAGE_PACK_TYPE}, application/json",
@@ -119,7 +106,7 @@ class Transport:
                 trust_env=False,
             )
 
-        self._pools = ProcessLocal(lambda: ConnectionPools(create_pool))
+        self._pools = ProcessLocal(lambda: ConnectionPools(create_pool, trust_store.get_context))
 
     def send_request(
         self,

@@ -1,12 +1,14 @@
 {{- $isSecure := not .Values.security.insecure }}
 {{- $scheme := ternary "HTTPS" "HTTP" $isSecure }}
+{{- $podCertificates := .Values.security.podCertificatesSecret }}
+{{- $certificateDirectory := ternary "/etc/rangelog/tls" "/etc/rangelog/pod" (not $podCertificates) }}
 {{- $domain := include "rangelog.brokerDomain" . }}
 {{- $seeds := list }}
 {{- range $index := until 3 }}
 {{- $seeds = append $seeds (printf "%s-%d.%s:7400" $.Release.Name $index $domain) }}
 {{- end }}
-{{- if and (not $isSecure) (or .Values.security.tlsSecret .Values.security.tokensSecret) }}
-{{- fail "security.insecure cannot be combined with security.tlsSecret or security.tokensSecret" }}
+{{- if and (not $isSecure) (or .Values.security.tlsSecret .Values.security.tokensSecret $podCertificates) }}
+{{- fail "security.insecure cannot be combined with a secret in security" }}
 {{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -77,8 +79,8 @@ spec:
             - --cluster-id={{ . }}
             {{- end }}
             {{- if $isSecure }}
-            - --tls-cert=/etc/rangelog/tls/tls.crt
-            - --tls-key=/etc/rangelog/tls/tls.key
+            - --tls-cert={{ $certificateDirectory }}/tls.crt
+            - --tls-key={{ $certificateDirectory }}/tls.key
             - --tls-ca=/etc/rangelog/tls/ca.crt
             - --tokens-file=/etc/rangelog/tokens/tokens
             {{- else }}
@@ -142,6 +144,12 @@ spec:
             - {name: tls, mountPath: /etc/rangelog/tls, readOnly: true}
             - {name: tokens, mountPath: /etc/rangelog/tokens, readOnly: true}
             {{- end }}
+            {{- if $podCertificates }}
+            # The container sees only its own key.
+            {{- range list "crt" "key" }}
+            - {name: pod-certificates, mountPath: {{ $certificateDirectory }}/tls.{{ . }}, subPathExpr: "$(BROKER_ID).{{ . }}", readOnly: true}
+            {{- end }}
+            {{- end }}
       volumes:
         # It outlives a container's crash, which proves that the disk has lost no write.
         - {name: shared-memory, emptyDir: {medium: Memory, sizeLimit: 16Mi}}
@@ -153,6 +161,11 @@ spec:
         - name: tokens
           secret:
             secretName: {{ required "set security.tokensSecret, or security.insecure for a trial" .Values.security.tokensSecret | quote }}
+        {{- end }}
+        {{- with $podCertificates }}
+        - name: pod-certificates
+          secret:
+            secretName: {{ quote . }}
         {{- end }}
   volumeClaimTemplates:
     {{- range $name, $volume := pick .Values "data" "state" }}

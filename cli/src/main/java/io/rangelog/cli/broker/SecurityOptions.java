@@ -143,9 +143,7 @@ final class SecurityOptions {
     }
     tlsWatcher =
         FileWatcher.startWatching(
-            List.of(certificate, key, ca),
-            () ->
-                tls.replaceCertificates(TlsContext.createForBroker(certificate, key, ca, address)));
+            List.of(certificate, key, ca), () -> tls.reloadFiles(certificate, key, ca, address));
     return tls;
   }
 

@@ -46,9 +46,14 @@ final class CaFile {
 
   /** Throws {@link IllegalArgumentException} if the file is unreadable or invalid. */
   CaFile(Path file) {
+    this(file, readText(file));
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code text}, which is that of file, is invalid. */
+  CaFile(Path file, String text) {
     try {
       CertificateFactory factory = CertificateFactory.getInstance("X.509");
-      Matcher matcher = PEM_OBJECT.matcher(TextFiles.readText(file, "CA file " + file));
+      Matcher matcher = PEM_OBJECT.matcher(text);
       while (matcher.find()) {
         InputStream pem =
             new ByteArrayInputStream(matcher.group().getBytes(StandardCharsets.UTF_8));
@@ -80,9 +85,22 @@ final class CaFile {
       parameters.addCertPathChecker(new RevocationChecker());
       trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(new CertPathTrustManagerParameters(parameters));
-    } catch (IOException | GeneralSecurityException e) {
-      throw new IllegalArgumentException("CA file " + file + " is invalid: " + e.getMessage(), e);
+    } catch (GeneralSecurityException e) {
+      throw createError(file, e);
     }
+  }
+
+  private static String readText(Path file) {
+    try {
+      return TextFiles.readText(file, "CA file " + file);
+    } catch (IOException e) {
+      throw createError(file, e);
+    }
+  }
+
+  private static IllegalArgumentException createError(Path file, Exception cause) {
+    return new IllegalArgumentException(
+        "CA file " + file + " is invalid: " + cause.getMessage(), cause);
   }
 
   TrustManagerFactory getTrust() {

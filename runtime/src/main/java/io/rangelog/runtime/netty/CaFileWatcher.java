@@ -1,10 +1,12 @@
 package io.rangelog.runtime.netty;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,16 +22,23 @@ final class CaFileWatcher {
   private static final long MAX_FILE_BYTES = 16 << 20;
 
   private final Path file;
+  private final Executor threadStarter;
   private CompletableFuture<?> lastPoll = CompletableFuture.allOf();
   private long nextPollNanos = System.nanoTime() + POLL_INTERVAL_NANOS;
 
   // Only one poll at a time uses these.
   private byte[] loadedBytes;
   private byte[] previousBytes;
+  private byte[] refusedBytes = {};
 
   /** Must precede the first load of {@code file}, so that it misses no change. */
   CaFileWatcher(Path file) {
+    this(file, CaFileWatcher::startThread);
+  }
+
+  CaFileWatcher(Path file, Executor threadStarter) {
     this.file = file;
+    this.threadStarter = threadStarter;
     loadedBytes = readFile();
     previousBytes = loadedBytes;
   }
@@ -44,7 +53,16 @@ final class CaFileWatcher {
   private synchronized void startPollIfDue(Consumer<CaFile> installer) {
     if (lastPoll.isDone() && System.nanoTime() - nextPollNanos >= 0) {
       nextPollNanos = System.nanoTime() + POLL_INTERVAL_NANOS / 2;
-      lastPoll = CompletableFuture.runAsync(() -> pollFile(installer), CaFileWatcher::startThread);
+      lastPoll = CompletableFuture.runAsync(() -> pollFile(installer), this::startPoll);
+    }
+  }
+
+  private void startPoll(Runnable poll) {
+    try {
+      threadStarter.execute(poll);
+    } catch (OutOfMemoryError threadLimit) {
+      // An error would cancel the timer, and the process may stay at its limit.
+      poll.run();
     }
   }
 
@@ -61,12 +79,15 @@ final class CaFileWatcher {
     if (bytes.length > 0
         && Arrays.equals(bytes, previousBytes)
         && !Arrays.equals(bytes, loadedBytes)) {
-      loadedBytes = bytes;
       try {
-        installer.accept(new CaFile(file));
+        installer.accept(new CaFile(file, new String(bytes, StandardCharsets.UTF_8)));
+        loadedBytes = bytes;
       } catch (IllegalArgumentException e) {
-        LoggerFactory.getLogger(CaFileWatcher.class)
-            .warn("The previous contents of {} stay in use: {}", file, e.getMessage());
+        if (!Arrays.equals(bytes, refusedBytes)) {
+          LoggerFactory.getLogger(CaFileWatcher.class)
+              .warn("The previous contents of {} stay in use: {}", file, e.getMessage());
+        }
+        refusedBytes = bytes;
       }
     }
     previousBytes = bytes;

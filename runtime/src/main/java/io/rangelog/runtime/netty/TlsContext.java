@@ -90,8 +90,14 @@ public final class TlsContext {
       Path certificateFile, Path keyFile, Path caFile, HostAndPort advertisedAddress) {
     requireReadable(certificateFile);
     requireReadable(keyFile);
-    SslContextBuilder connecting =
-        SslContextBuilder.forClient().keyManager(certificateFile.toFile(), keyFile.toFile());
+    SslContextBuilder connecting;
+    try {
+      connecting =
+          SslContextBuilder.forClient().keyManager(certificateFile.toFile(), keyFile.toFile());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          e.getMessage() + "; both files must be PEM, and the key unencrypted PKCS#8", e);
+    }
     SslContextBuilder listening =
         SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
             .clientAuth(ClientAuth.OPTIONAL);
@@ -111,6 +117,31 @@ public final class TlsContext {
           e);
     }
     return context;
+  }
+
+  /**
+   * Replaces a broker's certificates with those of {@link #createForBroker}. If that throws, a
+   * valid {@code caFile} still revokes peers, so that a broker whose own certificate has expired or
+   * is revoked does not keep trusting them.
+   */
+  public void reloadFiles(
+      Path certificateFile, Path keyFile, Path caFile, HostAndPort advertisedAddress) {
+    try {
+      replaceCertificates(createForBroker(certificateFile, keyFile, caFile, advertisedAddress));
+    } catch (IllegalArgumentException e) {
+      CaFile ca = readCaFile(caFile);
+      replaceCertificates(copyWithRevocations(ca));
+      throw e;
+    }
+  }
+
+  /** The result completes the same handshakes, and then closes those that {@code ca} revokes. */
+  private TlsContext copyWithRevocations(CaFile ca) {
+    Contexts current = contexts;
+    return new TlsContext(
+        new Contexts(current.connecting(), current.listening(), ca),
+        anonymousContext == null ? null : anonymousContext.copyWithRevocations(ca),
+        /* caWatcher= */ null);
   }
 
   /**

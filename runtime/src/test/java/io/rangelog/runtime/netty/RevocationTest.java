@@ -21,8 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +135,78 @@ class RevocationTest {
       loop.execute(() -> client.getNetwork().connect(loop, revoked.address, hello, events));
       assertThat(events.takeEvent()).contains("TLS_FAILED", "is revoked");
     }
+  }
+
+  @Test
+  void reloadNeedsNoThreadOfTheCommonPool() throws Exception {
+    Path caFile = directory.resolve("ca.pem");
+
+    assertThat(waitForReload(new CaFileWatcher(caFile), /* failureCount= */ 0))
+        .isNotInstanceOf(ForkJoinWorkerThread.class);
+  }
+
+  @Test
+  void reloadContinuesAtTheThreadLimit() throws Exception {
+    Executor threadStarter =
+        poll -> {
+          throw new OutOfMemoryError("unable to create native thread");
+        };
+    CaFileWatcher watcher = new CaFileWatcher(directory.resolve("ca.pem"), threadStarter);
+
+    assertThat(waitForReload(watcher, /* failureCount= */ 0)).isNotNull();
+  }
+
+  @Test
+  void failedReloadIsRepeated() throws Exception {
+    CaFileWatcher watcher = new CaFileWatcher(directory.resolve("ca.pem"));
+
+    assertThat(waitForReload(watcher, /* failureCount= */ 1)).isNotNull();
+  }
+
+  /** Changes the CA file, and returns the thread that installs it after so many failures. */
+  private Thread waitForReload(CaFileWatcher watcher, int failureCount) throws Exception {
+    createIntermediate("added", "ca");
+    CompletableFuture<Thread> installation = new CompletableFuture<>();
+    AtomicInteger attemptCount = new AtomicInteger();
+    ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
+    try {
+      watcher.watchOnLoop(
+          loop,
+          ca -> {
+            if (attemptCount.getAndIncrement() < failureCount) {
+              throw new IllegalArgumentException("cannot set up TLS");
+            }
+            installation.complete(Thread.currentThread());
+          });
+      return installation.get(60, TimeUnit.SECONDS);
+    } finally {
+      loop.shutdownNow();
+    }
+  }
+
+  @Test
+  void brokerWhoseOwnCertificateIsRefusedStillAppliesRevocations() throws Exception {
+    Node broker = new Node("broker");
+    Node revoked = new Node("revoked");
+    Node other = new Node("other");
+    Events inbound = revoked.connectTo(broker);
+    assertThat(inbound.takeEvent()).isEqualTo(OPENED);
+    revokeCertificate("revoked");
+    Files.writeString(directory.resolve("broker.key"), "");
+
+    assertThatThrownBy(
+            () ->
+                broker.tls.reloadFiles(
+                    directory.resolve("broker.pem"),
+                    directory.resolve("broker.key"),
+                    directory.resolve("ca.pem"),
+                    HostAndPort.parse("127.0.0.1:1")))
+        .hasMessageContaining("PKCS#8");
+
+    assertThat(inbound.takeEvent()).startsWith("closed");
+    assertThat(revoked.connectTo(broker).takeEvent()).startsWith("closed");
+    assertThat(broker.connectTo(revoked).takeEvent()).startsWith("closed");
+    assertThat(other.connectTo(broker).takeEvent()).isEqualTo(OPENED);
   }
 
   private void assertRevocation(Node broker, Node revoked, String listedName, String expectedError)

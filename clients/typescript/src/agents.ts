@@ -1,0 +1,81 @@
+import { readFileSync, statSync } from "node:fs";
+import { resolve } from "node:path";
+import { Agent } from "undici";
+import { createRevocationOptions } from "./revocation.js";
+
+const CHECK_INTERVAL_MILLIS = 1000;
+
+function createAgent(ca: string | Buffer | undefined): Agent {
+  return new Agent({ connect: { ca, ...createRevocationOptions(ca) } });
+}
+
+function readCaFile(file: string): string {
+  const text = readFileSync(file, "latin1");
+  // Node.js would accept such a file, and then trust no broker, or its own CAs.
+  if (!text.includes("CERTIFICATE-----")) {
+    throw new TypeError(`caFile ${file} has no PEM certificate`);
+  }
+  return text;
+}
+
+/** The connections of one client. A change of its CA file replaces them before the next request. */
+export class AgentSource {
+  readonly #caFile: string | undefined;
+  readonly #onError: (error: unknown) => void;
+  /** Those whose last requests are still running. */
+  readonly #replacedAgents = new Set<Agent>();
+  #agent: Agent;
+  #loadedText: string | undefined;
+  #previousText: string | undefined;
+  #checkMillis = performance.now();
+
+  constructor(
+    ca: string | Buffer | undefined,
+    caFile: string | undefined,
+    onError: (error: unknown) => void,
+  ) {
+    if (ca && caFile) {
+      throw new TypeError("ca and caFile exclude each other");
+    }
+    this.#caFile = caFile ? resolve(caFile) : undefined;
+    this.#onError = onError;
+    this.#loadedText = this.#caFile && readCaFile(this.#caFile);
+    this.#agent = createAgent(this.#loadedText ?? ca);
+  }
+
+  get isDestroyed(): boolean {
+    return this.#agent.destroyed;
+  }
+
+  getAgent(): Agent {
+    const isDue = performance.now() - this.#checkMillis >= CHECK_INTERVAL_MILLIS;
+    if (this.#caFile && isDue && !this.isDestroyed) {
+      this.#checkMillis = performance.now();
+      try {
+        this.#reloadFile(this.#caFile);
+      } catch (error) {
+        this.#onError(error);
+      }
+    }
+    return this.#agent;
+  }
+
+  async destroy(): Promise<void> {
+    await Promise.all([this.#agent, ...this.#replacedAgents].map((agent) => agent.destroy()));
+  }
+
+  #reloadFile(file: string): void {
+    const text = readCaFile(file);
+    // A file that is still being written may lack a revocation list.
+    const isComplete =
+      text === this.#previousText || Date.now() - statSync(file).mtimeMs >= CHECK_INTERVAL_MILLIS;
+    this.#previousText = text;
+    if (isComplete && text !== this.#loadedText) {
+      const replaced = this.#agent;
+      this.#agent = createAgent(text);
+      this.#loadedText = text;
+      this.#replacedAgents.add(replaced);
+      replaced.close(() => this.#replacedAgents.delete(replaced));
+    }
+  }
+}
