@@ -23,3 +23,7 @@ Serving the new token with the remembered namespace was rejected, because a brok
 The cases now end at the refusal of `token create`, so only that last test covers the brokers' part on real processes.
 
 **Cost.** One field of the gossip, which 0.3.0 ignores. A broker that restarts on a refused file accepts its other new tokens, which the running brokers do not, and then counts as impaired until the file is corrected.
+
+**Later finds.** Further independent model testers read two more mistakes. A file that was cut before a line's namespace parsed, was refused for that namespace, and then revoked all later tokens. It now counts as cut.
+A note with `=` protected the token whose name it started with, and the line above it. An invalid line without a hash now does so only if its first or second word is a field.
+The tests are `TokenLoaderTest.fileThatIsCutAnywhereInsideALineWithANamespaceRevokesNothing` and `noteWithAnEqualsSignProtectsNoToken`. A cut file that is valid equals an edited one, so it still revokes the tokens that it lacks.

@@ -139,6 +139,31 @@ class TokenLoaderTest {
   }
 
   @Test
+  void noteWithAnEqualsSignProtectsNoToken() throws IOException {
+    String note = "scanner removed, ticket=12\n";
+
+    assertThat(loadRefusedText(formatFile(formatLine("ops", "consume=*"), note)))
+        .containsExactly("ops consume=*");
+  }
+
+  @Test
+  void fileThatIsCutAnywhereInsideALineWithANamespaceRevokesNothing() {
+    String line = formatIsolatedLine("alerts", "produce=parcels,orders");
+    TokenTable table = parseLines(line, OPS_LINE);
+
+    for (int length = 1; length < line.length(); length++) {
+      String text = formatFile(line.substring(0, length));
+      assertThat(listGrants(table.applyRevocations(text))).as(text).isEqualTo(listGrants(table));
+    }
+  }
+
+  @Test
+  void hashInTwoLinesKeepsOnlyTheRightsOfBoth() throws IOException {
+    assertThat(loadRefusedText(formatFile(formatLine("ops", "consume=a"), OPS_LINE + "\n")))
+        .containsExactly("ops consume=a");
+  }
+
+  @Test
   void editedLineKeepsOnlyTheRightsOfBothVersions() {
     TokenTable table = parseLines(formatLine("alerts", "produce=a consume=b-*,c,d groups=e*"));
     String edited = formatLine("alerts", "consume=b-eu,c* admin=* groups=e1,f consume-rate=100000");

@@ -28,8 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class TokenTable {
   private static final Pattern HASH = Pattern.compile("sha256:[0-9a-f]{64}");
 
-  /** An invalid line without any of these is a note, and no part of a token's line. */
-  private static final Pattern FIELD_FRAGMENT = Pattern.compile("=|sha256|cluster-admin");
+  private static final String FIELD_START =
+      "(sha256|cluster-admin|(produce|consume|admin|groups|namespace|produce-rate|consume-rate)=)";
+
+  /** An invalid line that matches may be the rest of the previous one. */
+  private static final Pattern CONTINUATION_LINE = Pattern.compile("^" + FIELD_START);
+
+  /** An invalid line that does not match is a note, and protects nothing. */
+  private static final Pattern TOKEN_LINE = Pattern.compile("^\\S+\\s+" + FIELD_START + "|sha256");
 
   private static final Pattern VERSION_2_HEADER =
       Pattern.compile(Tokens.VERSION_2_HEADER_PREFIX + "([0-9a-f]{64})");
@@ -102,14 +108,14 @@ public final class TokenTable {
         lines.stream().map(this::tryParseLine).toList();
     if (lines.size() < 2
         || !lines.getFirst().equals(header)
-        || (!text.endsWith("\n") && entries.getLast().isEmpty())) {
+        || (!text.endsWith("\n") && entries.getLast().map(this::lacksNamespace).orElse(true))) {
       return this;
     }
     Map<String, Grant> editedByHash = new HashMap<>();
     Set<String> uncertainWords = new HashSet<>();
     for (int index = 1; index < lines.size(); index++) {
       Map.Entry<String, Grant> entry = entries.get(index).orElse(null);
-      if (entry == null && !FIELD_FRAGMENT.matcher(lines.get(index)).find()) {
+      if (entry == null && !TOKEN_LINE.matcher(lines.get(index)).find()) {
         continue;
       }
       if (entry == null) {
@@ -120,7 +126,7 @@ public final class TokenTable {
                 ? hashMatcher.reset().results().map(MatchResult::group).toList()
                 : List.of(lines.get(index).split("\\s+", -1)[0]));
       } else if (index + 1 < lines.size()
-          && FIELD_FRAGMENT.matcher(lines.get(index + 1)).find()
+          && CONTINUATION_LINE.matcher(lines.get(index + 1)).find()
           && !HASH.matcher(lines.get(index + 1)).find()) {
         // The invalid line may be the rest of this one.
         uncertainWords.add(entry.getKey());
@@ -213,6 +219,14 @@ public final class TokenTable {
                   + " stored twice")
               .formatted(grant.name(), earlier.formatNamespace(), grant.formatNamespace()));
     }
+  }
+
+  /** Brokers refuse a file whose last line is cut before its namespace, although it parses. */
+  private boolean lacksNamespace(Map.Entry<String, Grant> entry) {
+    Grant known = findGrant(entry.getKey());
+    return known != null
+        && known.isolation().namespace() != null
+        && entry.getValue().isolation().namespace() == null;
   }
 
   private Optional<Map.Entry<String, Grant>> tryParseLine(String line) {
