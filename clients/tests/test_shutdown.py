@@ -5,6 +5,7 @@ import json
 import subprocess
 import sys
 import threading
+import time
 from base64 import b64decode
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -145,6 +146,44 @@ class ShutdownTest(FaultTestCase):
         )
         self.assertEqual(self.run_python(self.start_server(self.store_lines), statement), "")
         self.assertEqual(self.values, [b"v"])
+
+    def test_python_stores_sends_that_follow_its_exit_callbacks(self) -> None:
+        def store_lines_slowly(body: bytes) -> Reply:
+            # A process that does not wait has ended before it gets the topic's ID.
+            time.sleep(0.3)
+            return self.store_lines(body)
+
+        url = self.start_server(store_lines_slowly)
+        header = (
+            "import atexit, multiprocessing, sys, threading\n"
+            "def create():\n"
+            "  import rangelog; return rangelog.Client(sys.argv[1]).create_producer('parcels')\n"
+            "def send_late(get_producer):\n"
+            "  threading.main_thread().join(); get_producer().send('k', 'v')\n"
+            "def start_thread(get_producer):\n"
+            "  threading.Thread(target=send_late, args=[get_producer]).start()\n"
+            "def run_child(target):\n"
+            "  multiprocessing.get_context('fork').Process(target=target).start()\n"
+        )
+        for statement in [
+            "atexit.register(lambda: producer.send('k', 'v')); producer = create()",
+            "run_child(lambda: start_thread(lambda producer=create(): producer))",
+            "run_child(lambda: start_thread(create))",
+        ]:
+            with self.subTest(statement):
+                self.values.clear()
+                stderr = self.read_stderr([sys.executable, "-c", header + statement, url])
+                self.assertEqual((stderr, self.values), ("", [b"v"]))
+
+    def test_late_failure_is_logged_and_still_raised_by_a_flush(self) -> None:
+        url = self.start_server(lambda _: Reply(403, {"code": "PERMISSION_DENIED", "message": ""}))
+        source = (
+            "import atexit, sys\n"
+            "atexit.register(lambda: (producer.send('k', 'v'), producer.flush()))\n"
+            "import rangelog; producer = rangelog.Client(sys.argv[1]).create_producer('parcels')"
+        )
+        stderr = self.read_stderr([sys.executable, "-c", source, url])
+        self.assertRegex(stderr, "(?s)were not acknowledged.*Traceback.*PERMISSION_DENIED")
 
     def test_sends_that_are_dropped_at_exit_are_reported(self) -> None:
         url = self.start_server(lambda _: Reply(403, {"code": "PERMISSION_DENIED", "message": ""}))

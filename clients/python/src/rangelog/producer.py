@@ -10,9 +10,10 @@ from binascii import b2a_base64
 from collections import deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Literal, Self
 
-from rangelog._exit import get_exit_callbacks
+from rangelog._exit import get_exit_callbacks, is_process_exiting, run_before_exit
 from rangelog._process import ProcessKey, describe_inheritance, get_process_key
 from rangelog._transport import LOGGER, Transport, format_path
 from rangelog.errors import RangelogError, SendError
@@ -73,6 +74,8 @@ class _Batch:
     size_bytes: int = 0
     # Set when the request is built. Later lines are not part of it.
     sent_line_count: int | None = None
+    # No exit callback waits for it, so its first send must.
+    is_late: bool = field(default_factory=is_process_exiting)
 
 
 @dataclass(slots=True, repr=False, eq=False)
@@ -159,9 +162,13 @@ class Producer:
                 line_number = batch.lines.index(line, min_index) + 1
                 if batch.sent_line_count is None:
                     if not self._has_sender_ended:
-                        return Delivery(batch.outcomes, line_number)
+                        break
                 elif line_number <= batch.sent_line_count:
-                    return Delivery(batch.outcomes, line_number)
+                    break
+        if batch.is_late:
+            batch.is_late = False
+            run_before_exit(partial(self._wait_for_late_batch, batch.outcomes))
+        return Delivery(batch.outcomes, line_number)
 
     def flush(self) -> None:
         """Waits for all earlier sends, and raises the first SendError since the last flush."""
@@ -206,7 +213,18 @@ class Producer:
         try:
             self.flush()
         except (SendError, KeyboardInterrupt) as error:
-            LOGGER.error("Records for topic %r were not acknowledged: %r", self._topic, error)
+            self._log_failure(error)
+            # Later code may still flush.
+            if isinstance(error, SendError):
+                self._unreported_error = self._unreported_error or error
+
+    def _wait_for_late_batch(self, outcomes: _Outcomes) -> None:
+        outcomes.wait_for_completion()
+        if error := next(iter(outcomes.errors_by_line.values()), None):
+            self._log_failure(error)
+
+    def _log_failure(self, error: BaseException) -> None:
+        LOGGER.error("Records for topic %r were not acknowledged: %r", self._topic, error)
 
     def _read_timeout_clock(self) -> float:
         return time.monotonic() - self._throttled_duration

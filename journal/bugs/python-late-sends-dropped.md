@@ -1,0 +1,14 @@
+# Python dropped the sends that followed its flush at exit
+
+An independent model tester found this by reading.
+
+**How it showed.** A record was dropped without a message if it was sent from an `atexit` handler that was registered before the client's own, or from a thread that outlived the target of a `multiprocessing` child.
+
+**Cause.** The client flushed once, and its sender is a daemon thread.
+
+**Fix.** A batch that is created after that flush keeps the process alive by itself. A thread for which the process waits starts another such thread, which waits for the batch. On the main thread, the send waits.
+Failures are logged, and the flush at exit no longer takes an error away from a later flush of the application.
+
+**Tests.** `test_python_stores_sends_that_follow_its_exit_callbacks` and `test_late_failure_is_logged_and_still_raised_by_a_flush`.
+
+**Cost.** Each such send of the main thread takes one round trip. Each batch has one more check.
