@@ -106,6 +106,27 @@ class ExamplesTest(unittest.TestCase):
             self.assert_output("fraud", "suspicious_claims", expected)
             self.assert_output("alerts", "alerts", expected)
 
+    def test_claims_with_an_empty_first_id_or_none_are_all_stored(self) -> None:
+        self.prepare_servers(Cluster(*SMALL_CLUSTER_OPTIONS))
+        self.addCleanup(self.cluster.kill_brokers)
+        for command in WORKER_COMMANDS[:2]:
+            self.start_worker(command)
+        claim, last = Claim("a", 60_001, "high"), Claim("a", 60_002, "high")
+        with self.cluster.create_client() as client:
+            producer = client.create_producer("claims")
+            id_lists: list[list[str]] = [[""], ["", "second"], []]
+            for ids in 2 * id_lists:
+                headers = [("priority", "high"), *(("event-id", each) for each in ids)]
+                producer.send("a", json.dumps({"cents": claim.cents}), headers)
+            producer.send("a", json.dumps({"cents": last.cents}), {"priority": "high"})
+        statement = "SELECT 1 FROM suspicious_claims JOIN alerts USING (cents) WHERE cents = 60002"
+        wait_until(
+            "both tables have the last claim", partial(execute_statement, self.conninfo, statement)
+        )
+
+        self.assert_output("fraud", "suspicious_claims", [*6 * [claim], last])
+        self.assert_output("alerts", "alerts", [*6 * [claim], last])
+
     def send_claim_and_wait_for_rows(self, expected_row_count: int) -> None:
         with self.cluster.create_client() as client:
             client.create_producer("claims").send("a", '{"cents": 60000}', {"priority": "high"})

@@ -26,11 +26,16 @@ INSERT_EVENT_IDS = (
 )
 
 
+def find_event_id(record: rangelog.Record) -> bytes | None:
+    """An empty ID counts as absent, because it would make all such records equal."""
+    return next((value for name, value in record.headers or () if name == "event-id"), None) or None
+
+
 def select_new_records(
     connection: Connection, records: Sequence[rangelog.Record]
 ) -> list[rangelog.Record]:
     """Stores the event IDs of `records`, and returns the records whose ID is new or absent."""
-    ids = [dict(record.headers or ()).get("event-id") for record in records]
+    ids = [find_event_id(record) for record in records]
     new_ids = set()
     if present_ids := [event_id for event_id in ids if event_id is not None]:
         new_ids = {row[0] for row in connection.execute(INSERT_EVENT_IDS, [present_ids])}

@@ -9,16 +9,21 @@
 //   CREATE TABLE alerts (id BIGSERIAL, parcel TEXT, cents BIGINT);
 //   CREATE TABLE alert_event_ids (id BYTEA, EXCLUDE USING hash (id WITH =));
 
-import { readFileSync } from "node:fs";
 import pg from "pg";
 import { Client, type ConsumerRecord, PostgresStore } from "rangelog";
 
 const [urls = "", connectionString] = process.argv.slice(2);
 const { RANGELOG_TOKEN: token, RANGELOG_TLS_CA: caFile } = process.env;
 
+/** An empty ID counts as absent, because it would make all such records equal. */
+function findEventId(record: ConsumerRecord) {
+  const id = record.headers?.find(([name]) => name === "event-id")?.[1];
+  return id?.length ? id : undefined;
+}
+
 /** Stores the event IDs of `records`, and returns the records whose ID is new or absent. */
 async function selectNewRecords(connection: pg.PoolClient, records: ConsumerRecord[]) {
-  const ids = records.map((record) => record.headers?.find(([name]) => name === "event-id")?.[1]);
+  const ids = records.map(findEventId);
   const presentIds = ids.filter((id) => id !== undefined);
   if (presentIds.length === 0) {
     return records;
@@ -47,7 +52,7 @@ async function queueAlerts(connection: pg.PoolClient, batch: ConsumerRecord[]) {
 
 const store = new PostgresStore<pg.PoolClient>(new pg.Pool({ connectionString }));
 await store.createTables();
-const client = new Client(urls, { token, ca: caFile && readFileSync(caFile) });
+const client = new Client(urls, { token, caFile });
 const worker = await client.joinGroup("claims", "alerts", {
   store,
   filters: ["priority=high"],

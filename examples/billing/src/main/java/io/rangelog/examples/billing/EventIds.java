@@ -54,12 +54,14 @@ final class EventIds {
     return newIds;
   }
 
+  /** An empty ID counts as absent, because it would make all such records equal. */
   private static Optional<byte[]> findId(ConsumerRecord record) {
     try {
       return record.getHeaders().stream()
           .filter(header -> header.getName().equals("event-id"))
           .map(Header::getValue)
-          .findFirst();
+          .findFirst()
+          .filter(id -> id.length > 0);
     } catch (RangelogException malformedHeaders) {
       return Optional.empty();
     }

@@ -171,6 +171,23 @@ class BillingIT {
   }
 
   @Test
+  void emptyEventIdDropsNoCharge() throws Exception {
+    fixture.startProcess(BillingWorker.class, bootstrap, jdbcUrl);
+    try (Producer producer = client.createProducer("charges")) {
+      sendEvent(producer, new byte[0], "1");
+      sendEvent(producer, new byte[0], "20");
+      sendEvent(producer, new byte[] {1}, "300");
+    }
+    waitUntil(
+        "the last charge is billed",
+        () ->
+            queryColumn(jdbcUrl, "SELECT total_cents FROM account_totals").stream()
+                .anyMatch(total -> Long.parseLong(total) >= 300));
+
+    assertThat(queryColumn(jdbcUrl, TOTALS_QUERY)).containsExactly("account-0 321 3");
+  }
+
+  @Test
   void badRecordBecomesADeadLetterInADatabaseThatCannotEncodeIt() throws Exception {
     String latinUrl = POSTGRES.createDatabase("LATIN1");
     executeStatement(latinUrl, Files.readString(Path.of("schema.sql")));
