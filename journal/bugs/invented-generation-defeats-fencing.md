@@ -12,4 +12,7 @@ Found by an independent model tester. It came with [http-clients-lack-identity.m
 
 **Cost.** About 45 bytes per poll.
 
-**Open.** The checksum stops mistakes, and is no secret. A program that forges it, writes invented rows into its checkpoint store, or speaks the native protocol can still report any generation. `ForgedGenerationTest` is expected to fail.
+**Forged reports.** The checksum stops mistakes, and is no secret. A program that forged it, wrote invented rows into its checkpoint store, or spoke the native protocol could still report any generation.
+The coordinator now ignores a report above a bound that rises with its wall clock, faster than a shard issues generations (`ReportedGenerations`). Whatever follows an accepted report thus lies below the bound of a later restore.
+No format changes. After a forged report, the fencing depends on a clock that does not go back, and each accepted loss uses up five hours of the bound's rise.
+`GroupShardTest#restoredShardPassesAGenerationThatFollowedForgedOnes` searches for the highest accepted report, and fails without the fix.

@@ -99,7 +99,10 @@ final class GroupCoordinator {
     }
     handleRequest(
         key,
-        request,
+        ReportedGenerations.removeForgedReport(
+            request,
+            table.getGenerations().getLastGeneration(),
+            TimeUnit.NANOSECONDS.toMillis(loop.getWallClockNanos())),
         response ->
             responder.accept(ControlResponse.newBuilder().setGroupResponse(response).build()));
   }

@@ -328,6 +328,31 @@ class GroupShardTest {
     assertThat(present.createGeneration()).isGreaterThan(lost.createGeneration());
   }
 
+  /** A second shard with an empty log stands for the restored one. */
+  @Test
+  void restoredShardPassesAGenerationThatFollowedForgedOnes() {
+    // The search ends at the highest report that the shard accepts.
+    long forgedGeneration = 0;
+    long earlierGeneration = 0;
+    for (long step = 1L << 62; step > 0; step /= 2) {
+      earlierGeneration = joinWithReport(coordinator, forgedGeneration + step);
+      forgedGeneration += earlierGeneration > forgedGeneration + step ? step : 0;
+    }
+    runFor(Duration.ofSeconds(1));
+    GroupShard<Effects> restored = createShard(createTopicShard());
+
+    long generation =
+        joinWithReport(restored.startCoordinator(new Context(restored)), earlierGeneration);
+
+    assertThat(generation).isGreaterThan(earlierGeneration);
+  }
+
+  private long joinWithReport(ShardCoordinator target, long maxSeenGeneration) {
+    ControlRequest.Builder join = createJoin("group").toBuilder();
+    join.getGroupRequestBuilder().getJoinBuilder().setMaxSeenGeneration(maxSeenGeneration);
+    return sendRequest(target, join.build()).getGroupResponse().getAssignment().getGeneration();
+  }
+
   @Test
   void requestThatNamesAnotherTopicDoesNotReachTheGroup() {
     WorkerAssignment worker = joinGroup("group").getAssignment();
@@ -529,6 +554,16 @@ class GroupShardTest {
   }
 
   private final class Context implements ShardContext<GroupShard.Result<Effects>> {
+    private final GroupShard<Effects> target;
+
+    Context() {
+      this(shard);
+    }
+
+    Context(GroupShard<Effects> target) {
+      this.target = target;
+    }
+
     @Override
     public FeatureVersion getFeatureVersion() {
       return featureVersion;
@@ -546,7 +581,7 @@ class GroupShardTest {
 
     @Override
     public void propose(byte[] command, Consumer<GroupShard.Result<Effects>> onApplied) {
-      confirmLeadership(() -> onApplied.accept(shard.apply(command)));
+      confirmLeadership(() -> onApplied.accept(target.apply(command)));
     }
 
     @Override
