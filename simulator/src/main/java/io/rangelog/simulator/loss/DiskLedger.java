@@ -45,6 +45,7 @@ final class DiskLedger implements StorageObserver {
   private final Map<Long, Long> topicIdsByStreamId = new HashMap<>();
   private final Map<Long, Map<SealedRun, LostRun>> lostRunsByTopicId = new HashMap<>();
   private final Map<Long, List<Append>> appendsByStreamId = new HashMap<>();
+  private final Map<Long, Long> deletedClosuresByStreamId = new HashMap<>();
   private long latestStreamId;
 
   DiskLedger(History history, LongSupplier clock) {
@@ -83,6 +84,16 @@ final class DiskLedger implements StorageObserver {
         }
       }
     }
+    return endsByStreamId;
+  }
+
+  /**
+   * Returns the lowest closed end of each stream of which a copy was deleted since the last call,
+   * by stream ID.
+   */
+  Map<Long, Long> takeDeletedClosures() {
+    Map<Long, Long> endsByStreamId = new HashMap<>(deletedClosuresByStreamId);
+    deletedClosuresByStreamId.clear();
     return endsByStreamId;
   }
 
@@ -178,6 +189,9 @@ final class DiskLedger implements StorageObserver {
   public void recordDelete(int brokerId, long streamId) {
     getHeldPositions(brokerId).remove(streamId);
     StoredStream metadata = getMetadata(brokerId).remove(streamId);
+    if (metadata != null && metadata.hasClosure()) {
+      deletedClosuresByStreamId.merge(streamId, metadata.getClosure().getEndPosition(), Math::min);
+    }
     if (metadata != null
         && metadata.getClosure().getRunsList().stream().noneMatch(SealedRun::getLost)
         && isArchived.test(streamId)) {

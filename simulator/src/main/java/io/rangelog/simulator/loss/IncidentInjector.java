@@ -53,6 +53,7 @@ record IncidentInjector(
     long backupNanos = scheduler.getNowNanos();
     Map<BrokerHost, SimulatedDisk.Snapshot> backups = takeSnapshots(brokers);
     Map<Long, Long> savedEnds = getClosedEnds(brokers);
+    savedEnds.putAll(ledger.takeDeletedClosures());
     listener.accept("BACKUP: all brokers, %s".formatted(graceful ? "stopped" : "killed"));
     startBrokers(brokers);
     List<Incident> restores = new ArrayList<>();
@@ -61,6 +62,8 @@ record IncidentInjector(
       pauseClients();
       stopBrokers(brokers);
       Map<Long, Long> erasedEnds = getClosedEnds(brokers);
+      // The restore also erases a closure whose copies retention or the archive has deleted since.
+      ledger.takeDeletedClosures().forEach((id, end) -> erasedEnds.merge(id, end, Math::min));
       savedEnds.forEach(erasedEnds::remove);
       backups.forEach(BrokerHost::restoreDisk);
       boolean movesDisks = Draws.drawChance(random, 0.2);
