@@ -26,6 +26,12 @@ The two `DirectoryRestoreTest#acceptanceDeletesNoRestoredTopic...` tests fail wi
 
 After a real loss that leaves only brokers which missed a topic's deletion, and no copy of its successor, the shard waits. The operator chooses between `cluster restore` and a restore from the archive. The first also drops the later records that only the archive has of the shard's other topics, with `DATA_LOST`. No format changes.
 
+That wait has no fix. The surviving disk equals the only backup of a directory restore, in which the same rebuild must keep the old topic, so only the operator can choose.
+The acceptance used to wait 20 s, and then advised `cluster restore` alone, or outlasted the client's timeout. It now ends at once, and names both choices with their costs.
+`DirectoryRestoreTest#acceptanceNamesTheChoiceIfTheSurvivorHasMissedTheRecreationOfATopic` fails without that, and shows that the second choice keeps the new topic.
+
 ## What remains
 
 With such a broker, an acceptance before `cluster restore` still adds the archive's later records, topics and settings to the shards without a reused name. It deletes nothing, because rebuilt topics keep their records until the loss is acknowledged.
+No fix is possible: a broker that has not run since the backup is its own backup, so the disks equal those after an accidental rollback of the others, where the later records must be kept.
+`DirectoryRestoreTest#acceptanceInPlaceOfAnUndetectedRestoreKeepsTheLaterRecords` shows that limit.

@@ -30,4 +30,4 @@ A stream that no listed broker holds has one copy until its repair.
 
 ## What remains
 
-No tail is copied for a stream that has had an earlier loss and then loses its shard, and a finished upload that Raft has not recorded counts only in a rebuild.
+No tail is copied during the rebuild of a stream that has had an earlier loss and then loses its shard. [A damaged part](damaged-backup-part-ends-tail.md) hides the later ones.

@@ -15,7 +15,7 @@ The unfinalized variants of the scripted restores now run at version 0.3, so the
 
 **Cost.** A cluster of 0.3.0 that was never finalized needs that step first, or a stop of all brokers.
 
-**Not done.** The writers of 0.2 formats remain, although only simulated brokers of that release reach them. A restore's first log entry does not carry the raised version, so it starts no new archive generation. The commands after it do carry it.
+**Not done.** The writers of 0.2 formats remain, although only simulated brokers of that release reach them. A restore's first log entry does not carry the raised version, so [its coordinator starts the archive generation](restore-of-old-backup-reuses-generation.md).
 Consumers of 0.2.0 still get `UNSUPPORTED_VERSION` after a restore, which is the explicit error that the design asks for.
 
 ## The limits that this removed from the fault model

@@ -11,5 +11,4 @@ The first version also skipped a backup that held everything, and so gave up the
 
 **Test.** `TailCopyDriverTest`, and `cases/records/tail-copy-drops-intact-blocks` and `complete-backup-is-not-copied`.
 
-**Still open.** The damaged block is then given up although the backup holds it, as in 0.3.0. A rebuild chooses its copies in `RebuildTailCopier`, which was not changed or tried with this fault.
-By reading, a longer backup that is itself damaged can still displace the intact blocks, and markers after the last record make a complete backup seem shorter.
+**Replaced.** [A later fix](all-brokers-damaged-ignores-backup.md) repairs such a copy in place, so no copy from the backup competes with it.

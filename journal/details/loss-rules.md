@@ -31,7 +31,7 @@ Each span of keys and time without a surviving copy is a possible loss, includin
   only the records that two copies hold, or that a running broker knows to be committed. The later stream may hold the retries of the others.
 - A missing span counts as [deleted by retention](../../docs/operate/lost-disks.md#accepting-data-loss) if it is older than the retention, or if the topic has a size limit. Retries of its records are then refused, and if no broker has its producer state, so are named producers.
   The time after an open stream is exempt if two of its copies survive, or one whose broker has not restarted.
-- A forgotten stream is not rebuilt if an earlier release wrote it, if it is open and damage hides the markers or metadata of its longest copies, or if earlier
+- A forgotten stream is not rebuilt if an earlier release wrote it, if it is open and damage hides the metadata of its longest copies, or if earlier
   losses have left its topic more than 4,096 producer scopes, counted per key interval and failover (64 lost spans until an upgrade is finalized). Its files stay on the disks.
 
 ## Producers and shards

@@ -293,9 +293,7 @@ final class DataNode {
         replica.copyThrough(command.getCopy().getThroughPosition());
         BackupTail tail = command.getCopy().getBackupTail();
         if (tail.getPartsCount() > 0) {
-          tailCopier.ifPresentOrElse(
-              copier -> copier.startCopy(replica, tail),
-              () -> replica.finishTailCopy(tail.getPartsList().getLast().getLastPosition()));
+          tailCopier.ifPresent(copier -> copier.startCopy(replica, tail));
         }
       }
       case CLOSE -> {

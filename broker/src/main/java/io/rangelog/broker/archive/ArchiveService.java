@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the archive commands of coordinators, on the data loop. */
@@ -199,7 +198,7 @@ public final class ArchiveService implements ArchivedBlockReader {
         runtime.uploadLoop(), () -> uploadStream(client, archive, job.getCommand()));
   }
 
-  private CompletableFuture<ArchiveManifest> uploadStream(
+  private CompletableFuture<Object> uploadStream(
       StoreClient client, ArchiveRef archive, StreamCommand command) {
     StreamDescriptor stream = command.getStream();
     StreamClosure closure = command.getArchive().getClosure();
@@ -219,27 +218,37 @@ public final class ArchiveService implements ArchivedBlockReader {
             .setStreamId(archive.streamId())
             .setStreamMetadata(copy.toByteString())
             .build();
-    return ArchiveWriter.uploadStream(
-        client, runtime.sizes(), header, openBlockSource(command), closure.getEndPosition());
-  }
-
-  private LongFunction<CompletableFuture<List<Block>>> openBlockSource(StreamCommand command) {
-    long streamId = command.getStream().getStreamId();
-    StreamCommand.Archive upload = command.getArchive();
-    if (upload.getSourceArchiveId() == 0) {
-      return position -> readLocalBlocks(streamId, position, upload.getClosure().getEndPosition());
+    long endPosition = closure.getEndPosition();
+    if (command.getArchive().getSourceArchiveId() == 0) {
+      return ArchiveWriter.uploadStream(
+              client,
+              runtime.sizes(),
+              header,
+              position -> readLocalBlocks(archive.streamId(), position, endPosition),
+              endPosition)
+          .thenApply(manifest -> manifest);
     }
-    ArchiveRef source = new ArchiveRef(streamId, upload.getSourceArchiveId());
-    CompletableFuture<ArchiveReader> opened =
-        store.openStream(runtime.uploadLoop(), getGenerations(command.getStream()), source);
-    return position ->
-        opened
-            .thenCompose(reader -> reader.readBlocks(reader.findRowGroup(position)))
-            .exceptionallyCompose(
-                failure -> {
-                  reportIfDamaged(source, failure);
-                  return failedFuture(failure);
-                });
+    ArchiveRef source =
+        new ArchiveRef(archive.streamId(), command.getArchive().getSourceArchiveId());
+    SourceArchiveReader reader =
+        new SourceArchiveReader(
+            store.openStream(runtime.uploadLoop(), getGenerations(stream), source),
+            command.getArchive());
+    return ArchiveWriter.uploadStream(
+            client, runtime.sizes(), header, reader::readBlocks, endPosition)
+        .<Object>thenApply(manifest -> manifest)
+        .exceptionally(
+            failure -> {
+              ArchiveStatus.Builder status = JobQueue.describeFailure(failure);
+              reader
+                  .findDamagedSpan()
+                  .ifPresent(
+                      span -> {
+                        reportIfDamaged(source, failure);
+                        status.setDamagedSpan(span);
+                      });
+              return status.build();
+            });
   }
 
   static ArchiveGenerations getGenerations(StreamDescriptor stream) {

@@ -94,7 +94,11 @@ final class JobQueue {
           if (result instanceof BackupJob backup) {
             job.status.setBackup(backup);
           }
-          finishJob(job, ArchiveStatus.newBuilder().setState(ArchiveStatus.State.SUCCEEDED));
+          finishJob(
+              job,
+              result instanceof ArchiveStatus outcome
+                  ? outcome.toBuilder()
+                  : ArchiveStatus.newBuilder().setState(ArchiveStatus.State.SUCCEEDED));
         },
         failure -> finishJob(job, describeFailure(failure)));
   }

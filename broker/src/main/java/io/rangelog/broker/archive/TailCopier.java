@@ -2,6 +2,7 @@ package io.rangelog.broker.archive;
 
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.replica.StreamReplica;
+import io.rangelog.broker.dataplane.replica.repair.BackupSource;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.ShardIds;
@@ -10,12 +11,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Extends a fenced or closed copy with the blocks that the backup has of its stream, on the data
- * loop. The coordinator repeats its command, so a copy that fails for now is simply dropped.
+ * Extends and repairs a fenced or closed copy with the blocks that the backup has of its stream, on
+ * the data loop. The coordinator repeats its command, so a copy that fails for now is dropped.
  */
 public final class TailCopier {
   private static final Logger LOG = LoggerFactory.getLogger(TailCopier.class);
@@ -25,7 +27,7 @@ public final class TailCopier {
 
   private final DataContext context;
   private final Backups backups;
-  private final Set<Long> runningStreamIds = new HashSet<>();
+  private final Set<StreamReplica> runningReplicas = new HashSet<>();
 
   public TailCopier(DataContext context, Backups backups) {
     this.context = context;
@@ -34,39 +36,11 @@ public final class TailCopier {
 
   /** {@code tail} must have a part. */
   public void startCopy(StreamReplica replica, BackupTail tail) {
-    if (runningStreamIds.size() < MAX_CONCURRENT_COPY_COUNT
-        && runningStreamIds.add(replica.getStreamId())) {
-      copyNextPart(replica, tail);
+    // The repair of a deleted copy never ends.
+    runningReplicas.removeIf(StreamReplica::isDeleted);
+    if (runningReplicas.size() < MAX_CONCURRENT_COPY_COUNT && runningReplicas.add(replica)) {
+      new Job(replica, tail).copyNextPart();
     }
-  }
-
-  private void copyNextPart(StreamReplica replica, BackupTail tail) {
-    BackupTail.Part part =
-        tail.getPartsList().stream()
-            .filter(each -> each.getLastPosition() > replica.getLastPosition())
-            .findFirst()
-            .orElse(null);
-    if (part == null) {
-      finishCopy(replica, tail);
-      return;
-    }
-    ArchiveStore.deliverOutcome(
-        backups.runTask(
-            ShardIds.getShard(replica.getStreamId()),
-            store -> store.readExtent(part.getExtent()).thenApply(TailCopier::parseBlocks)),
-        context.loop(),
-        blocks -> appendBlocks(replica, tail, blocks, part.getLastPosition()),
-        failure -> {
-          LOG.warn(
-              "The backup of stream {} cannot be read: {}",
-              Long.toHexString(replica.getStreamId()),
-              ArchiveStore.describeFailure(failure));
-          if (ArchiveStore.isDamage(failure)) {
-            finishCopy(replica, tail);
-          } else {
-            runningStreamIds.remove(replica.getStreamId());
-          }
-        });
   }
 
   private static List<Block> parseBlocks(byte[] bytes) {
@@ -77,22 +51,70 @@ public final class TailCopier {
     return blocks;
   }
 
-  private void appendBlocks(
-      StreamReplica replica, BackupTail tail, List<Block> blocks, long partEndPosition) {
-    if (replica.isDeleted() || !context.storage().hasRecoverySpace()) {
-      runningStreamIds.remove(replica.getStreamId());
-      return;
-    }
-    blocks.forEach(replica::appendIfNext);
-    if (replica.getLastPosition() < partEndPosition) {
-      finishCopy(replica, tail);
-    } else {
-      context.storage().sync(() -> copyNextPart(replica, tail));
-    }
-  }
+  private final class Job implements BackupSource {
+    private final StreamReplica replica;
+    private final BackupTail tail;
 
-  private void finishCopy(StreamReplica replica, BackupTail tail) {
-    runningStreamIds.remove(replica.getStreamId());
-    replica.finishTailCopy(tail.getPartsList().getLast().getLastPosition());
+    /** A read has failed, and may succeed later. */
+    private boolean hasFailed;
+
+    Job(StreamReplica replica, BackupTail tail) {
+      this.replica = replica;
+      this.tail = tail;
+    }
+
+    @Override
+    public void readBlocks(long afterPosition, Consumer<List<Block>> callback) {
+      BackupTail.Part part =
+          tail.getPartsList().stream()
+              .filter(each -> each.getLastPosition() > afterPosition)
+              .findFirst()
+              .orElse(null);
+      if (part == null) {
+        callback.accept(List.of());
+        return;
+      }
+      ArchiveStore.deliverOutcome(
+          backups.runTask(
+              ShardIds.getShard(replica.getStreamId()),
+              store -> store.readExtent(part.getExtent()).thenApply(TailCopier::parseBlocks)),
+          context.loop(),
+          callback,
+          failure -> {
+            LOG.warn(
+                "The backup of stream {} cannot be read: {}",
+                Long.toHexString(replica.getStreamId()),
+                ArchiveStore.describeFailure(failure));
+            hasFailed |= !ArchiveStore.isDamage(failure);
+            callback.accept(List.of());
+          });
+    }
+
+    @Override
+    public void onRepairEnded() {
+      runningReplicas.remove(replica);
+      if (!hasFailed) {
+        replica.finishTailCopy(tail.getPartsList().getLast().getLastPosition());
+      }
+    }
+
+    void copyNextPart() {
+      readBlocks(replica.getLastPosition(), this::appendBlocks);
+    }
+
+    private void appendBlocks(List<Block> blocks) {
+      if (hasFailed
+          || replica.isDeleted()
+          || (!blocks.isEmpty() && !context.storage().hasRecoverySpace())) {
+        runningReplicas.remove(replica);
+        return;
+      }
+      blocks.forEach(replica::appendIfNext);
+      if (blocks.isEmpty() || replica.getLastPosition() < blocks.getLast().getLastPosition()) {
+        replica.repairFromBackup(this);
+      } else {
+        context.storage().sync(this::copyNextPart);
+      }
+    }
   }
 }

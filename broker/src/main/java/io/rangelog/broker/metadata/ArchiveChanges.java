@@ -42,23 +42,30 @@ final class ArchiveChanges {
     switch (change.getKindCase()) {
       case START_UPLOAD ->
           ledger.uploadsByStreamId.putIfAbsent(stream.streamId(), change.getStartUpload());
-      case END_UPLOAD ->
-          endUpload(stream, archive.archiveId(), change.getEndUpload().getVerified());
+      case END_UPLOAD -> endUpload(stream, archive.archiveId(), change.getEndUpload());
       case ADOPT -> adoptArchive(stream, archive.archiveId(), change.getAdopt());
       case FINISH_DELETION, SET_DAMAGE, KIND_NOT_SET ->
           throw new MalformedDataException("unknown archive change: " + change);
     }
   }
 
-  private void endUpload(ClosedStream stream, long archiveId, boolean isVerified) {
+  private void endUpload(ClosedStream stream, long archiveId, ArchiveChange.EndUpload change) {
     ArchiveUpload upload = ledger.findUpload(stream.streamId());
     if (upload == null || upload.getArchiveId() != archiveId) {
       return;
     }
     Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
-    if (isVerified) {
+    if (change.getVerified()) {
       ledger.uploadsByStreamId.remove(stream.streamId());
-      ledger.addDeletion(topic, stream.getArchive(), metadata.elapsedNanos);
+      if (change.getKeepsReplacedObjects()) {
+        ledger.setDamage(
+            ArchiveChange.newBuilder()
+                .setStreamId(stream.streamId())
+                .setArchiveId(stream.archiveId())
+                .build());
+      } else {
+        ledger.addDeletion(topic, stream.getArchive(), metadata.elapsedNanos);
+      }
       editor.updateStream(stream.withArchive(archiveId));
     } else {
       ledger.abandonUpload(topic, stream.streamId(), metadata.elapsedNanos);

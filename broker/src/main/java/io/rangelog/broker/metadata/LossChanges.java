@@ -114,14 +114,19 @@ final class LossChanges {
       if (change.getResumePosition() == 0) {
         markLostAbove(moved, change.getEndPosition());
       } else {
-        markLostBetween(moved, change.getEndPosition(), change.getResumePosition());
+        replaceRuns(
+            moved,
+            divideRunsBetween(moved, change.getEndPosition(), change.getResumePosition()),
+            moved.endPosition(),
+            change.getKeepsArchive());
       }
     }
   }
 
   /** Ends the stream at {@code endPosition}, and marks what its runs own above that as lost. */
   void markLostAbove(ClosedStream stream, long endPosition) {
-    replaceRuns(stream, divideRuns(stream.runs(), endPosition), endPosition);
+    replaceRuns(
+        stream, divideRuns(stream.runs(), endPosition), endPosition, /* keepsArchive= */ false);
   }
 
   /** Returns the runs of a stream that ends at {@code endPosition}, with their lost parts. */
@@ -150,7 +155,8 @@ final class LossChanges {
   }
 
   /** Marks all that the runs own between the positions as lost, so a filler may replace it. */
-  private void markLostBetween(ClosedStream stream, long afterPosition, long throughPosition) {
+  private static List<Run> divideRunsBetween(
+      ClosedStream stream, long afterPosition, long throughPosition) {
     List<Run> runs = new ArrayList<>();
     for (Run run : stream.runs()) {
       long lossStart = Math.max(run.startPosition(), afterPosition);
@@ -174,7 +180,7 @@ final class LossChanges {
         runs.add(sliceRun(run, lossEnd, run.endPosition()));
       }
     }
-    replaceRuns(stream, runs, stream.endPosition());
+    return runs;
   }
 
   private static Run sliceRun(Run run, long startPosition, long endPosition) {
@@ -182,7 +188,8 @@ final class LossChanges {
         run.streamId(), run.interval(), startPosition, endPosition, run.lastRecordPosition());
   }
 
-  private void replaceRuns(ClosedStream stream, List<Run> runs, long endPosition) {
+  private void replaceRuns(
+      ClosedStream stream, List<Run> runs, long endPosition, boolean keepsArchive) {
     Topic topic = requireNonNull(metadata.findTopic(stream.topicId()));
     stream.runs().forEach(topic.runIndex::remove);
     runs.forEach(topic.runIndex::add);
@@ -190,12 +197,17 @@ final class LossChanges {
     runs.stream()
         .filter(run -> run.lost() && !stream.runs().contains(run))
         .forEach(run -> topic.producerScopes.addLostRun(run, topic.lossEpoch));
-    metadata.getArchiveLedger().discardObjects(topic, stream, metadata.elapsedNanos);
-    editor.updateStream(
-        stream
-            .withArchive(0)
-            .withClosure(
-                endPosition, List.copyOf(runs), topic.lossEpoch, stream.replicaListVersion() + 1));
+    ClosedStream divided =
+        stream.withClosure(
+            endPosition, List.copyOf(runs), topic.lossEpoch, stream.replicaListVersion() + 1);
+    if (keepsArchive) {
+      metadata.getArchiveLedger().abandonUpload(topic, stream.streamId(), metadata.elapsedNanos);
+      // A released stream has no copy that could report its size again.
+      editor.updateStream(divided.withSize(stream.sizeBytes(), stream.idleNanos(), divided.runs()));
+    } else {
+      metadata.getArchiveLedger().discardObjects(topic, stream, metadata.elapsedNanos);
+      editor.updateStream(divided.withArchive(0));
+    }
   }
 
   /** Raises every counter above the values that the lost log entries can have used. */

@@ -22,11 +22,16 @@ import io.rangelog.simulator.scenario.ArchivePlan;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.engine.LogStorage;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Losses and restores after records have left the brokers. */
 class ArchiveLossTest {
@@ -82,6 +87,55 @@ class ArchiveLossTest {
     assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(cluster.readToEnd(StartPosition.earliest()))
         .containsExactly(DATA_LOST, "1", DATA_LOST, "0");
+  }
+
+  /** Each record fills a row group and an object. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "2, false", "4, false", "1 2, false", "1 3, false", "1 3, true"})
+  void acceptanceGivesUpOnlyTheDamagedObjectsOfAStream(String indexes, boolean isUnreadable) {
+    UncheckedCluster cluster = startCluster(1, 3);
+    List<Integer> damagedSequences = Stream.of(indexes.split(" ")).map(Integer::valueOf).toList();
+    List<Integer> sequences = List.of(0, 1, 2, 3, 4);
+    sequences.forEach(sequence -> sendLargeRecord(cluster, sequence));
+    BackupSteps.releaseStreams(cluster);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    List<String> damagedKeys =
+        BackupSteps.listKeys(cluster, ".parquet").stream()
+            .filter(
+                key ->
+                    damagedSequences.stream()
+                        .anyMatch(index -> key.endsWith("%05d.parquet".formatted(index))))
+            .toList();
+    damagedKeys.forEach(isUnreadable ? key -> store.setUnreadable(key, true) : store::deleteObject);
+    assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
+        .hasMessageContaining("ARCHIVE_DAMAGED");
+
+    int brokerId = cluster.getHealth().getFindings(0).getWait().getBrokerIds(0);
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true));
+
+    assertThat(sequences)
+        .filteredOn(sequence -> sendLargeRecord(cluster, sequence) == SendResult.APPENDED)
+        .isEqualTo(damagedSequences);
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .contains(DATA_LOST)
+        .filteredOn(value -> !value.equals(DATA_LOST))
+        .map(value -> Integer.valueOf(value.substring(0, 1)))
+        .endsWith(damagedSequences.toArray(Integer[]::new))
+        .containsExactlyInAnyOrderElementsOf(sequences);
+    cluster.runForSeconds(30);
+    assertThat(cluster.getHealth().getFindingsList()).isEmpty();
+    assertThat(cluster.getHealth().getAdvisoriesList()).isEmpty();
+  }
+
+  /** The value starts with the sequence, and exceeds a simulated object also when compressed. */
+  private static SendResult sendLargeRecord(UncheckedCluster cluster, int sequence) {
+    byte[] value = new byte[300_000];
+    new SplittableRandom(sequence).nextBytes(value);
+    value[0] = (byte) ('0' + sequence);
+    return cluster.await(
+        cluster
+            .createProducer(cluster.createHost())
+            .trySend(sequence, Keys.LOWER.getBytes(StandardCharsets.UTF_8), value));
   }
 
   @SeededTest

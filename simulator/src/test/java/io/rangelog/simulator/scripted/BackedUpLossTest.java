@@ -16,10 +16,15 @@ import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An accepted loss gives up no record that the continuous backup holds. */
 class BackedUpLossTest {
@@ -85,8 +90,107 @@ class BackedUpLossTest {
   @SeededTest
   void closedStreamKeepsItsBackedUpRecordsAfterARebuild(long seed) {
     startCluster(seed);
+    backUpRecordsOn(memberIds.subList(0, 3));
+
+    requireClosedStreamAfterARebuild();
+  }
+
+  /** A drill on machine snapshots has the same branch, a higher series and fewer records. */
+  @SeededTest
+  void seriesOfADrillDoesNotHideTheBackup(long seed) throws IOException {
+    startCluster(seed);
+    cluster.handOff(Keys.LOWER, memberIds.subList(0, 3));
+    backUpRecord(cluster, 0);
+    int shardCount = cluster.await(cluster.getAdmin().getClusterStatusAsync()).getShardsCount();
+    String prefix = "/backup/%02x/".formatted(ShardIds.getShardOfTopic(TOPIC, shardCount));
+    String indexKey = BackupSteps.listKeys(cluster, prefix + "series/").getLast();
+    String series = indexKey.replaceAll(".*/series/(\\p{XDigit}+)/.*", "$1");
+    String pointKey = BackupSteps.listKeys(cluster, prefix + series + "/points/").getLast();
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    String drillSeries = "%014x".formatted(Long.parseLong(series, 16) + 1000);
+    for (String key : List.of(indexKey, pointKey)) {
+      store.putObject(
+          key.replace("/" + series + "/", "/" + drillSeries + "/"), store.getObject(key));
+    }
+    backUpRecord(cluster, 1);
+
+    requireClosedStreamAfterARebuild();
+  }
+
+  @SeededTest
+  void brokersWithoutTheArchiveSettingDoNotEndTheCopy(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(otherIds);
+    cluster.getArchive().removeSetting();
+
+    loseDisks(cluster, otherIds);
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readKey()).containsSubsequence("0", "1");
+  }
+
+  @SeededTest
+  void coordinatorWithoutTheArchiveSettingWaits(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(otherIds);
+    cluster.getArchive().removeSetting();
+    restartOneByOne(memberIds);
+
+    loseDisks(cluster, otherIds);
+    cluster.getArchive().addSetting();
+    restartOneByOne(memberIds);
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readKey()).containsSubsequence("0", "1");
+  }
+
+  @SeededTest
+  void lossWaitsWhileTheRestorePointsAreUnreadable(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(otherIds);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    store.setPutListener(key -> store.setUnreadable(key, key.contains("/points/")));
+    BackupSteps.listKeys(cluster, "/points/").forEach(key -> store.setUnreadable(key, true));
+
+    loseDisks(cluster, otherIds);
+    store.setPutListener(_ -> {});
+    BackupSteps.listKeys(cluster, "/points/").forEach(key -> store.setUnreadable(key, false));
+
+    requireBackedUpRecords();
+  }
+
+  @SeededTest
+  void uploadThatFinishedJustBeforeTheLossKeepsItsRecords(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(otherIds);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    CompletableFuture<String> manifestKey = new CompletableFuture<>();
+    store.setPutListener(
+        key -> {
+          if (key.contains("/manifests/")) {
+            manifestKey.complete(key);
+          }
+        });
+    cluster.startHandoff(Keys.LOWER, memberIds.subList(0, 3));
+    cluster.await(manifestKey);
+    BackupSteps.listKeys(cluster, "/data/").forEach(store::deleteObject);
+
+    cluster.destroyAndAccept(otherIds);
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readKey()).containsExactly("0", "1");
+  }
+
+  private void restartOneByOne(List<Integer> brokerIds) {
+    for (BrokerHost broker : cluster.getBrokers(brokerIds)) {
+      broker.crash();
+      broker.start();
+      cluster.runForSeconds(2);
+    }
+  }
+
+  private void requireClosedStreamAfterARebuild() {
     List<Integer> replicaIds = memberIds.subList(0, 3);
-    backUpRecordsOn(replicaIds);
     SimulatedObjectStore store = cluster.getArchive().getStore();
     store.setPutListener(key -> cluster.getArchive().listStreamKeys().forEach(store::deleteObject));
     cluster.handOff(Keys.LOWER, otherIds);
@@ -146,6 +250,27 @@ class BackedUpLossTest {
 
     assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
     assertThat(readKey()).containsExactly("0", DATA_LOST, "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/damaged-backup-part-ends-tail.md",
+      withExceptions = AssertionError.class)
+  void partsBehindADamagedPartOfTheBackupAreKept() {
+    startCluster(/* seed= */ 1);
+    cluster.handOff(Keys.LOWER, otherIds);
+    backUpRecord(cluster, 0);
+    List<String> earlierKeys = BackupSteps.listKeys(cluster, "/data/");
+    backUpRecord(cluster, 1);
+    List<String> damagedKeys = new ArrayList<>(BackupSteps.listKeys(cluster, "/data/"));
+    damagedKeys.removeAll(earlierKeys);
+    backUpRecord(cluster, 2);
+    cluster.getBrokers(otherIds).forEach(BrokerHost::crash);
+    damagedKeys.forEach(cluster.getArchive().getStore()::deleteObject);
+
+    cluster.destroyAndAccept(otherIds);
+
+    assertThat(readKey()).containsSubsequence("0", DATA_LOST, "2");
   }
 
   private void startCluster(long seed) {

@@ -9,7 +9,9 @@ import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.simulated.SimulatedDisk;
+import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.scenario.ArchivePlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -72,6 +74,50 @@ class DamagedOpenStreamTest {
       boolean hasShortCopy,
       boolean isDetectedFirst) {
     cluster = new UncheckedCluster(seed, 9);
+    loseRecords(shardState, damage, hasShortCopy, isDetectedFirst, () -> {});
+
+    requireRecords(getExpectedLossCount(shardState, damage));
+  }
+
+  /**
+   * The last two records are only behind the damage, so the copy and the backup are both needed.
+   */
+  @ParameterizedTest
+  @MethodSource("listCases")
+  @Execution(ExecutionMode.CONCURRENT)
+  void damagedBlocksAreRepairedFromTheBackup(
+      long seed,
+      ShardState shardState,
+      Damage damage,
+      boolean hasShortCopy,
+      boolean isDetectedFirst) {
+    cluster = new UncheckedCluster(ArchivePlan.FIRST_SEED + seed, 9);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+
+    loseRecords(
+        shardState,
+        damage,
+        hasShortCopy,
+        isDetectedFirst,
+        () -> {
+          cluster.runForSeconds(8);
+          store.setPutListener(
+              key -> {
+                if (key.contains("/points/")) {
+                  store.deleteObject(key);
+                }
+              });
+        });
+
+    requireRecords(/* lostCount= */ 0);
+  }
+
+  private void loseRecords(
+      ShardState shardState,
+      Damage damage,
+      boolean hasShortCopy,
+      boolean isDetectedFirst,
+      Runnable beforeLastRecords) {
     List<Integer> memberIds = cluster.listShardMemberIds();
     List<Integer> replicaIds = cluster.selectNonMemberIds();
     List<BrokerHost> replicas = cluster.getBrokers(replicaIds);
@@ -80,7 +126,9 @@ class DamagedOpenStreamTest {
     sendRecords(0, 1);
     cluster.runForSeconds(1);
     SimulatedDisk.Snapshot shortCopy = replicas.get(1).getDisk().takeSnapshot();
-    sendRecords(1, RECORD_COUNT);
+    sendRecords(1, RECORD_COUNT - 2);
+    beforeLastRecords.run();
+    sendRecords(RECORD_COUNT - 2, RECORD_COUNT);
     cluster.runForSeconds((int) DiskFiles.CHECKPOINT_DELAY.toSeconds());
 
     List<Integer> destroyedIds = new ArrayList<>(replicaIds.subList(hasShortCopy ? 2 : 1, 3));
@@ -120,12 +168,12 @@ class DamagedOpenStreamTest {
       cluster.runForSeconds(12);
       acceptLoss(holder.getBrokerId());
     }
+  }
 
+  private void requireRecords(int lostCount) {
     List<String> values = readValues();
     assertGapsAreReported(values);
-    assertThat(values)
-        .filteredOn(ALL_VALUES::contains)
-        .hasSize(RECORD_COUNT - getExpectedLossCount(shardState, damage));
+    assertThat(values).filteredOn(ALL_VALUES::contains).hasSize(RECORD_COUNT - lostCount);
     assertThat(sendRecords(0, RECORD_COUNT))
         .isEqualTo(
             ALL_VALUES.stream()
@@ -140,8 +188,9 @@ class DamagedOpenStreamTest {
     return switch (damage) {
       case ONE_BLOCK -> 1;
       case TWO_BLOCKS -> 2;
-      // Without the shard, only the blocks show which keys the stream owned, and one is unreadable.
-      case BLOCK_AND_STATE_LOG -> shardState == ShardState.DESTROYED ? RECORD_COUNT : 1;
+      // Without the shard, only the blocks show which keys the stream owned. The unreadable one may
+      // have changed that, so only those before it count.
+      case BLOCK_AND_STATE_LOG -> shardState == ShardState.DESTROYED ? RECORD_COUNT / 2 + 1 : 1;
     };
   }
 

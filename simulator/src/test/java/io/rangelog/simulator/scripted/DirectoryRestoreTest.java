@@ -7,6 +7,7 @@ import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
 import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Findings;
@@ -20,6 +21,7 @@ import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -98,6 +100,57 @@ class DirectoryRestoreTest {
 
     requireRestoreAdvice(cluster);
     cluster.declareRestore();
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  /** The disks equal those of a restore in which only broker 2 has a backup. */
+  @SeededTest
+  void acceptanceNamesTheChoiceIfTheSurvivorHasMissedTheRecreationOfATopic(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.getBrokers().get(2).crash();
+    cluster.runForSeconds(10);
+    replaceTopic(cluster);
+    cluster.getBrokers(List.of(0, 1)).forEach(BrokerHost::wipeDisk);
+    cluster.getBrokers().forEach(BrokerHost::start);
+    cluster.getBrokers(List.of(0, 1)).forEach(BrokerHost::configureClusterId);
+    cluster.runForSeconds(10);
+    acceptLoss(cluster, 0);
+
+    assertThatThrownBy(() -> cluster.await(cluster.getAdmin().declareBrokerLostAsync(1, true)))
+        .hasMessageContainingAll(TOPIC, Findings.RESTORE_COMMAND, "restore it into a new cluster");
+
+    BackupSteps.restoreCluster(cluster, cluster.replaceCluster(3));
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("1", DATA_LOST);
+  }
+
+  /** Broker 2 is its own backup, so the disks equal those of an accidental rollback of two. */
+  @SeededTest
+  void acceptanceInPlaceOfAnUndetectedRestoreKeepsTheLaterRecords(long seed) {
+    UncheckedCluster cluster = restoreWithCrashedBroker(seed, running -> backUpRecord(running, 1));
+
+    acceptLossOnAllBrokers(cluster);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .containsSubsequence("0", "1")
+        .contains(DATA_LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 60, 150, 400})
+  void restoreSucceedsIfABrokerRestartsDuringTheCommand(int delayMillis) {
+    UncheckedCluster cluster = startCluster(/* seed= */ 1, 3);
+    backUpRecord(cluster, 0);
+    UncheckedCluster.startOnNewMachines(UncheckedCluster.takeSnapshots(cluster.getBrokers()));
+    cluster.runForSeconds(5);
+    ClientHost operator = cluster.createHost(List.of(Hosts.formatBrokerAddress(2)));
+
+    CompletableFuture<Void> call = operator.getSession().client().getAdmin().restoreClusterAsync();
+    operator.getSession().scheduler().runFor(Duration.ofMillis(delayMillis).toNanos());
+    cluster.getBrokers().getFirst().crash();
+    cluster.getBrokers().getFirst().start();
+
+    cluster.await(call);
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
   }
 

@@ -25,8 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard that has lost its log finds the archives of its own history, and no others. */
 class RebuildFromArchiveTest {
@@ -200,6 +202,25 @@ class RebuildFromArchiveTest {
           cluster.runForSeconds(5);
           int brokerId = cluster.getHealth().getFindings(0).getWait().getBrokerIds(0);
           cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/second-loss-adopts-given-up-upload.md",
+      withExceptions = AssertionError.class)
+  void rebuildBeforeTheNextPointDoesNotAdoptAnUploadThatWasGivenUp() throws IOException {
+    checkGivenUpRecordStaysLost(
+        /* seed= */ 1,
+        cluster -> {
+          SimulatedObjectStore store = cluster.getArchive().getStore();
+          store.setPutListener(
+              key -> {
+                if (key.contains("/points/")) {
+                  store.deleteObject(key);
+                }
+              });
+          loseShardMembers(cluster);
         });
   }
 

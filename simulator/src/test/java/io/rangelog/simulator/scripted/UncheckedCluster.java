@@ -152,6 +152,11 @@ final class UncheckedCluster {
   }
 
   void handOff(String key, List<Integer> brokerIds) {
+    startHandoff(key, brokerIds);
+    runForSeconds(2);
+  }
+
+  void startHandoff(String key, List<Integer> brokerIds) {
     ForceOperations handoff =
         ForceOperations.newBuilder()
             .setKind(ForceOperations.Kind.HANDOFF)
@@ -160,7 +165,6 @@ final class UncheckedCluster {
             .addAllTargetBrokerIds(brokerIds)
             .build();
     await(getAdmin().forceOperationsAsync(TOPIC, handoff));
-    runForSeconds(2);
   }
 
   /** Sends from a new client, which reports no earlier sequence as acknowledged. */

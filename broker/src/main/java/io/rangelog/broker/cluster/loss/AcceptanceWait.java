@@ -18,6 +18,7 @@ import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -84,7 +85,14 @@ final class AcceptanceWait {
     boolean isWaitEnding =
         (awaitsReturnedBroker(health) || areWaitsOutdated(health))
             && local.getUptimeNanos() < deadlineNanos;
-    if (pendingShards.isEmpty() && !isWaitEnding) {
+    Optional<Finding> choice = findChoiceOfHistory(health);
+    if (choice.isPresent()) {
+      responder.accept(
+          Failures.createResponse(
+              StatusCode.ACCEPTANCE_TIMEOUT,
+              "%s, but shard %d cannot apply it: %s"
+                  .formatted(describeResult(), choice.get().getShard(), choice.get().getError())));
+    } else if (pendingShards.isEmpty() && !isWaitEnding) {
       responder.accept(
           ControlResponse.newBuilder()
               .setBrokerLost(
@@ -104,6 +112,20 @@ final class AcceptanceWait {
                       TIMEOUT_SECONDS,
                       describeAwaitedBrokers(health))));
     }
+  }
+
+  /**
+   * Returns the finding of a shard that has a coordinator, and waits for the operator to choose
+   * between its disks' topics and the archive's. Neither time nor an acceptance ends that wait.
+   */
+  private static Optional<Finding> findChoiceOfHistory(Health health) {
+    return health.getFindingsList().stream()
+        .filter(finding -> finding.getWait().getNeedsRestore())
+        .filter(
+            finding ->
+                health.getShardsList().stream()
+                    .anyMatch(shard -> shard.getShard() == finding.getShard()))
+        .findFirst();
   }
 
   private String describeResult() {

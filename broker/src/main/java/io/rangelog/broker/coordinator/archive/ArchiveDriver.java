@@ -15,6 +15,7 @@ import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -64,7 +65,7 @@ public final class ArchiveDriver {
         new UploadDriver(
             services,
             checks,
-            verifier::isDamaged,
+            verifier,
             archive -> uploadAudit.ifPresent(present -> present.scheduleCheck(archive)));
     replays = new ReplayDriver(services, assignments);
     deleter =
@@ -236,7 +237,10 @@ public final class ArchiveDriver {
 
   private void truncateIfAccepted(ClosedStream stream) {
     List<Integer> aliveIds = brokers.listAliveIds();
-    if (ArchiveFindings.isLossAccepted(services, stream) && !aliveIds.isEmpty()) {
+    if (services.metadata().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
+      // The upload gives up only the damaged row groups.
+      uploads.addIfUnarchived(stream);
+    } else if (ArchiveFindings.isLossAccepted(services, stream) && !aliveIds.isEmpty()) {
       LOG.warn("Giving up the records of the damaged archive {}, as accepted", stream.getArchive());
       services
           .proposer()

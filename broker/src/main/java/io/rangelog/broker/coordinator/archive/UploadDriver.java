@@ -10,6 +10,7 @@ import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveUpload;
 import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.StreamCommand;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,13 +23,16 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Has a replica upload each closed stream that has no intact archive, the oldest first. An upload
- * counts only once another broker has read it, if the cluster has one.
+ * counts only once another broker has read it, if the cluster has one. It may have finished just
+ * before all copies were lost, so it is read also if its broker is silent or has restarted.
+ *
+ * <p>Once the damage of a released stream is accepted, any broker uploads it again from its
+ * archive. Each attempt finds one span of damaged row groups, and only those are given up.
  */
 final class UploadDriver {
   private static final Logger LOG = LoggerFactory.getLogger(UploadDriver.class);
@@ -43,7 +47,7 @@ final class UploadDriver {
   private final ArchiveBrokers brokers;
   private final CheckJobs checks;
   private final ArchiveLedger ledger;
-  private final Predicate<ClosedStream> isDamaged;
+  private final ArchiveVerifier verifier;
   private final Consumer<ArchiveRef> onUploaded;
   private final SequencedSet<Long> candidateIds = new LinkedHashSet<>();
   private final Map<Long, Long> replyNanosByStreamId = new HashMap<>();
@@ -62,13 +66,13 @@ final class UploadDriver {
   UploadDriver(
       CoordinatorContext services,
       CheckJobs checks,
-      Predicate<ClosedStream> isDamaged,
+      ArchiveVerifier verifier,
       Consumer<ArchiveRef> onUploaded) {
     this.checks = checks;
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
     this.ledger = services.metadata().getArchiveLedger();
-    this.isDamaged = isDamaged;
+    this.verifier = verifier;
     this.onUploaded = onUploaded;
   }
 
@@ -93,8 +97,9 @@ final class UploadDriver {
     long nowNanos = services.getElapsedNanos();
     for (ArchiveUpload upload : ledger.getUploads()) {
       long replyNanos = replyNanosByStreamId.computeIfAbsent(upload.getStreamId(), _ -> nowNanos);
-      if (nowNanos - replyNanos > services.config().seal().prepareTimeoutNanos()) {
-        endUpload(upload, /* isVerified= */ false);
+      if (nowNanos - replyNanos > services.config().seal().prepareTimeoutNanos()
+          || hasUploaderEnded(upload)) {
+        requestCheck(upload, brokers.listWorkingIds());
       } else {
         sendCommand(upload);
       }
@@ -108,18 +113,60 @@ final class UploadDriver {
       replyNanosByStreamId.put(upload.getStreamId(), services.getElapsedNanos());
     }
     if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
-      requestCheck(upload);
-    } else if (status.getState() != ArchiveStatus.State.RUNNING) {
+      // The uploader repeats its status with each command, so a check that cannot start is retried.
+      requestCheck(
+          upload,
+          brokers.hasOtherMember(upload.getBrokerId())
+              ? brokers.listWorkingIds()
+              : List.of(upload.getBrokerId()));
+    } else if (status.hasDamagedSpan() && isDamageAccepted(getStream(upload))) {
+      giveUpSpan(upload, status.getDamagedSpan());
+    } else if (status.getState() != ArchiveStatus.State.RUNNING && !hasUploaderEnded(upload)) {
       failUpload(upload, status.getError());
     }
   }
 
-  /** The uploader repeats its status with each command, so a check that cannot start is retried. */
-  private void requestCheck(ArchiveUpload upload) {
+  private boolean isDamageAccepted(ClosedStream stream) {
+    return services.metadata().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
+        && verifier.isDamaged(stream)
+        && ArchiveFindings.isLossAccepted(services, stream);
+  }
+
+  /** The change also abandons {@code upload}. */
+  private void giveUpSpan(ArchiveUpload upload, ArchiveStatus.Span span) {
+    ClosedStream stream = getStream(upload);
+    if (!endingUploads.add(getArchive(upload))) {
+      return;
+    }
+    LOG.warn(
+        "Giving up the records of the damaged archive {} in ({}, {}], as accepted",
+        stream.getArchive(),
+        span.getAfterPosition(),
+        span.getThroughPosition());
+    services
+        .proposer()
+        .propose(
+            span.getAfterPosition() == 0 && span.getThroughPosition() >= stream.endPosition()
+                ? ArchiveProposals.createLoss(
+                    services, stream, upload.getBrokerId(), verifier.isUnreadable(stream))
+                : ArchiveProposals.createPartialLoss(stream, span),
+            () -> endingUploads.remove(getArchive(upload)));
+  }
+
+  private ClosedStream getStream(ArchiveUpload upload) {
+    return requireNonNull(services.metadata().findClosedStream(upload.getStreamId()));
+  }
+
+  private boolean hasUploaderEnded(ArchiveUpload upload) {
+    return services.brokers().getIncarnation(upload.getBrokerId()) != upload.getIncarnation();
+  }
+
+  private void requestCheck(ArchiveUpload upload, List<Integer> readerIds) {
     ArchiveRef archive = getArchive(upload);
-    List<Integer> otherIds = brokers.listWorkingIdsExcept(upload.getBrokerId());
     List<Integer> brokerIds =
-        brokers.hasOtherMember(upload.getBrokerId()) ? otherIds : List.of(upload.getBrokerId());
+        readerIds.stream()
+            .filter(id -> id != upload.getBrokerId() || !brokers.hasOtherMember(id))
+            .toList();
     if (!brokerIds.isEmpty() && !checks.isRunning(archive) && !endingUploads.contains(archive)) {
       checks.startCheck(
           archive, brokerIds, (brokerId, status) -> onCheckEnded(upload, brokerId, status));
@@ -134,10 +181,15 @@ final class UploadDriver {
       backoffsByStreamId.remove(upload.getStreamId());
       endUpload(upload, /* isVerified= */ true);
     } else if (status.getState() == ArchiveStatus.State.DAMAGED
-        || failedCheckCounts.merge(getArchive(upload), 1, Integer::sum)
-            >= MAX_CHECK_ATTEMPT_COUNT) {
+        || ((status.getUnreadable() || canRepeatUpload(upload))
+            && failedCheckCounts.merge(getArchive(upload), 1, Integer::sum)
+                >= MAX_CHECK_ATTEMPT_COUNT)) {
       failUpload(upload, "broker %d cannot read it: %s".formatted(brokerId, status.getError()));
     }
+  }
+
+  private boolean canRepeatUpload(ArchiveUpload upload) {
+    return !listUploaderIds(getStream(upload)).isEmpty();
   }
 
   private void failUpload(ArchiveUpload upload, String reason) {
@@ -164,11 +216,14 @@ final class UploadDriver {
   }
 
   private boolean needsUpload(ClosedStream stream) {
-    return !stream.isArchived() || isDamaged.test(stream) || stream.getArchive().isRestoredTail();
+    return !stream.isArchived()
+        || verifier.isDamaged(stream)
+        || stream.getArchive().isRestoredTail();
   }
 
   private List<Integer> listUploaderIds(ClosedStream stream) {
-    return stream.getArchive().isRestoredTail() && !isDamaged.test(stream)
+    return (stream.getArchive().isRestoredTail() && !verifier.isDamaged(stream))
+            || isDamageAccepted(stream)
         ? brokers.listAliveIds()
         : services.brokers().listHolderIds(stream);
   }
@@ -234,8 +289,7 @@ final class UploadDriver {
   }
 
   private void sendCommand(ArchiveUpload upload) {
-    ClosedStream stream =
-        requireNonNull(services.metadata().findClosedStream(upload.getStreamId()));
+    ClosedStream stream = getStream(upload);
     services
         .sender()
         .sendArchiveCommand(
@@ -245,7 +299,10 @@ final class UploadDriver {
                 .setAction(StreamCommand.Archive.Action.UPLOAD)
                 .setArchiveId(upload.getArchiveId())
                 .setJobId(upload.getArchiveId())
-                .setSourceArchiveId(stream.getArchive().isRestoredTail() ? stream.archiveId() : 0)
+                .setSourceArchiveId(
+                    stream.getArchive().isRestoredTail() || isDamageAccepted(stream)
+                        ? stream.archiveId()
+                        : 0)
                 .setIncarnation(upload.getIncarnation())
                 .setLastRecordPosition(
                     Math.min(stream.endPosition(), stream.computeLastRecordPosition())));
@@ -257,13 +314,18 @@ final class UploadDriver {
     if (!endingUploads.add(archive)) {
       return;
     }
+    ClosedStream stream = getStream(upload);
+    boolean keepsObjects = isVerified && isDamageAccepted(stream) && verifier.isUnreadable(stream);
     services
         .proposer()
         .propose(
             ArchiveProposals.createChange(
                 archive,
                 ArchiveChange.newBuilder()
-                    .setEndUpload(ArchiveChange.EndUpload.newBuilder().setVerified(isVerified))),
+                    .setEndUpload(
+                        ArchiveChange.EndUpload.newBuilder()
+                            .setVerified(isVerified)
+                            .setKeepsReplacedObjects(keepsObjects))),
             () -> {
               endingUploads.remove(archive);
               failedCheckCounts.remove(archive);

@@ -1,37 +1,40 @@
 package io.rangelog.broker.coordinator.backup;
 
 import io.rangelog.broker.archive.ArchiveStore;
-import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorContext;
-import io.rangelog.broker.metadata.ArchiveLedger;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Run;
+import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.protocol.ShardIds;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the tails of the shard's latest restore point, once per acceptance of a loss. A loss of log
- * entries retires all series, so it also reads the last point before that. A result is absent until
+ * Reads the tails of the shard's backup, once per acceptance of a loss. A result is absent until
  * the store has answered, and has no parts if the backup has no block of the stream.
  */
 public final class LatestTails {
   private static final Logger LOG = LoggerFactory.getLogger(LatestTails.class);
-  private static final long RETRY_DELAY_NANOS = 1_000_000_000;
+  private static final long RETRY_DELAY_NANOS = 2_000_000_000;
 
   private final CoordinatorContext services;
   private final ShardContext<?> context;
   private final @Nullable Backups backups;
-  private List<TailIndex> indexes = List.of();
+  private TailSearch search = new TailSearch(Set.of());
   private @Nullable DeclaredLosses loadedLosses;
   private boolean isLoading;
 
@@ -44,24 +47,64 @@ public final class LatestTails {
   }
 
   public Optional<BackupTail> findTail(OpenStream stream) {
-    return findTail(stream.getStreamId(), /* lossEpoch= */ 0);
+    return isSearched(stream.getStreamId())
+        ? Optional.of(search.getTail(stream.getStreamId(), /* lossEpoch= */ 0))
+        : Optional.empty();
   }
 
   public Optional<BackupTail> findTail(ClosedStream stream) {
-    return findTail(stream.streamId(), TailIndex.getLossEpoch(stream));
+    return isSearched(stream.streamId())
+        ? Stream.of(
+                search.getTail(stream.streamId(), TailIndex.getLossEpoch(stream)),
+                trimToFirstFiller(search.getTail(stream.streamId(), /* lossEpoch= */ 0), stream))
+            .max(Comparator.comparingLong(TailIndex::getEndPosition))
+        : Optional.empty();
   }
 
-  private Optional<BackupTail> findTail(long streamId, long lossEpoch) {
-    if (backups != null && !services.brokers().getLosses().equals(loadedLosses)) {
-      startLoad(backups);
-      return Optional.empty();
+  /** Returns the parts of {@code tail} that no accepted loss can have replaced with a filler. */
+  private static BackupTail trimToFirstFiller(BackupTail tail, ClosedStream stream) {
+    long fillerPosition =
+        stream.runs().stream()
+            .filter(run -> run.lost() && run.startPosition() < stream.endPosition())
+            .mapToLong(Run::startPosition)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    List<BackupTail.Part> parts =
+        tail.getPartsList().stream()
+            .takeWhile(part -> part.getLastPosition() <= fillerPosition)
+            .toList();
+    BackupTail trimmed = tail.toBuilder().clearParts().addAllParts(parts).build();
+    return trimmed.toBuilder()
+        .setLastRecordPosition(
+            Math.min(tail.getLastRecordPosition(), TailIndex.getEndPosition(trimmed)))
+        .build();
+  }
+
+  /** Starts or repeats the search, and returns whether its result for the stream is final. */
+  private boolean isSearched(long streamId) {
+    if (backups == null) {
+      boolean hasBackup = mayHaveBackup();
+      if (hasBackup && !isLoading) {
+        delayLoad("the coordinator's broker was started without --archive");
+      }
+      return !hasBackup;
     }
-    return Optional.of(
-        indexes.stream()
-            .map(index -> index.getTail(streamId))
-            .filter(tail -> tail.getLossEpoch() == lossEpoch)
-            .max(Comparator.comparingLong(TailIndex::getEndPosition))
-            .orElse(BackupTail.getDefaultInstance()));
+    if (!services.brokers().getLosses().equals(loadedLosses)) {
+      startLoad(backups);
+      return false;
+    }
+    Optional<String> error = search.findError(streamId);
+    if (error.isPresent()) {
+      startLoad(backups);
+    }
+    return error.isEmpty();
+  }
+
+  private boolean mayHaveBackup() {
+    PlacementView cluster = services.brokers().getView();
+    return !services.metadata().getArchiveLedger().getLiveSeries().isEmpty()
+        || cluster.getBrokerIds().stream()
+            .anyMatch(id -> cluster.isAlive(id) && cluster.getLoad(id).checks().hasArchive());
   }
 
   private void startLoad(Backups present) {
@@ -70,49 +113,49 @@ public final class LatestTails {
     }
     isLoading = true;
     DeclaredLosses losses = services.brokers().getLosses();
-    ArchiveLedger ledger = services.metadata().getArchiveLedger();
-    List<Long> liveNumbers = List.copyOf(ledger.getLiveSeries().descendingKeySet());
-    // A series that starts after a loss of log entries has at least this number.
-    BackupStore.Series floor =
-        new BackupStore.Series(
-            ShardIds.getLocalId(services.metadata().getLossFloorId()),
-            context.getRestoreId(),
-            ledger.getGenerations().getDirectoryRestoreId());
+    ShardMetadata metadata = services.metadata();
+    Set<Long> liveNumbers = Set.copyOf(metadata.getArchiveLedger().getLiveSeries().keySet());
+    // A loss of log entries retires all series, and each later one has at least this number.
+    long floorNumber = ShardIds.getLocalId(metadata.getLossFloorId());
+    long branch = context.getRestoreId();
+    int generation = metadata.getArchiveLedger().getGenerations().getDirectoryRestoreId();
+    TailSearch started = new TailSearch(collectLocalStreamIds());
     ArchiveStore.deliverOutcome(
         present.runTask(
-            services.metadata().getShard(),
+            metadata.getShard(),
             store ->
-                new PointLoader(store)
-                    .loadLatestTails(liveNumbers)
-                    .thenCombine(loadTailsBefore(store, floor), List::of)),
+                started.readSeries(
+                    store,
+                    series ->
+                        liveNumbers.contains(series.number())
+                            || (series.number() < floorNumber
+                                && series.branch() == branch
+                                && series.generation() == generation))),
         services.loop(),
-        loaded -> {
-          indexes = loaded;
+        _ -> {
+          search = started;
           loadedLosses = losses;
           isLoading = false;
+          started.findAnyError().ifPresent(this::delayLoad);
         },
-        failure -> {
-          LOG.warn(
-              "The accepted loss in shard {} waits for the backup, which may have lost records: {}",
-              services.metadata().getShard(),
-              ArchiveStore.describeFailure(failure));
-          services.loop().schedule(RETRY_DELAY_NANOS, () -> isLoading = false);
-        });
+        failure -> delayLoad(ArchiveStore.describeFailure(failure)));
   }
 
-  private static CompletableFuture<TailIndex> loadTailsBefore(
-      BackupStore store, BackupStore.Series floor) {
-    return store
-        .listSeries()
-        .thenCompose(
-            published ->
-                new PointLoader(store)
-                    .loadLatestTails(
-                        published.stream()
-                            .filter(series -> series.branch() == floor.branch())
-                            .filter(series -> series.generation() == floor.generation())
-                            .map(BackupStore.Series::number)
-                            .filter(number -> number < floor.number())
-                            .toList()));
+  private void delayLoad(String error) {
+    LOG.warn(
+        "The accepted loss in shard {} waits for the backup, which may have lost records: {}",
+        services.metadata().getShard(),
+        error);
+    isLoading = true;
+    services.loop().schedule(RETRY_DELAY_NANOS, () -> isLoading = false);
+  }
+
+  private Set<Long> collectLocalStreamIds() {
+    Set<Long> streamIds = new HashSet<>();
+    for (Topic topic : services.metadata().getTopics()) {
+      topic.getOpenStreams().forEach(stream -> streamIds.add(stream.getStreamId()));
+      topic.listStreamsWithCopies().forEach(stream -> streamIds.add(stream.streamId()));
+    }
+    return streamIds;
   }
 }

@@ -108,6 +108,9 @@ public final class RebuildPlanner {
     planner.addPage(
         StreamEvidence.ARCHIVE_HOLDER_ID,
         CopyList.newBuilder().addAllCopies(archivedCopies).build());
+    planner.streamsByTopicId.values().stream()
+        .flatMap(streams -> streams.values().stream())
+        .forEach(StreamEvidence::trimCopiesWithoutMarkers);
     planner.assignNames();
     return planner;
   }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * Returns to the brokers the blocks that only the latest restore point holds, of the streams that a
@@ -33,6 +32,7 @@ final class RebuildTailCopier {
   private final TailCopyDriver driver;
   private final List<Target> targets = new ArrayList<>();
   private final Map<Long, Map<Integer, CopyList.Copy>> copiesByStreamId = new HashMap<>();
+  private final Map<Long, Long> committedPositionsByStreamId = new HashMap<>();
   private final Set<Long> excludedStreamIds = new HashSet<>();
   private final Set<Long> deletedTopicIds = new HashSet<>();
   private final Map<String, Set<Long>> topicIdsByName = new HashMap<>();
@@ -56,6 +56,8 @@ final class RebuildTailCopier {
     for (RecordedHistory.Entry entry : point.getEntries()) {
       BackupTail tail = point.getTail(entry.stream().getStreamId());
       if (driver.isEnabled() && isNeeded(entry, tail)) {
+        committedPositionsByStreamId.put(
+            tail.getStreamId(), tail.getPartsList().getLast().getLastPosition());
         addTarget(point, entry, tail);
       }
     }
@@ -66,13 +68,9 @@ final class RebuildTailCopier {
     return !targets.isEmpty();
   }
 
-  /** Returns the end of each copied tail, by stream ID. A backup has only committed blocks. */
+  /** Returns the end of each usable tail, by stream ID. A backup has only committed blocks. */
   Map<Long, Long> getCommittedPositions() {
-    return targets.stream()
-        .map(Target::tail)
-        .collect(
-            Collectors.toMap(
-                BackupTail::getStreamId, tail -> tail.getPartsList().getLast().getLastPosition()));
+    return committedPositionsByStreamId;
   }
 
   /** Starts or repeats the copies, and returns whether all have ended. */
@@ -129,23 +127,11 @@ final class RebuildTailCopier {
   }
 
   private void addTarget(RecordedHistory point, RecordedHistory.Entry entry, BackupTail tail) {
-    Map<Integer, CopyList.Copy> copies =
-        copiesByStreamId.getOrDefault(tail.getStreamId(), Map.of());
-    List<Integer> holderIds =
-        copies.entrySet().stream()
-            .sorted(Comparator.comparingLong(holder -> -holder.getValue().getLastPosition()))
-            .map(Map.Entry::getKey)
-            .toList();
-    long heldPosition =
-        copies.values().stream().mapToLong(CopyList.Copy::getLastPosition).max().orElse(0);
-    if (heldPosition >= tail.getLastRecordPosition()) {
+    TailCopyDriver.Copies copies =
+        describeCopies(copiesByStreamId.getOrDefault(tail.getStreamId(), Map.of()));
+    if (!copies.needsTail(tail)) {
       return;
     }
-    List<Integer> damagedIds =
-        copies.entrySet().stream()
-            .filter(holder -> !holder.getValue().hasMarkers() && !holder.getValue().hasClosure())
-            .map(Map.Entry::getKey)
-            .toList();
     StreamDescriptor.Builder descriptor =
         StreamDescriptor.newBuilder()
             .setStreamId(tail.getStreamId())
@@ -154,10 +140,27 @@ final class RebuildTailCopier {
             .addAllArchiveGenerations(point.getGenerations().laterGenerations());
     // The point's recovery log may be older than an open marker, so it excludes no recovery.
     descriptor.getTopicBuilder().getRecoveryLogBuilder().clearCompleteAfterStreamId();
-    targets.add(
-        new Target(
-            descriptor.build(),
-            tail,
-            new TailCopyDriver.Copies(heldPosition, holderIds, damagedIds)));
+    targets.add(new Target(descriptor.build(), tail, copies));
+  }
+
+  /** A copy whose damage hides its markers counts only as far as it has been read. */
+  private static TailCopyDriver.Copies describeCopies(Map<Integer, CopyList.Copy> copies) {
+    Comparator<CopyList.Copy> order =
+        Comparator.comparingLong(CopyList.Copy::getLastPosition)
+            .thenComparing(copy -> !copy.hasIntactPrefix());
+    List<Map.Entry<Integer, CopyList.Copy>> holders =
+        copies.entrySet().stream().sorted(Map.Entry.comparingByValue(order.reversed())).toList();
+    return new TailCopyDriver.Copies(
+        copies.values().stream()
+            .map(StreamEvidence::trimToIntactPrefix)
+            .mapToLong(CopyList.Copy::getLastPosition)
+            .max()
+            .orElse(0),
+        holders.stream().map(Map.Entry::getKey).toList(),
+        holders.stream()
+            .filter(holder -> holder.getValue().hasIntactPrefix())
+            .map(Map.Entry::getKey)
+            .toList(),
+        !holders.isEmpty() && holders.getFirst().getValue().hasIntactPrefix());
   }
 }

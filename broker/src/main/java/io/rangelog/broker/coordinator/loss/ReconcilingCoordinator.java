@@ -210,7 +210,28 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
             fencedBrokerIds::clear);
   }
 
+  /** The log entry of a restore starts no archive generation in metadata of feature version 0.2. */
+  private boolean lacksGenerationOfRestore() {
+    ShardMetadata metadata = services.metadata();
+    return metadata.precedesClusterRestore(metadata.getLossFloorId())
+        && metadata.getArchiveLedger().getGeneration() == 0;
+  }
+
+  private void startGeneration() {
+    BackupChange.Builder change = BackupChange.newBuilder();
+    change
+        .getRestoreGenerationsBuilder()
+        .addLaterGenerationsBuilder()
+        .setId(Long.hashCode(services.metadata().getEpochId()) | 1)
+        .setRestorePosition(services.metadata().getRestorePosition());
+    services.proposer().propose(Change.newBuilder().setBackup(change));
+  }
+
   private void advanceReconciliation() {
+    if (lacksGenerationOfRestore()) {
+      startGeneration();
+      return;
+    }
     archives
         .findLastStreamNumber()
         .ifPresent(
@@ -410,7 +431,8 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     }
     return Optional.of(
         ("wait, because the archive has later topics with the names %s than the data directories."
-                + " To keep the topics of the directories, run '%s'. To get those of the archive,"
+                + " To keep the topics of the directories, run '%s', which gives up all of the"
+                + " shard's records that only the archive has. To get those of the archive,"
                 + " restore it into a new cluster")
             .formatted(replacedTopicNames, Findings.RESTORE_COMMAND));
   }

@@ -56,6 +56,28 @@ final class StreamEvidence {
     copiesByBrokerId.put(brokerId, copy);
   }
 
+  /**
+   * Shortens each copy to the blocks whose markers are known, if nothing else tells what a
+   * forgotten stream has owned. It follows the last {@link #addCopy}.
+   */
+  void trimCopiesWithoutMarkers() {
+    if (isForgotten() && findClosure().isEmpty() && !hasMarkers()) {
+      copiesByBrokerId.replaceAll((_, copy) -> trimToIntactPrefix(copy));
+    }
+  }
+
+  static Copy trimToIntactPrefix(Copy copy) {
+    if (!copy.hasIntactPrefix()) {
+      return copy;
+    }
+    long position = Math.min(copy.getLastPosition(), copy.getIntactPrefix().getLastPosition());
+    return copy.toBuilder()
+        .setLastPosition(position)
+        .setReplicatedPosition(Math.min(position, copy.getReplicatedPosition()))
+        .setMarkers(copy.getIntactPrefix().getMarkers())
+        .build();
+  }
+
   /** Excludes the blocks above {@code position}, unless a copy has a closure that includes them. */
   void setMaxCommittedPosition(long position) {
     maxCommittedPosition = position;

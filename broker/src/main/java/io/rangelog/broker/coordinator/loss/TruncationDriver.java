@@ -270,6 +270,10 @@ public final class TruncationDriver {
       unsearchedIds.forEach(brokerId -> services.sender().sendCloseIfPresent(brokerId, stream));
       return;
     }
+    if (services.metadata().getArchiveLedger().findUpload(stream.streamId()) != null) {
+      // It may have finished, and its check then ends the loss.
+      return;
+    }
     if (tailCopies.isEnabled() && !copyBackupTail(stream, copies)) {
       return;
     }

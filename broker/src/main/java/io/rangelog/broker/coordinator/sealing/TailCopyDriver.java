@@ -1,11 +1,15 @@
 package io.rangelog.broker.coordinator.sealing;
 
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.ShardContext;
+import io.rangelog.broker.cluster.proto.ArchiveCheck;
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ReplicaId;
+import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.version.FeatureVersion;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,15 +17,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Before an accepted loss shortens a stream, has one broker copy the blocks that only the backup
- * holds. They were committed, so the result is a copy like any other, and no metadata changes.
+ * holds. They were committed, so the result is a copy like any other, and no metadata changes. The
+ * loss waits until a broker that can read the archive has done so.
  */
 public final class TailCopyDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(TailCopyDriver.class);
+  private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
+
   /** Bounds the size of a command. */
   private static final int MAX_PART_COUNT = 1024;
 
@@ -29,52 +40,75 @@ public final class TailCopyDriver {
    * One stream's copies.
    *
    * @param heldPosition the backup is copied only if it has a record above this
-   * @param preferredIds the brokers whose copies can be extended, the best first
-   * @param excludedIds the brokers whose copies are damaged
+   * @param preferredIds the brokers with a copy, the best first
+   * @param damagedIds the brokers whose copies are damaged
+   * @param needsRepair whether the best copy has blocks behind its damage. Only it can then be the
+   *     target, because a shorter copy from the backup would take its place.
    */
   public record Copies(
-      long heldPosition, List<Integer> preferredIds, Collection<Integer> excludedIds) {
+      long heldPosition,
+      List<Integer> preferredIds,
+      Collection<Integer> damagedIds,
+      boolean needsRepair) {
     /** Each entry of {@code statuses} has a broker ID and that broker's latest status. */
     static Copies fromStatuses(
         long heldPosition, List<Map.Entry<Integer, ReplicaStatus>> statuses) {
-      // A shorter copy from the backup would take the place of one that resumes behind its damage.
-      long suffixEnd =
-          statuses.stream()
-              .map(Map.Entry::getValue)
-              .filter(status -> status.getLastPosition() == heldPosition)
-              .filter(status -> status.getResumePosition() > heldPosition)
-              .mapToLong(ReplicaStatus::getUnreadablePosition)
-              .max()
-              .orElse(0);
+      Comparator<ReplicaStatus> order =
+          Comparator.comparingLong(ReplicaStatus::getLastPosition)
+              .thenComparingLong(Copies::getSuffixEnd);
+      List<Map.Entry<Integer, ReplicaStatus>> sorted =
+          statuses.stream().sorted(Map.Entry.comparingByValue(order.reversed())).toList();
       return new Copies(
-          // A backup that reaches suffixEnd itself lacks none of those blocks, and is copied.
-          Math.max(heldPosition, suffixEnd - 1),
-          statuses.stream()
-              .sorted(Comparator.comparingLong(entry -> -entry.getValue().getLastPosition()))
-              .map(Map.Entry::getKey)
-              .toList(),
-          statuses.stream()
+          heldPosition,
+          sorted.stream().map(Map.Entry::getKey).toList(),
+          sorted.stream()
               .filter(entry -> entry.getValue().getUnreadablePosition() > 0)
               .map(Map.Entry::getKey)
-              .toList());
+              .toList(),
+          !sorted.isEmpty() && getSuffixEnd(sorted.getFirst().getValue()) > heldPosition);
     }
+
+    /** Returns whether {@code tail} may have a block that these copies need. */
+    public boolean needsTail(BackupTail tail) {
+      return tail.getLastRecordPosition() > heldPosition
+          || (needsRepair && !listPartsAfter(tail, heldPosition).isEmpty());
+    }
+
+    /** Returns the end of a copy in which intact blocks follow damaged ones, or 0. */
+    private static long getSuffixEnd(ReplicaStatus status) {
+      return status.getResumePosition() > status.getLastPosition()
+          ? status.getUnreadablePosition()
+          : 0;
+    }
+  }
+
+  /** How likely a broker is to finish a copy, by its gossip. The best comes first. */
+  private enum TargetRank {
+    READY,
+    DAMAGED_COPY,
+    SHORT_OF_SPACE,
+    UNPROVEN_STORE,
+    UNUSABLE
   }
 
   private static final class Job {
     final ReplicaId target;
+    DeclaredLosses losses;
     long copiedPosition;
     long requestedPosition;
     long nextSendNanos;
     @Nullable ReplicaStatus result;
 
-    Job(ReplicaId target) {
+    Job(ReplicaId target, DeclaredLosses losses) {
       this.target = target;
+      this.losses = losses;
     }
   }
 
   private final CoordinatorContext services;
   private final ShardContext<?> context;
   private final Map<Long, Job> jobsByStreamId = new HashMap<>();
+  private long nextWarningNanos;
 
   public TailCopyDriver(CoordinatorContext services, ShardContext<?> context) {
     this.services = services;
@@ -93,23 +127,32 @@ public final class TailCopyDriver {
    */
   public boolean advanceCopy(
       BackupTail tail, Copies copies, BiConsumer<Integer, BackupTail> sender) {
+    DeclaredLosses losses = services.brokers().getLosses();
     Job job = jobsByStreamId.get(tail.getStreamId());
-    if (job == null || !isRunning(job.target)) {
+    if (job != null && !job.losses.equals(losses)) {
+      // A later acceptance may be about later damage.
+      job.losses = losses;
+      job.copiedPosition = 0;
+    }
+    if (job != null
+        && isRunning(job.target)
+        && listPartsAfter(tail, job.copiedPosition).isEmpty()) {
+      return true;
+    }
+    List<ReplicaId> targets = listBestTargets(copies);
+    if (job == null || !targets.contains(job.target)) {
       jobsByStreamId.remove(tail.getStreamId());
-      Optional<ReplicaId> target =
-          tail.getLastRecordPosition() > copies.heldPosition()
-              ? selectTarget(copies)
-              : Optional.empty();
-      if (target.isEmpty()) {
+      if (!copies.needsTail(tail)) {
         return true;
       }
-      job = new Job(target.get());
+      if (targets.isEmpty()) {
+        logWait(tail, copies);
+        return false;
+      }
+      job = new Job(selectTarget(targets, copies), losses);
       jobsByStreamId.put(tail.getStreamId(), job);
     }
     List<BackupTail.Part> parts = listPartsAfter(tail, job.copiedPosition);
-    if (parts.isEmpty() || job.copiedPosition == Long.MAX_VALUE) {
-      return true;
-    }
     if (services.getElapsedNanos() >= job.nextSendNanos) {
       job.nextSendNanos =
           services.getElapsedNanos() + services.config().seal().responseTimeoutNanos();
@@ -148,18 +191,55 @@ public final class TailCopyDriver {
         .toList();
   }
 
-  private Optional<ReplicaId> selectTarget(Copies copies) {
-    BrokerTracker brokers = services.brokers();
-    return Stream.concat(
-            copies.preferredIds().stream(),
-            brokers
-                .getView()
-                .selectLeaders(1, copies.excludedIds(), services.loop().getRandom())
-                .stream())
-        .filter(id -> !copies.excludedIds().contains(id))
-        .map(brokers::getReplicaId)
-        .filter(this::isRunning)
-        .findFirst();
+  private List<ReplicaId> listBestTargets(Copies copies) {
+    Collection<Integer> brokerIds =
+        copies.needsRepair()
+            ? List.of(copies.preferredIds().getFirst())
+            : services.brokers().getView().getBrokerIds();
+    TreeMap<TargetRank, List<ReplicaId>> disksByRank =
+        brokerIds.stream()
+            .map(services.brokers()::getReplicaId)
+            .collect(
+                Collectors.groupingBy(
+                    disk -> computeRank(disk, copies), TreeMap::new, Collectors.toList()));
+    disksByRank.remove(TargetRank.UNUSABLE);
+    return disksByRank.isEmpty() ? List.of() : disksByRank.firstEntry().getValue();
+  }
+
+  private TargetRank computeRank(ReplicaId disk, Copies copies) {
+    PlacementView cluster = services.brokers().getView();
+    int brokerId = disk.brokerId();
+    if (!isRunning(disk) || cluster.getMode(brokerId) == BrokerMode.DECOMMISSIONED) {
+      return TargetRank.UNUSABLE;
+    }
+    ArchiveCheck check = cluster.getLoad(brokerId).checks().getArchive();
+    if (!check.getWorking()) {
+      return check.getReadOnly() || check.getUnconfirmed()
+          ? TargetRank.UNPROVEN_STORE
+          : TargetRank.UNUSABLE;
+    }
+    if (cluster.isShortOfSpace(brokerId)) {
+      return TargetRank.SHORT_OF_SPACE;
+    }
+    return copies.damagedIds().contains(brokerId) ? TargetRank.DAMAGED_COPY : TargetRank.READY;
+  }
+
+  private ReplicaId selectTarget(List<ReplicaId> targets, Copies copies) {
+    return copies.preferredIds().stream()
+        .map(services.brokers()::getReplicaId)
+        .filter(targets::contains)
+        .findFirst()
+        .orElseGet(() -> targets.get(services.loop().getRandom().nextInt(targets.size())));
+  }
+
+  private void logWait(BackupTail tail, Copies copies) {
+    if (services.getElapsedNanos() >= nextWarningNanos) {
+      nextWarningNanos = services.getElapsedNanos() + WARNING_INTERVAL_NANOS;
+      LOG.warn(
+          "The accepted loss of stream {} waits until {} can read the archive, which has lost records",
+          Long.toHexString(tail.getStreamId()),
+          copies.needsRepair() ? "broker " + copies.preferredIds().getFirst() : "a broker");
+    }
   }
 
   private boolean isRunning(ReplicaId disk) {

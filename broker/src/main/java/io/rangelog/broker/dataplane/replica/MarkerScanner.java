@@ -1,11 +1,10 @@
 package io.rangelog.broker.dataplane.replica;
 
 import io.rangelog.broker.dataplane.common.DataContext;
-import io.rangelog.broker.proto.OwnershipMarkers;
+import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.StoredStream;
 import io.rangelog.protocol.Block;
 import java.util.List;
-import java.util.Optional;
 
 /** Reads the open and end markers from the blocks of a copy whose metadata may lack some. */
 final class MarkerScanner {
@@ -43,9 +42,21 @@ final class MarkerScanner {
     return !reading;
   }
 
-  /** Returns the markers of a finished scan, or nothing if a block was unreadable. */
-  Optional<OwnershipMarkers> findMarkers() {
-    return failed ? Optional.empty() : Optional.of(scanned.getMarkers());
+  /** Adds the result of a finished scan to {@code copy}, and returns the number of markers. */
+  int describeMarkers(CopyList.Copy.Builder copy) {
+    if (failed) {
+      copy.getIntactPrefixBuilder()
+          .setLastPosition(scannedPosition)
+          .setMarkers(scanned.getMarkers());
+    } else {
+      copy.setMarkers(scanned.getMarkers());
+    }
+    return scanned.getMarkers().getEntriesCount();
+  }
+
+  /** Lets the next {@link #advanceScan} read an unreadable block again, which may be repaired. */
+  void clearFailure() {
+    failed = false;
   }
 
   private static Batch createBatch(List<Block> blocks) {
@@ -60,7 +71,7 @@ final class MarkerScanner {
   private void onRead(Batch batch) {
     reading = false;
     failed = batch.lastPosition() == 0;
-    scannedPosition = batch.lastPosition();
+    scannedPosition = Math.max(scannedPosition, batch.lastPosition());
     for (Block block : batch.markerBlocks()) {
       scanned = ReplicaMetadata.addMarkers(scanned, block).orElse(scanned);
     }

@@ -254,8 +254,7 @@ public final class ReplicaStore {
               markerScannersById.computeIfAbsent(
                   streamId, _ -> new MarkerScanner(context, replica));
           scanning |= !scanner.advanceScan();
-          scanner.findMarkers().ifPresent(copy::setMarkers);
-          if (copy.getMarkers().getEntriesCount()
+          if (scanner.describeMarkers(copy)
               > replica.getMetadata().getMarkers().getEntriesCount()) {
             // The stored recovery log may be older than an open marker, so it excludes no recovery.
             copy.getStreamBuilder()
@@ -271,6 +270,7 @@ public final class ReplicaStore {
     if (scanning) {
       return;
     }
+    markerScannersById.values().forEach(MarkerScanner::clearFailure);
     if (!remainingIds.hasNext()) {
       tombstones.describeShard(ShardIds.getShard(floorId), page.setIsLast(true));
     }

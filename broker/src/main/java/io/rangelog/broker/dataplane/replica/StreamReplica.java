@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.replica;
 
+import io.rangelog.broker.dataplane.common.ClosureSpans;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.delivery.Ownership;
@@ -10,6 +11,7 @@ import io.rangelog.broker.dataplane.replica.ReplicaState.Closed;
 import io.rangelog.broker.dataplane.replica.ReplicaState.Created;
 import io.rangelog.broker.dataplane.replica.ReplicaState.Deleted;
 import io.rangelog.broker.dataplane.replica.ReplicaState.Fenced;
+import io.rangelog.broker.dataplane.replica.repair.BackupSource;
 import io.rangelog.broker.dataplane.replica.repair.BlockRepair;
 import io.rangelog.broker.dataplane.replica.repair.RepairTarget;
 import io.rangelog.broker.metadata.proto.TopicRecord;
@@ -256,6 +258,15 @@ public final class StreamReplica implements RepairTarget {
     }
   }
 
+  /** Has the known damage repaired from {@code backup}, which is then told of the end. */
+  public void repairFromBackup(BackupSource backup) {
+    if (repair == null) {
+      backup.onRepairEnded();
+    } else {
+      repair.setBackupSource(backup);
+    }
+  }
+
   /** Reports that the backup has supplied all that it can through {@code position}. */
   public void finishTailCopy(long position) {
     copiedTailPosition = position;
@@ -476,14 +487,7 @@ public final class StreamReplica implements RepairTarget {
 
   @Override
   public boolean isGivenUp(long afterPosition, long throughPosition) {
-    StreamClosure closure = metadata.getClosure();
-    return closure.getLossEpoch() > 0
-        && closure.getRunsList().stream()
-            .allMatch(
-                run ->
-                    run.getLost()
-                        || run.getEndPosition() <= afterPosition
-                        || run.getStartPosition() >= throughPosition);
+    return ClosureSpans.isGivenUp(metadata.getClosure(), afterPosition, throughPosition);
   }
 
   /** Has the copy verified from {@code boundary}, and repaired, beginning with the next tick. */
@@ -505,6 +509,7 @@ public final class StreamReplica implements RepairTarget {
   public void onBlockUnreadable() {
     fence();
     if (!metadata.getBlockUnreadable()) {
+      copiedTailPosition = 0;
       LOGGER.warn("Repairing a damaged block of stream {}", "%016x".formatted(streamId));
       storeMetadata(metadata.toBuilder().setBlockUnreadable(true).build());
     }

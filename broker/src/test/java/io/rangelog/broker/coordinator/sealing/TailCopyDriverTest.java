@@ -10,9 +10,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TailCopyDriverTest {
   @ParameterizedTest
-  @CsvSource({"60, 80, 399", "60, 0, 60", "70, 80, 70"})
-  void backupMustReachTheIntactEndOfTheLongestDamagedCopy(
-      long longestPosition, long resumePosition, long expectedPosition) {
+  @CsvSource({"60, 80, true", "60, 0, false", "400, 80, false"})
+  void longestCopyIsRepairedInPlaceIfIntactBlocksFollowItsDamage(
+      long otherPosition, long resumePosition, boolean expectsRepair) {
     ReplicaStatus damaged =
         ReplicaStatus.newBuilder()
             .setLastPosition(60)
@@ -20,9 +20,13 @@ class TailCopyDriverTest {
             .setUnreadablePosition(400)
             .build();
 
-    TailCopyDriver.Copies copies =
-        TailCopyDriver.Copies.fromStatuses(longestPosition, List.of(Map.entry(0, damaged)));
+    ReplicaStatus other = ReplicaStatus.newBuilder().setLastPosition(otherPosition).build();
 
-    assertThat(copies.heldPosition()).isEqualTo(expectedPosition);
+    TailCopyDriver.Copies copies =
+        TailCopyDriver.Copies.fromStatuses(
+            otherPosition, List.of(Map.entry(0, other), Map.entry(1, damaged)));
+
+    assertThat(copies.needsRepair()).isEqualTo(expectsRepair);
+    assertThat(copies.preferredIds().getFirst()).isEqualTo(expectsRepair ? 1 : 0);
   }
 }

@@ -11,6 +11,7 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,18 @@ class AcceptedLossTest {
         .containsExactly(survivingPosition, survivingPosition);
     assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).completeReplicas())
         .hasSize(3);
+  }
+
+  @Test
+  void restoreOfMetadataOfFeatureVersion02StartsAnArchiveGeneration() {
+    cluster.restoreEmptyShard();
+    assertThat(cluster.getMetadata().getFeatureVersion()).isEqualTo(FeatureVersion.V0_2);
+
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.getMetadata().getArchiveLedger().getGenerations().getDirectoryRestoreId())
+        .isNotZero();
+    assertThat(cluster.getMetadata().isReconciling()).isFalse();
   }
 
   @Test

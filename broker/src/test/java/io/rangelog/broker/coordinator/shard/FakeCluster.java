@@ -17,6 +17,7 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
@@ -145,6 +146,16 @@ final class FakeCluster {
     shard = new TopicShard(3, config, rangeBudget, loop);
     shard.restoreSnapshot(snapshot);
     shard.onEpochStarted((long) ++term << Integer.SIZE);
+    shard.onEntriesLost(term);
+    coordinator = shard.startCoordinator(new Context(term));
+  }
+
+  /** Starts a new term with a restore of a shard that has had no command of a later format. */
+  void restoreEmptyShard() {
+    coordinator.stop();
+    shard = new TopicShard(3, config, rangeBudget, loop);
+    shard.onEpochStarted((long) ++term << Integer.SIZE);
+    shard.onClusterRestored(Watermarks.getDefaultInstance());
     shard.onEntriesLost(term);
     coordinator = shard.startCoordinator(new Context(term));
   }

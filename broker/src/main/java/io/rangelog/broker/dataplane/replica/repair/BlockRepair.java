@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Heals one copy in place: verifies it from a suspected boundary to its end, and overwrites each
  * damaged block with the same block from any other replica. Nothing is deleted, so copies that are
  * damaged at different offsets heal each other, also within one block. One step is in progress at a
- * time. Blocks whose loss was accepted are replaced by filler blocks.
+ * time. Before a loss is applied, the backup is a source too. Blocks whose loss was accepted are
+ * replaced by filler blocks.
  */
 public final class BlockRepair {
   private static final long MIN_RETRY_DELAY_NANOS = 2 * DataPlaneConfig.TICK_NANOS;
@@ -55,6 +56,8 @@ public final class BlockRepair {
   private GapFinder.@Nullable Gap unfilledGap;
 
   private boolean stepRunning;
+  private @Nullable BackupSource backup;
+  private boolean hasStepAskedBackup;
 
   private boolean sourceMissing;
   private long resumePosition;
@@ -95,6 +98,12 @@ public final class BlockRepair {
     retryDeadline.restart(0);
   }
 
+  /** Uses {@code source} until its {@link BackupSource#onRepairEnded} is called. */
+  public void setBackupSource(BackupSource source) {
+    backup = source;
+    retryAtNextTick();
+  }
+
   public void addSuspectedDamage(BlockBoundary suspected) {
     if (reportedBoundary == null || suspected.offsetBytes() < reportedBoundary.offsetBytes()) {
       reportedBoundary = suspected;
@@ -121,6 +130,7 @@ public final class BlockRepair {
     reportedBoundary = null;
     pendingBlocks = List.of();
     stepRunning = true;
+    hasStepAskedBackup = false;
     storage.verify(replica.getStreamId(), boundary, this::onVerified);
   }
 
@@ -155,8 +165,16 @@ public final class BlockRepair {
       boundary = reportedBoundary;
       stepRunning = false;
     } else {
-
       replica.onRepaired();
+      releaseBackupSource();
+    }
+  }
+
+  private void releaseBackupSource() {
+    BackupSource released = backup;
+    backup = null;
+    if (released != null) {
+      released.onRepairEnded();
     }
   }
 
@@ -164,7 +182,34 @@ public final class BlockRepair {
     return boundary.skipBlocks(pendingBlocks, Long.MAX_VALUE);
   }
 
+  /** The backup comes first, because each request to a lost replica may wait for its timeout. */
   private void startFetch() {
+    if (backup == null) {
+      fetchFromReplicas();
+    } else {
+      hasStepAskedBackup = true;
+      backup.readBlocks(getFetchStart().position(), this::onBackupRead);
+    }
+  }
+
+  private void onBackupRead(List<Block> backedUpBlocks) {
+    if (replica.isDeleted()) {
+      return;
+    }
+    List<Block> blocks =
+        selectReplacements(
+            backedUpBlocks.stream()
+                .filter(block -> block.getLastPosition() > getFetchStart().position())
+                .filter(block -> block.getLastPosition() <= replica.getEndPosition())
+                .toList());
+    if (blocks.isEmpty()) {
+      fetchFromReplicas();
+    } else {
+      overwriteBlocks(blocks);
+    }
+  }
+
+  private void fetchFromReplicas() {
     fetchFrom(ReplicaSources.listBrokers(replica, context.getBrokerId()));
   }
 
@@ -222,6 +267,11 @@ public final class BlockRepair {
     retryDeadline.restart(backoff.computeNextDelayNanos());
     stepRunning = false;
     replica.reportStatus();
+    if (hasStepAskedBackup) {
+      releaseBackupSource();
+    } else if (backup != null) {
+      retryAtNextTick();
+    }
   }
 
   private void onResponse(TransferResponse response, List<BrokerEndpoint> remainingSources) {
@@ -276,14 +326,20 @@ public final class BlockRepair {
    */
   private List<Block> readReplacements(byte[] bytes) {
     List<Block> blocks = new ArrayList<>();
-    WireReader reader = new WireReader(bytes);
-    for (long position = getFetchStart().position(); reader.hasRemaining(); ) {
-      Block block;
+    for (WireReader reader = new WireReader(bytes); reader.hasRemaining(); ) {
       try {
-        block = Block.read(reader);
+        blocks.add(Block.read(reader));
       } catch (MalformedDataException e) {
         break;
       }
+    }
+    return selectReplacements(blocks);
+  }
+
+  private List<Block> selectReplacements(List<Block> candidates) {
+    List<Block> blocks = new ArrayList<>();
+    long position = getFetchStart().position();
+    for (Block block : candidates) {
       if (block.getStreamId() != replica.getStreamId() || block.getPreviousPosition() != position) {
         break;
       }
