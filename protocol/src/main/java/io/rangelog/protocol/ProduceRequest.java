@@ -25,6 +25,11 @@ import java.util.concurrent.TimeUnit;
  * <p>A lingering client states its {@link Linger} in nanoseconds as the lowest sequence of an empty
  * section with producer ID 4, before the first record.
  *
+ * <p>If a section's records were first transmitted after the client had received a {@link
+ * io.rangelog.protocol.proto.StateLoss} of their keys, it follows an empty section with producer
+ * ID 5, whose lowest sequence is that loss ID. Release 0.3 ignores it as the report of an unknown
+ * producer.
+ *
  * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
  * the connection. Each record has an implicit serial number, the count of records sent before it on
  * the connection, by which acknowledgements name it.
@@ -37,6 +42,7 @@ public final class ProduceRequest {
   private static final ProducerId ESTABLISHED_ID = new ProducerId(0, 1);
   private static final ProducerId FIRST_USE_ID = new ProducerId(0, 2);
   private static final ProducerId AGE_ID = new ProducerId(0, 3);
+  private static final ProducerId PRECEDING_LOSS_ID = new ProducerId(0, 5);
 
   /** A lower age is no sign of a backlog, and is not worth its bytes. */
   private static final long MIN_AGE_NANOS = 200_000_000;
@@ -53,6 +59,8 @@ public final class ProduceRequest {
   private boolean established;
   private long markedFirstUseSeconds;
   private long firstUseSeconds;
+  private long markedLossId;
+  private long precedingLossId;
 
   public ProduceRequest(byte[] payload) {
     if (payload.length > Limits.MAX_PRODUCE_REQUEST_BYTES) {
@@ -120,6 +128,13 @@ public final class ProduceRequest {
     }
   }
 
+  /** Must precede the section to which it applies, and that section's other markers. */
+  public static void writePrecedingLoss(WireWriter writer, long lossId) {
+    if (lossId > 0) {
+      writeSection(writer, new ProducerSummary(PRECEDING_LOSS_ID, lossId, new SpanSet()), 0);
+    }
+  }
+
   /** Must precede a section of an established producer that reports no span. */
   public static void writeEstablishedMarker(WireWriter writer) {
     writeSection(writer, new ProducerSummary(ESTABLISHED_ID, 0, new SpanSet()), 0);
@@ -128,7 +143,7 @@ public final class ProduceRequest {
   /** Returns whether {@code summary} only carries a field of the request. */
   public static boolean isMarker(ProducerSummary summary) {
     ProducerId id = summary.producerId();
-    return id.high() == 0 && Long.compareUnsigned(id.low(), LINGER_ID.low()) <= 0;
+    return id.high() == 0 && Long.compareUnsigned(id.low(), PRECEDING_LOSS_ID.low()) <= 0;
   }
 
   public static void writeLinger(WireWriter writer, long lingerNanos) {
@@ -176,6 +191,11 @@ public final class ProduceRequest {
     return firstUseSeconds;
   }
 
+  /** Returns the ID of a loss that precedes all transmissions of the current section, or 0. */
+  public long getPrecedingLossId() {
+    return precedingLossId;
+  }
+
   /** Returns whether a section follows. All records of the current one must have been read. */
   public boolean hasNextSection() {
     return reader.hasRemaining();
@@ -189,6 +209,12 @@ public final class ProduceRequest {
     }
     if (remainingInSection == 0 && summary.producerId().equals(LINGER_ID)) {
       lingerNanos = Linger.limitNanos(summary.lowestUnresolvedSequence());
+    }
+    if (remainingInSection > 0) {
+      precedingLossId = markedLossId;
+      markedLossId = 0;
+    } else if (summary.producerId().equals(PRECEDING_LOSS_ID)) {
+      markedLossId = summary.lowestUnresolvedSequence();
     }
     established = followsEstablishedMarker || !summary.sequences().isEmpty();
     followsEstablishedMarker =

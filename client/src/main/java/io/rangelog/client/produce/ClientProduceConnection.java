@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.client.common.Ticker;
@@ -72,6 +73,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
     void onRejection(
         ClientProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint);
+
+    void onStateLoss(long topicId, StateLoss loss);
 
     void onQuotaPause(long pauseNanos);
 
@@ -442,6 +445,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (rejection.hasSendTimeCorrection()) {
       resendDroppedRecords(rejection.getTopicId(), rejection.getSendTimeCorrection());
     }
+    rejection.getStateLossesList().forEach(loss -> listener.onStateLoss(rejection.getTopicId(), loss));
     if (intervals.isEmpty()) {
       return;
     }
@@ -580,18 +584,24 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       // A leader judges each record of a section by the section's earliest send time, so a retry
       // that is too old must not share its section with later records.
       long sendSeconds = queue.getFirst().sendSeconds;
+      long precedingLossId = getPrecedingLossId(queue.getFirst());
       int sectionStart = records.size();
       long requestBytes = writer.getSize();
       while (!queue.isEmpty()
           && queue.getFirst().producer == producer
           && queue.getFirst().sendSeconds == sendSeconds
+          && getPrecedingLossId(queue.getFirst()) == precedingLossId
           && requestBytes < limitBytes) {
         PendingRecord record = queue.removeFirst();
         records.add(record);
         requestBytes += MAX_SEQUENCE_BYTES + record.encodedLength;
       }
       List<PendingRecord> section = records.subList(sectionStart, records.size());
+      if (sendSeconds == 0 && topic.hasStateLosses()) {
+        section.forEach(record -> record.precedingLossId = topic.getStateLossId(record.keyHash));
+      }
       ProducerSummary summary = producer.createSummary(section, nowNanos, context.loop());
+      ProduceRequest.writePrecedingLoss(writer, precedingLossId);
       ProduceRequest.writeFirstUse(writer, producer.firstUseSeconds);
       if (producer.isEstablished() && summary.sequences().isEmpty()) {
         ProduceRequest.writeEstablishedMarker(writer);
@@ -607,6 +617,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     }
     connection.send(FrameType.PRODUCE, writer);
     return records;
+  }
+
+  /** Only a record with a send time is a retry, and only a retry can be refused for a loss. */
+  private static long getPrecedingLossId(PendingRecord record) {
+    return record.sendSeconds == 0 ? 0 : record.precedingLossId;
   }
 
   private void writeRecord(PendingRecord record) {

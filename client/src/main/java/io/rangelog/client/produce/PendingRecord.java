@@ -47,6 +47,9 @@ final class PendingRecord {
   /** The send time of an automatic producer's record, or 0 while no broker can have accepted it. */
   long sendSeconds;
 
+  /** {@link TopicSender#getStateLossId} when the record got {@link #sendSeconds}, or 0. */
+  long precedingLossId;
+
   /** Whether a broker may have accepted a transmission before the latest one. */
   boolean hasEarlierSendTime;
 

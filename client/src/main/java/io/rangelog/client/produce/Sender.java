@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Futures;
 import io.rangelog.client.Producer;
@@ -341,6 +342,14 @@ public final class Sender implements Ticker.Listener {
     @Override
     public void onOutcomesApplied() {
       failRecordsOfStoppedProducers();
+    }
+
+    @Override
+    public void onStateLoss(long topicId, StateLoss loss) {
+      TopicSender topic = topics.findTopic(topicId);
+      if (topic != null) {
+        topic.addStateLoss(loss);
+      }
     }
 
     @Override

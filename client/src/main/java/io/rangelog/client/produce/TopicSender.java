@@ -1,5 +1,7 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.ClientNetwork;
@@ -52,6 +54,7 @@ final class TopicSender {
   private final long topicId;
   private final RouteTable routes = new RouteTable();
   private final SendClock clock = new SendClock();
+  private final IntervalMap<Long> stateLossIds = new IntervalMap<>();
   private final LeaderSearch leaderSearch;
   private final Backoff refreshBackoff;
   private final CoalescedTask resumeTask;
@@ -106,6 +109,23 @@ final class TopicSender {
    */
   int getReportEpoch() {
     return reportEpoch;
+  }
+
+  void addStateLoss(StateLoss loss) {
+    stateLossIds.update(
+        HashInterval.fromProto(loss.getInterval()),
+        loss.getLossId(),
+        lossId -> Math.max(lossId, loss.getLossId()));
+  }
+
+  boolean hasStateLosses() {
+    return !stateLossIds.isEmpty();
+  }
+
+  /** Returns the highest ID of a {@link StateLoss} of {@code keyHash} that has arrived, or 0. */
+  long getStateLossId(long keyHash) {
+    Long lossId = stateLossIds.get(keyHash);
+    return lossId == null ? 0 : lossId;
   }
 
   SendClock getClock() {

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three replicas of the upper keys are destroyed, with their records and producer state. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -244,9 +243,6 @@ class RetryAfterStateLossTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/loss-age-omits-downtime.md",
-      withExceptions = AssertionError.class)
   void automaticRetryFromAfterTheLossIsStoredAfterAnOutageOfAllBrokers() {
     PausedSend send = startUnreceivedSendAfterLoss();
 
@@ -255,6 +251,20 @@ class RetryAfterStateLossTest {
     listSurvivorIds().forEach(id -> run.getBroker(id).start());
 
     assertThatCode(send::awaitRetry).doesNotThrowAnyException();
+  }
+
+  @Test
+  void automaticRetryFromBeforeTheLossIsRefusedAfterItsClientHasLearnedOfTheLoss() {
+    startRun(1, RETENTION);
+    PausedSend oldSend = startPausedSend(FrameType.PRODUCE_ACKNOWLEDGEMENT);
+    sendAndExpire(run.startProducer("outbox"));
+    destroyReplicas();
+    // The leader announces the loss before it answers, so the second retry follows that.
+    FrameRules.Rule lostAnswer =
+        run.getFrameRules().dropFirst(Frames.hasType(FrameType.PRODUCE_ACKNOWLEDGEMENT));
+
+    assertThatThrownBy(oldSend::awaitRetry).hasMessageContaining("STALE_SEQUENCE");
+    assertThat(lostAnswer.hasMatched()).isTrue();
   }
 
   private PausedSend startUnreceivedSendAfterLoss() {

@@ -18,6 +18,7 @@ public final class IncomingRecord {
   final ProducerSummary producer;
   final long lossEpoch;
   final long firstUseSeconds;
+  final long precedingLossId;
   final byte[] array;
   boolean established;
   private boolean lookedUp;
@@ -44,9 +45,11 @@ public final class IncomingRecord {
       ProducerSummary producer,
       long lossEpoch,
       long firstUseSeconds,
+      long precedingLossId,
       boolean established,
       byte[] requestPayload) {
     this.firstUseSeconds = firstUseSeconds;
+    this.precedingLossId = precedingLossId;
     this.established = established;
     this.lossEpoch = lossEpoch;
     this.producer = producer;
@@ -111,6 +114,7 @@ public final class IncomingRecord {
             producer,
             lossEpoch,
             firstUseSeconds,
+            precedingLossId,
             established,
             Arrays.copyOfRange(array, offset, offset + length));
     copy.serial = serial;

@@ -50,6 +50,10 @@ final class LostStateRule {
     long lostPosition = loss.position();
     long deletedAgeNanos = clock.getAsLong() - lostPosition;
     if (section.producerId().isAutomatic()) {
+      // The age below omits the time for which all replicas were stopped.
+      if (record.precedingLossId == loss.getId()) {
+        return false;
+      }
       SendTimes sendTimes = section.sendTimes();
       long retrySeconds = sendTimes.maxSeconds() - sendTimes.minSeconds();
       // A record that was first transmitted after the loss cannot have been deleted before it.

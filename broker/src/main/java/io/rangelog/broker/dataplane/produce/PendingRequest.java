@@ -101,6 +101,7 @@ final class PendingRequest {
             summary,
             request.getLossEpoch(),
             request.getFirstUseSeconds(),
+            request.getPrecedingLossId(),
             request.isEstablished(),
             payload);
     record.setLingerNanos(request.getLingerNanos());

@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.produce;
 
+import io.rangelog.protocol.proto.StateLoss;
+import java.util.List;
 import io.rangelog.broker.dataplane.common.ClientHeartbeat;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.leader.IncomingRecord;
@@ -71,6 +73,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private final SequencedSet<PendingRequest> queuedRequests = new LinkedHashSet<>();
   // The permitted topics of the latest requests, the newest last.
   private final SequencedSet<Long> recentTopicIds = new LinkedHashSet<>(2);
+  private final Map<Long, List<StateLoss>> announcedLossesByTopicId = new HashMap<>();
   private long lastTopicId;
   private boolean hasUnsentRefusal;
   private long rejectionCount;
@@ -202,6 +205,22 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
         && connection.getWireVersion() >= WireVersion.V0_3;
   }
 
+  /** Sends the topic's losses of producer state, unless the client has them already. */
+  void announceStateLosses(long topicId) {
+    TopicRouter router = service.findRouter(topicId);
+    List<StateLoss> losses = router == null ? List.of() : router.getStateLosses();
+    if (!losses.isEmpty()
+        && expectsAnnouncements(topicId)
+        && !losses.equals(announcedLossesByTopicId.put(topicId, losses))) {
+      // The new attempt confirms all earlier refusals.
+      sendAcknowledgements();
+      rejectionCount++;
+      connection.send(
+          FrameType.PRODUCE_REJECTION,
+          ProduceRejection.newBuilder().setTopicId(topicId).addAllStateLosses(losses).build());
+    }
+  }
+
   void onTick() {
     if (closed) {
       return;
@@ -227,6 +246,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     PendingRequest request = new PendingRequest(this, payload, nextSerial);
     startRequest(request.getAttempt());
     addRecentTopic(request.getTopicId());
+    announceStateLosses(request.getTopicId());
     service.getAdmissionQueue().admitRecords(request);
     // A pause for a dropped request would outdate the send times of those behind it too.
     boolean isDropped =

@@ -117,6 +117,11 @@ public final class ProduceService {
         context.loop(), topicId, connectionsByClientId.values(), successorAddresses);
   }
 
+  void announceStateLosses(long topicId) {
+    List.copyOf(connectionsByClientId.values())
+        .forEach(connection -> connection.announceStateLosses(topicId));
+  }
+
   int getBrokerId() {
     return context.getBrokerId();
   }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.produce;
 
+import io.rangelog.protocol.proto.StateLoss;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
@@ -55,6 +56,7 @@ final class TopicRouter implements LeaderListener {
   private Map<ProduceConnection, List<HeldRecord>> heldRecords = new LinkedHashMap<>();
   // A send time that was current in this tick. Clients differ from it by up to a second.
   private long checkedSendSeconds = NO_SEND_SECONDS;
+  private List<StateLoss> stateLosses = List.of();
   private long tickedNanos;
   private long lastEndNanos;
 
@@ -102,6 +104,11 @@ final class TopicRouter implements LeaderListener {
     }
   }
 
+  /** Returns the topic's losses of producer state, as of the last tick. */
+  List<StateLoss> getStateLosses() {
+    return stateLosses;
+  }
+
   boolean hasWorkingLeader() {
     return leaders.stream().anyMatch(leader -> !leader.isStalled());
   }
@@ -127,6 +134,7 @@ final class TopicRouter implements LeaderListener {
           }
         });
     heldRecords.values().removeIf(List::isEmpty);
+    updateStateLosses();
     if (!leaders.isEmpty()) {
       unknownProducers.startLookup(leaders.iterator().next().getProducerState(), this::applyLookup);
     }
@@ -174,6 +182,17 @@ final class TopicRouter implements LeaderListener {
   public void onCommitInterrupted(Set<RecordSender> senders, IntervalSet intervals) {
     for (RecordSender sender : senders) {
       reject((ProduceConnection) sender, intervals, "");
+    }
+  }
+
+  private void updateStateLosses() {
+    if (leaders.isEmpty() || !leaders.iterator().next().getProducerState().hasLostHistory()) {
+      return;
+    }
+    List<StateLoss> losses = leaders.iterator().next().getProducerState().listStateLosses();
+    if (!losses.equals(stateLosses)) {
+      stateLosses = losses;
+      service.announceStateLosses(topicId);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.producerstate.table;
 
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -21,6 +22,11 @@ public final class LostHistory {
    * @param lossNanos a local monotonic time at or after that loss
    */
   public record Loss(long position, long idleTimeoutNanos, long operationId, long lossNanos) {
+    /** Returns a positive number, which each merge with a further loss increases. */
+    public long getId() {
+      return Math.max(1, position + operationId);
+    }
+
     private Loss mergeWith(Loss other) {
       Loss later = operationId > other.operationId ? this : other;
       return new Loss(
@@ -71,6 +77,15 @@ public final class LostHistory {
         .mapToLong(loss -> loss.value().operationId())
         .max()
         .orElse(0);
+  }
+
+  /** Returns all losses, in the form in which clients learn of them. */
+  List<StateLoss> listStateLosses() {
+    return losses.getEntries().stream().map(loss ->
+          StateLoss.newBuilder()
+              .setInterval(loss.interval().toProto())
+              .setLossId(loss.value().getId())
+              .build()).toList();
   }
 
   /** Returns the positions of the losses whose rows the table still lacks. */

@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.producerstate.table;
 
+import io.rangelog.protocol.proto.StateLoss;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerLookupReply;
@@ -203,6 +204,11 @@ public final class ProducerState {
 
   public boolean hasLostHistory() {
     return !lostHistory.isEmpty();
+  }
+
+  /** See {@link LostHistory#listStateLosses}. */
+  public List<StateLoss> listStateLosses() {
+    return lostHistory.listStateLosses();
   }
 
   /** See {@link LostHistory#findLastOperationId}. */
