@@ -26,8 +26,8 @@ import java.util.concurrent.TimeUnit;
  * section with producer ID 4, before the first record.
  *
  * <p>If a section's records were first transmitted after the client had received a {@link
- * io.rangelog.protocol.proto.StateLoss} of their keys, it follows an empty section with producer
- * ID 5, whose lowest sequence is that loss ID. Release 0.3 ignores it as the report of an unknown
+ * io.rangelog.protocol.proto.StateLoss} of their keys, it follows an empty section with producer ID
+ * 5, whose lowest sequence is that loss ID. Release 0.3 ignores it as the report of an unknown
  * producer.
  *
  * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on

@@ -1,6 +1,5 @@
 package io.rangelog.client.produce;
 
-import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.client.common.Ticker;
@@ -24,6 +23,7 @@ import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.SendTimeCorrection;
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.LatencyStage;
@@ -58,6 +58,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   /** The routes of records that are older than this are looked up once per such interval. */
   private static final long ROUTE_CHECK_INTERVAL_NANOS = 3_000_000_000L;
+
+  /**
+   * A record that has waited this long for its route is part of a backlog. No failover takes it.
+   */
+  private static final long MIN_BACKLOG_AGE_NANOS = 3_000_000_000L;
 
   private static final int TIMEOUT_EXTENSION_FACTOR = 4;
   private static final byte[] EMPTY_PAYLOAD = {};
@@ -196,6 +201,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         && record.producer.automatic
         && record.producer.topic.getClock().getSeconds(context.loop().getMonotonicNanos()) == 0) {
       lacksSendTime = true;
+    }
+    if (context.loop().getMonotonicNanos() - record.sendNanos >= MIN_BACKLOG_AGE_NANOS) {
+      // A leader admits whole requests in turn. If each client sent its whole backlog, the oldest
+      // records of the last client would wait for the newest records of all others.
+      congestionWindow.restart();
     }
     unsentRecords.addRecord(record);
     restartsTimeouts |= record.producer.excludesQueueTime;
@@ -445,7 +455,9 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (rejection.hasSendTimeCorrection()) {
       resendDroppedRecords(rejection.getTopicId(), rejection.getSendTimeCorrection());
     }
-    rejection.getStateLossesList().forEach(loss -> listener.onStateLoss(rejection.getTopicId(), loss));
+    rejection
+        .getStateLossesList()
+        .forEach(loss -> listener.onStateLoss(rejection.getTopicId(), loss));
     if (intervals.isEmpty()) {
       return;
     }

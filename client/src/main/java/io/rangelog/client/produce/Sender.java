@@ -1,6 +1,5 @@
 package io.rangelog.client.produce;
 
-import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Futures;
 import io.rangelog.client.Producer;
@@ -18,6 +17,7 @@ import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.SequenceQuery;
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,5 @@
 package io.rangelog.client.produce;
 
-import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.ClientNetwork;
@@ -11,6 +9,7 @@ import io.rangelog.client.produce.RouteTable.Phase;
 import io.rangelog.client.produce.RouteTable.Route;
 import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendClock;
@@ -18,6 +17,7 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.protocol.proto.SequenceQuery;
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.runtime.Backoff;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;

@@ -137,7 +137,13 @@ final class ClusterLoad {
         .thenCombine(
             openedConsumers,
             (producers, consumers) ->
-                new TopicLoad(topic, loop, producers, consumers, this::recordDelivery));
+                new TopicLoad(
+                    topic,
+                    shape.hardware().getMinValueBytes(),
+                    loop,
+                    producers,
+                    consumers,
+                    this::recordDelivery));
   }
 
   private <T> CompletableFuture<List<T>> callClients(IntFunction<CompletableFuture<T>> call) {

@@ -270,6 +270,26 @@ final class ScaleCluster {
                 placement.followerChoiceCount(),
                 placement.slowWriteDelayNanos())),
         STORAGE,
-        DataPlaneConfig.createDefault());
+        createDataPlaneConfig());
+  }
+
+  private DataPlaneConfig createDataPlaneConfig() {
+    DataPlaneConfig defaults = DataPlaneConfig.createDefault();
+    return new DataPlaneConfig(
+        defaults.leaderTimeoutNanos(),
+        defaults.stallTimeoutNanos(),
+        defaults.followerLagTimeoutNanos(),
+        defaults.holdTimeoutNanos(),
+        defaults.maxBlockBytes() / shape.hardware().bufferSizeDivisor(),
+        defaults.maxBufferedBytes() / shape.hardware().bufferSizeDivisor(),
+        defaults.maxReadBytes(),
+        defaults.chunkCacheBytes(),
+        defaults.maxFlushDelayNanos(),
+        defaults.repairBytesPerSecond(),
+        defaults.maxProducerCount(),
+        defaults.producerIdleTimeoutNanos(),
+        defaults.maxSpanCount(),
+        defaults.maxResolvedSpanCount(),
+        defaults.producerPageBytes());
   }
 }

@@ -2,6 +2,8 @@ package io.rangelog.simulator.scale;
 
 import io.rangelog.simulated.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -138,6 +140,33 @@ final class ScaleRun {
     runPeriod("power-loss", 5);
     runPeriod("catch-up", 15);
     runPeriod("restarted", 10);
+    return load.finishLoad();
+  }
+
+  /**
+   * Cuts the power of all brokers at the peak, and starts two thirds of them after {@code
+   * outageSeconds}. The others follow within {@code startSeconds}. Returns the count of verified
+   * records.
+   */
+  long runUnevenRestart(int outageSeconds, int startSeconds) {
+    startCluster(DEFAULT_RETENTION);
+    load.startLoad();
+    load.setPeakFraction(1);
+    runPeriod("peak", 2);
+    List<Integer> brokerIds =
+        new ArrayList<>(IntStream.range(0, shape.brokerCount()).boxed().toList());
+    brokerIds.forEach(cluster::losePower);
+    runSeconds(outageSeconds);
+    Collections.shuffle(brokerIds, random);
+    int lateCount = brokerIds.size() / 3;
+    brokerIds.subList(lateCount, brokerIds.size()).forEach(cluster::startBroker);
+    for (int brokerId : brokerIds.subList(0, lateCount)) {
+      cluster.getScheduler().runFor(TimeUnit.SECONDS.toNanos(startSeconds) / lateCount);
+      cluster.startBroker(brokerId);
+    }
+    meter.endPeriod("restart");
+    runPeriod("reopening", 4);
+    runPeriod("drain", 32);
     return load.finishLoad();
   }
 

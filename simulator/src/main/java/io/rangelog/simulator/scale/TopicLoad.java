@@ -23,6 +23,7 @@ final class TopicLoad {
   private static final int HOT_KEY_COUNT = 100_000;
 
   private final ClusterShape.TopicShape topic;
+  private final int valueBytes;
   private final EventLoop loop;
   private final List<Producer> producers;
   private final List<Consumer> consumers;
@@ -36,11 +37,13 @@ final class TopicLoad {
   /** {@code deliveryListener} receives the send time of each delivered record. */
   TopicLoad(
       ClusterShape.TopicShape topic,
+      int minValueBytes,
       EventLoop loop,
       List<Producer> producers,
       List<Consumer> consumers,
       LongConsumer deliveryListener) {
     this.topic = topic;
+    this.valueBytes = Math.max(minValueBytes, Integer.BYTES + Long.BYTES);
     this.loop = loop;
     this.producers = producers;
     this.consumers = consumers;
@@ -71,7 +74,7 @@ final class TopicLoad {
           random.nextDouble() < HOT_RECORD_FRACTION
               ? (long) StrictMath.pow(HOT_KEY_COUNT, random.nextDouble())
               : random.nextLong() | Long.MIN_VALUE;
-      ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
+      ByteBuffer value = ByteBuffer.allocate(valueBytes);
       value.putInt(sentCount++).putLong(loop.getMonotonicNanos());
       var _ =
           producers

@@ -6,6 +6,7 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.LayoutPolicy;
+import io.rangelog.broker.policy.OfferedLoads;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
@@ -181,7 +182,11 @@ public final class Autoscaler {
     long nowNanos = services.getElapsedNanos();
     LayoutPolicy policy =
         new LayoutPolicy(placement, services.brokers().getView(), services.loop().getRandom());
-    Plan plan = policy.planLayout(ranges, topic.getCreatedRangeCount(), mayShrink);
+    Plan plan =
+        policy.planLayout(
+            OfferedLoads.estimateLoads(ranges, services.brokers().getView()),
+            topic.getCreatedRangeCount(),
+            mayShrink);
     if (plan.isEmpty() && nowNanos - state.balanceNanos >= getBalanceIntervalNanos()) {
       state.balanceNanos = nowNanos;
       plan = policy.planBalance(ranges);

@@ -1,7 +1,5 @@
 package io.rangelog.broker.dataplane.produce;
 
-import io.rangelog.protocol.proto.StateLoss;
-import java.util.List;
 import io.rangelog.broker.dataplane.common.ClientHeartbeat;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.leader.IncomingRecord;
@@ -28,6 +26,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.SequencePage;
 import io.rangelog.protocol.proto.SequenceQuery;
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -35,6 +34,7 @@ import io.rangelog.runtime.EventLoop;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package io.rangelog.broker.dataplane.produce;
 
-import io.rangelog.protocol.proto.StateLoss;
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
@@ -14,6 +13,7 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.protocol.proto.StreamRoute;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package io.rangelog.broker.dataplane.producerstate.table;
 
-import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.broker.proto.ProducerStatePage;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.StateLoss;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,11 +81,14 @@ public final class LostHistory {
 
   /** Returns all losses, in the form in which clients learn of them. */
   List<StateLoss> listStateLosses() {
-    return losses.getEntries().stream().map(loss ->
-          StateLoss.newBuilder()
-              .setInterval(loss.interval().toProto())
-              .setLossId(loss.value().getId())
-              .build()).toList();
+    return losses.getEntries().stream()
+        .map(
+            loss ->
+                StateLoss.newBuilder()
+                    .setInterval(loss.interval().toProto())
+                    .setLossId(loss.value().getId())
+                    .build())
+        .toList();
   }
 
   /** Returns the positions of the losses whose rows the table still lacks. */

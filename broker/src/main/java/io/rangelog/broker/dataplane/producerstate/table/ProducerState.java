@@ -1,6 +1,5 @@
 package io.rangelog.broker.dataplane.producerstate.table;
 
-import io.rangelog.protocol.proto.StateLoss;
 import com.google.protobuf.UnsafeByteOperations;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.proto.ProducerLookupReply;
@@ -20,6 +19,7 @@ import io.rangelog.protocol.SendClock;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
