@@ -7,6 +7,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
+import io.rangelog.protocol.proto.StateLoss;
 import java.util.function.Consumer;
 
 /**
@@ -69,6 +70,9 @@ final class BarrierConnections {
         long topicId,
         IntervalSet intervals,
         String leaderHint) {}
+
+    @Override
+    public void onStateLoss(long topicId, StateLoss loss) {}
 
     @Override
     public void onQuotaPause(long pauseNanos) {}
