@@ -35,7 +35,8 @@ public final class OfferedLoads {
         (leaderId, ledRanges) -> {
           if (cluster.getLoad(leaderId).utilization().isSaturated()) {
             double relativeShare = computeKeyShare(ledRanges) / shares.get((shares.size() - 1) / 2);
-            long streamCount = ledRanges.stream().mapToLong(RangeLoad::streamId).distinct().count();
+            int streamCount =
+                (int) ledRanges.stream().mapToLong(RangeLoad::streamId).distinct().count();
             factorsByLeaderId.put(leaderId, Math.clamp(relativeShare, 1, streamCount));
           }
         });
