@@ -12,5 +12,6 @@ An independent model tester found these (`recheck-archive/01`, `05`, `06`).
 
 **Cost.** A coordinator reads its shard's backup about twice more, within the limits above. Each upload takes one more small read. Nothing was measured.
 
-**What remains.** The age is too low until a check arrives: for 40 s after a lost upload, and for up to one pass after damage to an extent. A pass grows with the unarchived records, and a shard that exceeds the limits above may not finish it before its streams are archived.
-A restore still reads every unarchived byte, and one damaged extent still takes its whole shard back.
+**The limit.** The age is too low until a check arrives: for 40 s after a lost upload, and for up to one pass after damage to an extent. A pass grows with the unarchived records.
+No fix removes that: the store can lose an object after the last check and just before the site, and then no copy of its records exists. Each key must keep a prefix of its history, so their topics return to the time before that object.
+The restore prints that time, and `DATA_LOST` covers the rest, as `RestoreCheckTest#damagedExtentTakesOnlyItsTopicBack` shows.

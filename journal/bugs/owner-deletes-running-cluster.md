@@ -24,5 +24,5 @@ The ledger's entry for "the source's backup" is unchanged, and is resolved when 
 ## Cost and limits
 
 A due deletion lists the source's points, at most once per second and shard. The series of other branches stay until the operator deletes them.
-Before feature version 0.4, the time of the restored point stands in for the new field, so an owner that used `--at` keeps the source's objects.
+A restore before feature version 0.4 lacks the new field, and its owner never deleted after `--at`, which a tester found. Such a source now counts as gone if its latest point is about `backup-retention` old (`#ownerAtFeatureVersion03DeletesASourceWithLaterPoints`).
 A source that is stopped, or writes no point, for the owner's whole `backup-retention` cannot be told from one that is gone.

@@ -12,4 +12,7 @@ This was the known bug Q39, which a model found by reading.
 
 **Cost.** One listing of the source's manifests per shard.
 
-**What remains.** The objects of an upload that the loss interrupted have no manifest, and stay. So do the generations from before a restore of data directories.
+**Interrupted uploads.** They have no manifest, so `SourceSweep` also lists each topic's objects whose stream IDs are near those of the unarchived and the later streams. `SourceOwnershipTest#ownerDeletesTheInterruptedUploadsOfItsSource` shows that. It takes at least two listings per topic.
+
+**The limit.** An owner deletes nothing in the stores of earlier sources, or in the generations from before a restore of data directories. The archive of a drill's copy is the same as one whose original is gone, so no rule can delete there safely.
+`RestoreCheckTest#ownerDeletesNothingInTheSeparateStoreOfAnEarlierSource` shows it. An interrupted upload of a topic that was created after the restored point stays too.

@@ -8,4 +8,6 @@ An independent model tester found this (`recheck-archive/07`). It came with the 
 
 **Test.** `SourceOwnershipTest#ownerIsHealthyAfterTheOperatorHasRemovedThePrefixOfItsSource` fails without the fix.
 
-**Cost and limits.** A due deletion in a source takes two more listings, at most once per second and shard. A removed source in another store still cannot be told from a missing mount. The health then names the marker object that ends the error.
+A source in another store has no such markers, so the owner's [claim](competing-clusters-delete-objects.md) there, which is outside the source's prefix, serves instead. `#ownerIsHealthyAfterTheOperatorHasRemovedItsSourceFromAnotherStore` shows that.
+
+**Cost and limits.** A due deletion in a source takes three more listings, at most once per second and shard. A store that has been emptied completely cannot be told from a missing mount. The health then names the marker object that ends the error.

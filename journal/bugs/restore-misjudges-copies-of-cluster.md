@@ -12,5 +12,13 @@ An independent model tester found all three (`operator-01`, `operator-05`, `oper
 
 **Cost.** A restore with such a value reads the headers of all shards. If the clocks go back by more than 2 s during a `cluster restore`, a later restore from the archive can ask for `--branch`.
 
-**What remains.** A drill on snapshots with memory is still taken for its original until it runs `cluster restore`, and both write to the same series meanwhile. If the original had stopped before that command, the drill hides it.
+**Later fixes.** A tester found these by reading. Each has a test in `BackupChainTest`.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A drill that reached the store late counted as its original's continuation. | An ancestor's limit is the start of the coordinator's term, and not of its first series. | `#drillThatReachesTheStoreLateIsNoContinuationOfItsOriginal` |
+| No `--branch` selected an original that had stopped before the `cluster restore` of a drill with memory. | `--branch` includes superseded series that compete with no other. | `#branchSelectsAnOriginalThatHadStoppedBeforeTheRestoreOfItsDrill` |
+| The second copy of a rolling move brought back a deleted series, which became a branch after a reboot. | A header names every earlier series of its own disk generations. | `#deletedSeriesThatReturnsIsNoBranch` |
+
+**What remains.** A drill on snapshots with memory is still taken for its original until it runs `cluster restore`, and both write to the same series meanwhile.
 Series of 0.3.0 on both sides of a reboot of most brokers are still ordered by time.

@@ -11,3 +11,5 @@ An independent model tester found this by reading.
 **Test.** `RebuildFromArchiveTest#lastPointOutlastsABackupThatStallsAfterARebuild`.
 
 **Cost.** A full store can keep one more series per shard.
+
+A model fixer later found, by reading, that the guard lapsed once lost objects had cleared the time of the counted point. The series that were retired last now stay in that case, which `StalledBackupTest#lastPointOutlastsAStallAfterARebuildAndLostObjects` shows.

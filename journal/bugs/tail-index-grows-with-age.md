@@ -12,4 +12,5 @@ An independent model tester found this by measurement (`limits/LEADS.md`).
 
 **Cost.** The blocks of a slow stream are uploaded a few times. The format is unchanged.
 
-**What remains.** The index still has no budget. A stream that takes more than 64 KiB per round adds 152 bytes per round, and small parts before such a part are never merged.
+**The budget.** Streams of more than 64 KiB per round still added 152 bytes per round. Beyond 50,000 parts in a shard, which is about 8 MB, parts of up to half an extent are now merged too. That about doubles the backup's uploads of those streams meanwhile.
+`TailIndexTest` shows it. The index then grows only with the unarchived bytes, by at most 0.03% of them with the default heap.

@@ -13,4 +13,14 @@ A refusal that offers the exact times of both candidates was rejected: each shar
 
 **Tests.** `TimeSelectionTest`. Its row for a loss after a correction asked for a time that only the clock before the step had shown, and now expects the point of that time.
 
-**Still open.** If the clocks pass `--at` a second time, the second pass is selected unless the first is over a minute closer. That is wrong for a step of less than a minute, which `#selectionSkipsABackwardStepOfLessThanAMinute` shows, and is expected to fail.
+**Later fixes.** Testers found three more cases.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| `--at` during a backward step selected the end of that step. | The points between a backward step and a forward step that may have undone it count as later by its size. | `TimeSelectionTest` |
+| After a step of less than a minute, the second pass was selected. | Those points count as no earlier than the last one before the step. | `TimeSelectionTest` |
+| After a forward step, `--at` refused points that the archive still held. | The pin is also measured in the shard's elapsed time, as the deletions are. | `BackupChainTest#timeSelectsARetainedPointBeforeAForwardClockStep` |
+
+An outage looks like a forward step, so after a corrected fast clock and a longer outage, `--at` can select a state that is earlier by that correction. The printed time stays true.
+
+**The limit.** If the clocks go back by over a minute for good and pass `--at` again, the store is the same whether they were wrong before the step or after it. The restore trusts the later clock, as the row "corrected fast clock" shows.

@@ -11,5 +11,5 @@ Such a point does not count for the age, retires no series and unpins no object,
 
 **Test.** `RestoreCheckTest#unavailableTopicDoesNotStopTheBackupOfTheOthers`.
 
-**Cost.** An incomplete point has format version 2, which release 0.3.0 refuses, so it waits for the finalization. The shard's backup grows until the topic is available or deleted.
+**Cost.** An incomplete point needs format version 2, which release 0.3.0 refuses, so it waits for the finalization. The shard's backup grows until the topic is available or deleted.
 A restore reads each incomplete point in turn, which is 1,200 requests per hour of the outage.

@@ -102,14 +102,25 @@ public final class ArchiveReader {
    * objects.
    */
   public CompletableFuture<Void> verifyObjects() {
-    CompletableFuture<Void> result = completedFuture(null);
     if (isInBackup()) {
+      CompletableFuture<Void> result = completedFuture(null);
       for (int index = 0; index < manifest.getRowGroupsCount(); index++) {
         RawRowGroup rowGroup = openRawRowGroup(index);
         result = result.thenCompose(_ -> rowGroup.readRecords().thenAccept(_ -> {}));
       }
       return result;
     }
+    int lastIndex = manifest.getRowGroupsCount() - 1;
+    return lastIndex < 0
+        ? verifyChecksums()
+        : verifyChecksums()
+            .thenCompose(_ -> readRecords(lastIndex, IntervalSet.ALL))
+            .thenAccept(_ -> {});
+  }
+
+  /** Fetches each object of an upload in turn, and checks that it has not changed. */
+  public CompletableFuture<Void> verifyChecksums() {
+    CompletableFuture<Void> result = completedFuture(null);
     for (int index = 0; index < manifest.getObjectsCount(); index++) {
       ObjectReader object = openObject(index);
       ArchiveManifest.DataObject expected = manifest.getObjects(index);
@@ -123,20 +134,12 @@ public final class ArchiveReader {
                               object.checkChecksum(
                                   bytes, 0, bytes.length, expected.getChecksum())));
     }
-    int lastIndex = manifest.getRowGroupsCount() - 1;
-    return lastIndex < 0
-        ? result
-        : result.thenCompose(_ -> readRecords(lastIndex, IntervalSet.ALL)).thenAccept(_ -> {});
+    return result;
   }
 
-  /**
-   * Checks that each object exists, is readable and has its full size. The manifest has no sizes of
-   * a backup's objects, so it reads their blocks instead.
-   */
+  /** Checks that each object of an upload exists, is readable and has its full size. */
   public CompletableFuture<?> checkObjectSizes() {
-    if (isInBackup()) {
-      return verifyObjects();
-    }
+
     return CompletableFuture.allOf(
         IntStream.range(0, manifest.getObjectsCount())
             .mapToObj(

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.rangelog.archive.ArchiveReader;
 import io.rangelog.archive.StoreClient;
+import io.rangelog.archive.proto.ArchiveManifest;
 import io.rangelog.broker.archive.GuardedObjectStore.Operation;
 import io.rangelog.broker.archive.StoreVerdict.Access;
 import io.rangelog.broker.metadata.ArchiveGenerations;
@@ -34,6 +35,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * {@link GuardedObjectStore}. Thread-safe.
  */
 public final class ArchiveStore {
+  private static final String TOMBSTONE_NAME = "expired";
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final long RETRY_DELAY_NANOS = 100_000_000;
   private static final Pattern MANIFEST_NAME = Pattern.compile(".*/([0-9a-f]{16})-([0-9a-f]{8})");
@@ -61,6 +64,7 @@ public final class ArchiveStore {
   private final LongAdder requestCount;
   private final LongAdder failureCount;
   private final LongAdder readBytes;
+  private final ReadBudget readBudget;
   private volatile LongSupplier clusterId = () -> ClusterIds.NONE;
   private volatile StoreVerdict verdict = StoreVerdict.PENDING;
   private final AtomicInteger storeChangeCount = new AtomicInteger();
@@ -82,6 +86,7 @@ public final class ArchiveStore {
     requestCount = new LongAdder();
     failureCount = new LongAdder();
     readBytes = new LongAdder();
+    readBudget = new ReadBudget();
     uri = null;
   }
 
@@ -92,6 +97,7 @@ public final class ArchiveStore {
     requestCount = own.requestCount;
     failureCount = own.failureCount;
     readBytes = own.readBytes;
+    readBudget = own.readBudget;
     uri = source.getUri();
     clusterId = source::getSourceClusterId;
   }
@@ -129,6 +135,15 @@ public final class ArchiveStore {
     };
   }
 
+  /**
+   * Returns a {@link HedgingStoreClient} for the broker's own store. A restore saturates the link
+   * to its source, where repetitions would only add load.
+   */
+  StoreClient createHedgingClient(EventLoop loop, long transferBytes) {
+    StoreClient client = createClient(loop);
+    return uri == null ? new HedgingStoreClient(client, loop, transferBytes) : client;
+  }
+
   public CompletableFuture<ArchiveReader> openStream(
       EventLoop loop, ArchiveGenerations generations, ArchiveRef archive) {
     ArchiveStore writer = selectWriter(generations, archive.getGeneration());
@@ -140,6 +155,38 @@ public final class ArchiveStore {
                         selectSource(generations.findSource(archive.getGeneration()))
                             .createClient(loop))
                     : reader);
+  }
+
+  /**
+   * Deletes the objects of one topic and generation whose stream IDs differ from that of {@code
+   * sample} only in their lowest 16 bits, unless their archive {@code isRetained}.
+   */
+  public CompletableFuture<Boolean> deleteNearbyObjects(
+      EventLoop loop,
+      String topicName,
+      long topicId,
+      ArchiveRef sample,
+      Predicate<ArchiveRef> isRetained) {
+    String topicPrefix = getTopicPrefix(topicName, topicId, sample.getGeneration());
+    String prefix = "%s%012x".formatted(topicPrefix, sample.streamId() >>> Short.SIZE);
+    return createClient(loop)
+        .submit(
+            store -> {
+              for (String key : store.listKeys(prefix)) {
+                Matcher name = MANIFEST_NAME.matcher(key.substring(0, key.lastIndexOf('/')));
+                if (name.matches() && !isRetained.test(parseName(name, sample.getGeneration()))) {
+                  store.deleteObject(key);
+                }
+              }
+              return true;
+            });
+  }
+
+  private static ArchiveRef parseName(Matcher name, int generation) {
+    return ArchiveRef.fromParts(
+        HexFormat.fromHexDigitsToLong(name.group(1)),
+        generation,
+        HexFormat.fromHexDigits(name.group(2)));
   }
 
   /** Returns the archives of one shard and generation that have a manifest. */
@@ -154,19 +201,17 @@ public final class ArchiveStore {
                   .sorted()
                   .map(MANIFEST_NAME::matcher)
                   .filter(Matcher::matches)
-                  .map(
-                      name ->
-                          ArchiveRef.fromParts(
-                              HexFormat.fromHexDigitsToLong(name.group(1)),
-                              generation,
-                              HexFormat.fromHexDigits(name.group(2))))
+                  .map(name -> parseName(name, generation))
                   .toList();
             });
   }
 
   /** Returns false if the manifest of {@code archive} is missing or unreadable. */
   public CompletableFuture<Boolean> hasManifest(EventLoop loop, ArchiveRef archive) {
-    String key = getManifestKey(archive);
+    return hasObject(loop, getManifestKey(archive));
+  }
+
+  private CompletableFuture<Boolean> hasObject(EventLoop loop, String key) {
     return createClient(loop)
         .submit(store -> store.getRange(key, 0, 1))
         .thenApply(_ -> true)
@@ -217,11 +262,25 @@ public final class ArchiveStore {
                     : failedFuture(failure));
   }
 
-  /** Deletes the records of an archive, but not its manifest, which a restore point may name. */
+  /**
+   * Deletes the records of an archive, but not its manifest, which a restore point may name. It
+   * leaves a tombstone for {@link #hasTombstone}, unless the store still refuses writes.
+   */
   public CompletableFuture<Integer> deleteRecords(
       EventLoop loop, String topicName, long topicId, ArchiveRef archive) {
     String objectPrefix = getObjectPrefix(topicName, topicId, archive);
-    return createClient(loop).submit(store -> deleteKeys(store, objectPrefix));
+    return createClient(loop)
+        .submit(store -> deleteKeys(store, objectPrefix))
+        .thenCompose(
+            count ->
+                createClient(loop)
+                    .putAndReadBack(objectPrefix + TOMBSTONE_NAME, new byte[1])
+                    .handle((_, _) -> count));
+  }
+
+  /** Returns whether this cluster has deleted the records of {@code manifest} as expired. */
+  public CompletableFuture<Boolean> hasTombstone(EventLoop loop, ArchiveManifest manifest) {
+    return hasObject(loop, manifest.getObjectPrefix() + TOMBSTONE_NAME);
   }
 
   /**
@@ -251,6 +310,10 @@ public final class ArchiveStore {
   /** Counts how often the store has lacked this process's last marker, as an older copy does. */
   public int getStoreChangeCount() {
     return storeChangeCount.get();
+  }
+
+  ReadBudget getReadBudget() {
+    return readBudget;
   }
 
   void countStoreChange() {
@@ -363,8 +426,11 @@ public final class ArchiveStore {
   }
 
   String getObjectPrefix(String topicName, long topicId, ArchiveRef archive) {
-    return "%s%08x/topics/%s/%016x/%s/"
-        .formatted(getClusterPrefix(), archive.getGeneration(), topicName, topicId, archive);
+    return getTopicPrefix(topicName, topicId, archive.getGeneration()) + archive + "/";
+  }
+
+  private String getTopicPrefix(String topicName, long topicId, int generation) {
+    return "%s%08x/topics/%s/%016x/".formatted(getClusterPrefix(), generation, topicName, topicId);
   }
 
   String getMarkerKey(int brokerId) {

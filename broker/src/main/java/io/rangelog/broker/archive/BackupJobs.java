@@ -20,6 +20,7 @@ import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -30,13 +31,14 @@ final class BackupJobs {
   /** The jobs of this many shards wait for the store at once. */
   static final int QUEUE_COUNT = 4;
 
-  private static final int EXTENTS_PER_OBJECT = 4;
-
   private final DataContext context;
   private final Backups backups;
   private final ReplicaStore replicas;
   private final ProducerStates producerStates;
   private final List<JobQueue> queues;
+
+  /** These jobs only look for objects, so they do not wait behind uploads. */
+  private final List<JobQueue> confirmationQueues;
 
   BackupJobs(
       DataContext context,
@@ -48,10 +50,9 @@ final class BackupJobs {
     this.backups = backups;
     this.replicas = replicas;
     this.producerStates = producerStates;
-    queues =
-        Stream.generate(() -> new JobQueue(context.loop(), this::startJob, reportSender::send))
-            .limit(QUEUE_COUNT)
-            .toList();
+    backups.setBrokerId(context.getBrokerId());
+    queues = createQueues(this::startJob, reportSender);
+    confirmationQueues = createQueues(this::startConfirmation, reportSender);
   }
 
   /** Cuts the open streams at once, because they may close while the job waits. */
@@ -68,11 +69,31 @@ final class BackupJobs {
           .getStreamsBuilderList()
           .forEach(this::cutIfOpen);
     }
-    queues.get(shard % QUEUE_COUNT).onCommand(prepared.build());
+    boolean isConfirmation = command.getArchive().getBackup().getRequiredKeysCount() > 0;
+    (isConfirmation ? confirmationQueues : queues)
+        .get(shard % QUEUE_COUNT)
+        .onCommand(prepared.build());
   }
 
   void onTick() {
     queues.forEach(JobQueue::onTick);
+    confirmationQueues.forEach(JobQueue::onTick);
+  }
+
+  private List<JobQueue> createQueues(
+      Function<JobQueue.Job, CompletableFuture<?>> starter, ReportSender reportSender) {
+    return Stream.generate(() -> new JobQueue(context.loop(), starter, reportSender::send))
+        .limit(QUEUE_COUNT)
+        .toList();
+  }
+
+  private CompletableFuture<BackupJob> startConfirmation(JobQueue.Job job) {
+    BackupJob request = job.getCommand().getArchive().getBackup();
+    return backups.runTask(
+        request.getShard(),
+        store ->
+            AsyncSteps.runForEach(request.getRequiredKeysList(), 1, store::requireObject)
+                .thenApply(_ -> request));
   }
 
   private void cutIfOpen(BackupJob.Stream.Builder stream) {
@@ -117,7 +138,7 @@ final class BackupJobs {
       this.job = job;
       this.loop = store.loop();
       this.writer = new ExtentWriter(store, series);
-      this.extentBytes = store.objectBytes() / EXTENTS_PER_OBJECT;
+      this.extentBytes = backups.getExtentBytes();
     }
 
     /** A tail ends early if the copy lacks a block, or the coordinator has given up the job. */

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -34,15 +35,22 @@ import java.util.regex.Pattern;
  * @param objectBytes the size at which a writer starts another object
  */
 public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int objectBytes) {
-  private static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION_0_3 = 1;
 
-  /** Release 0.3.0 would restore an incomplete topic, so it must refuse such a point. */
-  private static final int INCOMPLETE_FORMAT_VERSION = 2;
+  /** Release 0.3.0 must refuse such a point, because it would ignore the new fields. */
+  public static final int FORMAT_VERSION_0_4 = 2;
+
+  /**
+   * The objects of this broker's size, which follows its heap, that fit into the {@link
+   * ReadBudget}.
+   */
+  private static final int MAX_READ_OBJECT_COUNT = 16;
 
   private static final String CLUSTER_INDEX_PREFIX = "backups/";
   private static final Pattern ID_KEY = Pattern.compile(".*/([0-9a-f]{16})");
   private static final Pattern SERIES_KEY =
       Pattern.compile(".*/([0-9a-f]{14})/([0-9a-f]{16})-([0-9a-f]{8})");
+  private static final Pattern CLAIM_KEY = Pattern.compile(".*/([0-9a-f]{16})-([0-9a-f]{16})");
   private static final Pattern POINT_KEY = Pattern.compile(".*/[0-9a-f]{8}-([0-9a-f]{16})");
 
   /**
@@ -55,7 +63,15 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
   public record Series(long number, long branch, int generation) {}
 
   /** The key of a restore point, and the Unix time in that key. */
-  public record PointKey(String key, long timeNanos) {}
+  public record PointKey(String key, long timeNanos) {
+    /** Returns the key without its time. One cluster writes only one point with that prefix. */
+    public String getNumberPrefix() {
+      return key.substring(0, key.lastIndexOf('-'));
+    }
+  }
+
+  /** Cluster {@code ownerId} had the ownership of this one at the Unix time {@code timeNanos}. */
+  public record OwnerClaim(long ownerId, long timeNanos) {}
 
   public BackupStore selectSource(RestoreFromArchive source) {
     return withArchive(archive.selectSource(source));
@@ -63,6 +79,16 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   public BackupStore withArchive(ArchiveStore otherArchive) {
     return new BackupStore(otherArchive, loop, shard, objectBytes);
+  }
+
+  /**
+   * Runs a read of a restore that holds {@code sizeBytes}, within the broker's {@link ReadBudget}.
+   */
+  public <T> CompletableFuture<T> runWithinBudget(
+      long sizeBytes, Supplier<CompletableFuture<T>> read) {
+    return archive
+        .getReadBudget()
+        .runRead(sizeBytes, (long) MAX_READ_OBJECT_COUNT * objectBytes, read);
   }
 
   /** Returns the clusters that have a topic in a backup of this store. */
@@ -73,6 +99,37 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   public CompletableFuture<?> publishCluster() {
     return writeObject(getClusterKey(), new byte[1]);
+  }
+
+  public CompletableFuture<List<OwnerClaim>> listOwnerClaims() {
+    return listKeys(
+        getClaimPrefix(),
+        CLAIM_KEY,
+        key ->
+            new OwnerClaim(
+                HexFormat.fromHexDigitsToLong(key.group(1)),
+                HexFormat.fromHexDigitsToLong(key.group(2))));
+  }
+
+  /** Replaces the earlier claims of {@code ownerId}. They are outside this cluster's prefix. */
+  public CompletableFuture<?> writeOwnerClaim(long ownerId) {
+    String prefix = getClaimPrefix(ownerId);
+    String key = "%s%016x".formatted(prefix, loop.getWallClockNanos());
+    return createClient()
+        .submit(
+            store -> {
+              store.putObject(key, new byte[1]);
+              for (String listedKey : store.listKeys(prefix)) {
+                if (!listedKey.equals(key)) {
+                  store.deleteObject(listedKey);
+                }
+              }
+              return true;
+            });
+  }
+
+  public CompletableFuture<Integer> deleteOwnerClaims(long ownerId) {
+    return createClient().submit(store -> ArchiveStore.deleteKeys(store, getClaimPrefix(ownerId)));
   }
 
   /** Returns the highest number first. */
@@ -126,34 +183,39 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
     return pointKey.contains("/%014x/points/".formatted(series));
   }
 
-  /** {@code number} rises with each call for one series. */
-  public CompletableFuture<?> writePoint(long series, int number, RestorePoint.Builder point) {
-    boolean isIncomplete =
-        point.getTopicsList().stream().anyMatch(RestorePoint.Topic::getIsIncomplete);
-    point.setFormatVersion(isIncomplete ? INCOMPLETE_FORMAT_VERSION : FORMAT_VERSION);
-    return writeObject(
-        "%spoints/%08x-%016x".formatted(getPrefix(series), number, point.getTimeNanos()),
-        PackedObject.encodeSingleFrame(point.build().toByteArray()));
+  /** Returns the point's key. {@code number} rises with each call for one series. */
+  public CompletableFuture<String> writePoint(long series, int number, RestorePoint point) {
+    String key = "%spoints/%08x-%016x".formatted(getPrefix(series), number, point.getTimeNanos());
+    return writeObject(key, PackedObject.encodeSingleFrame(point.toByteArray()))
+        .thenApply(_ -> key);
+  }
+
+  /** Fails unless the object {@code key} exists. */
+  CompletableFuture<?> requireObject(String key) {
+    return createHedgingClient(1).submit(store -> store.getRange(key, 0, 1));
   }
 
   public CompletableFuture<RestorePoint> readPoint(String key) {
-    return PackedObject.readSingleFrame(createClient(), key)
+    return PackedObject.readSingleFrame(createHedgingClient(0), key)
         .thenApply(
             bytes -> {
               RestorePoint point = Messages.parse(RestorePoint.parser(), bytes);
-              if (point.getFormatVersion() != FORMAT_VERSION
-                  && point.getFormatVersion() != INCOMPLETE_FORMAT_VERSION) {
+              if (point.getFormatVersion() != FORMAT_VERSION_0_3
+                  && point.getFormatVersion() != FORMAT_VERSION_0_4) {
                 // This is no damage, so a restore must not fall back to an earlier point.
                 throw new IllegalArgumentException(
                     "restore point %s has format version %d, expected at most %d"
-                        .formatted(key, point.getFormatVersion(), INCOMPLETE_FORMAT_VERSION));
+                        .formatted(key, point.getFormatVersion(), FORMAT_VERSION_0_4));
               }
               return point;
             });
   }
 
   public CompletableFuture<byte[]> readExtent(BackupExtent extent) {
-    return PackedObject.readExtent(createClient(), getObjectKey(extent), extent.getExtent());
+    return PackedObject.readExtent(
+        createHedgingClient(extent.getExtent().getSizeBytes()),
+        getObjectKey(extent),
+        extent.getExtent());
   }
 
   /** Fails unless all {@code extents} are intact. They must be one or more of the same object. */
@@ -166,13 +228,18 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   /** Fails unless the object of {@code extent} exists, and is long enough. */
   public CompletableFuture<byte[]> readLastByte(BackupExtent extent) {
-    return PackedObject.readLastByte(createClient(), getObjectKey(extent), extent.getExtent());
+    return PackedObject.readLastByte(
+        createHedgingClient(1), getObjectKey(extent), extent.getExtent());
   }
 
   /** Returns the IDs of the objects that hold the extents of {@code series}. */
   public CompletableFuture<List<Long>> listObjectIds(long series) {
+    // The listing may be long, so it is not hedged.
     return listKeys(
-        getPrefix(series) + "data/", ID_KEY, key -> HexFormat.fromHexDigitsToLong(key.group(1)));
+        createClient(),
+        getPrefix(series) + "data/",
+        ID_KEY,
+        key -> HexFormat.fromHexDigitsToLong(key.group(1)));
   }
 
   /** Makes the blocks of {@code tail}, which stay in {@code source}, readable as {@code target}. */
@@ -247,7 +314,7 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   /** Stores and verifies an object. */
   CompletableFuture<?> writeObject(String key, byte[] content) {
-    return createClient().putAndReadBack(key, content);
+    return createHedgingClient(content.length).putAndReadBack(key, content);
   }
 
   public CompletableFuture<Boolean> hasAnyMarker() {
@@ -266,7 +333,7 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   private <T extends Message> CompletableFuture<Optional<T>> readIfIntact(
       String key, Parser<T> parser) {
-    return PackedObject.readSingleFrame(createClient(), key)
+    return PackedObject.readSingleFrame(createHedgingClient(0), key)
         .thenApply(bytes -> Optional.of(Messages.parse(parser, bytes)))
         .exceptionallyCompose(
             failure ->
@@ -277,6 +344,18 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   private StoreClient createClient() {
     return archive.createClient(loop);
+  }
+
+  private StoreClient createHedgingClient(long transferBytes) {
+    return archive.createHedgingClient(loop, transferBytes);
+  }
+
+  private String getClaimPrefix(long ownerId) {
+    return "%s%016x-".formatted(getClaimPrefix(), ownerId);
+  }
+
+  private String getClaimPrefix() {
+    return "owners/%s/%02x/".formatted(ClusterIds.formatId(archive.getClusterId()), shard);
   }
 
   String getObjectKey(BackupExtent extent) {
@@ -308,17 +387,21 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
     return getPrefix() + "import";
   }
 
-  /** Returns the matching keys in descending order. */
   private <T> CompletableFuture<List<T>> listKeys(
       String prefix, Pattern pattern, Function<Matcher, T> parser) {
-    return createClient()
-        .submit(
-            store ->
-                store.listKeys(prefix).stream()
-                    .sorted(Comparator.reverseOrder())
-                    .map(pattern::matcher)
-                    .filter(Matcher::matches)
-                    .map(parser)
-                    .toList());
+    return listKeys(createHedgingClient(0), prefix, pattern, parser);
+  }
+
+  /** Returns the matching keys in descending order. */
+  private static <T> CompletableFuture<List<T>> listKeys(
+      StoreClient client, String prefix, Pattern pattern, Function<Matcher, T> parser) {
+    return client.submit(
+        store ->
+            store.listKeys(prefix).stream()
+                .sorted(Comparator.reverseOrder())
+                .map(pattern::matcher)
+                .filter(Matcher::matches)
+                .map(parser)
+                .toList());
   }
 }

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 
 /** What the coordinators of one broker need for restore points and key filters. Thread-safe. */
 public final class Backups {
+  private static final int EXTENTS_PER_OBJECT = 4;
   private static final long MAX_SERIES_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final long MIN_SERIES_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -30,6 +31,7 @@ public final class Backups {
   private final long retentionNanos;
   private final int objectBytes;
   private volatile Supplier<List<Grant>> grants = List::of;
+  private volatile int brokerId = -1;
 
   /**
    * Creates the backups of a broker.
@@ -49,6 +51,15 @@ public final class Backups {
     grants = grantSupplier;
   }
 
+  void setBrokerId(int id) {
+    brokerId = id;
+  }
+
+  /** Returns the ID of the broker whose coordinators use this. */
+  public int getBrokerId() {
+    return brokerId;
+  }
+
   public ArchiveStore getArchive() {
     return archive;
   }
@@ -56,6 +67,11 @@ public final class Backups {
   /** Returns how long a coordinator writes to one series. */
   public long getSeriesNanos() {
     return Math.clamp(retentionNanos, MIN_SERIES_NANOS, MAX_SERIES_NANOS);
+  }
+
+  /** Returns the uncompressed size at which a writer starts another extent. */
+  public int getExtentBytes() {
+    return objectBytes / EXTENTS_PER_OBJECT;
   }
 
   /** Returns how long a point keeps its objects. */

@@ -5,6 +5,7 @@ import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
 import static io.rangelog.simulator.scripted.BackupSteps.listOfferedBranches;
 import static io.rangelog.simulator.scripted.BackupSteps.loseDisks;
 import static io.rangelog.simulator.scripted.BackupSteps.loseShardMembers;
+import static io.rangelog.simulator.scripted.BackupSteps.releaseStreams;
 import static io.rangelog.simulator.scripted.BackupSteps.restoreCluster;
 import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
 import static io.rangelog.simulator.scripted.BackupSteps.takeMachineImages;
@@ -23,6 +24,7 @@ import io.rangelog.simulator.cluster.BrokerHost;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Which series a restore from the archive follows. */
 class BackupChainTest {
@@ -260,6 +262,120 @@ class BackupChainTest {
     restoreCluster(cluster, cluster.replaceCluster(3).setMaxTimeNanos(maxTimeNanos));
 
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void drillThatReachesTheStoreLateIsNoContinuationOfItsOriginal(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    Runnable startDrill = takeMachineImages(cluster);
+    backUpRecord(cluster, 1);
+    cluster.getArchive().getStore().setFailureProbability(1);
+    startDrill.run();
+    cluster.runForSeconds(30);
+    cluster.getArchive().endFaults();
+    backUpRecord(cluster, 2);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+
+    List<Long> branches =
+        listOfferedBranches(catchThrowable(() -> restoreCluster(cluster, request)));
+    restoreCluster(cluster, request.setBranch(branches.getFirst()));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  /** A drill on snapshots with memory keeps the disk generations, as this declaration does. */
+  @SeededTest
+  void branchSelectsAnOriginalThatHadStoppedBeforeTheRestoreOfItsDrill(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.declareRestore();
+    backUpRecord(cluster, 1);
+
+    restoreCluster(cluster, cluster.replaceCluster(3).setBranch(0));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  /** The second copy of a rolling move brings back what was deleted since the first. */
+  @SeededTest
+  void deletedSeriesThatReturnsIsNoBranch(long seed) throws IOException {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    SimulatedObjectStore oldStore = store.createCopy();
+    List<String> oldKeys = listKeys(cluster, "/backup/");
+    releaseStreams(cluster);
+    cluster.runForSeconds(140);
+    assertThat(listKeys(cluster, "/backup/")).doesNotContainAnyElementsOf(oldKeys);
+    for (String key : oldKeys) {
+      store.putObject(key, oldStore.getObject(key));
+    }
+    cluster.runForSeconds(40);
+    cluster.getBrokers().forEach(BrokerHost::losePower);
+    cluster.getBrokers().forEach(BrokerHost::start);
+    backUpRecord(cluster, 1);
+
+    restoreCluster(cluster, cluster.replaceCluster(3));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void timeSelectsARetainedPointBeforeAForwardClockStep(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    long maxTimeNanos = cluster.getWallClockNanos();
+    cluster.runForSeconds(4);
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    cluster.getBrokers().forEach(broker -> broker.stepClock(3_600_000_000_000L));
+    cluster.runForSeconds(8);
+
+    restoreCluster(cluster, cluster.replaceCluster(3).setMaxTimeNanos(maxTimeNanos));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  /** The store answers as if the listing had arrived after the restored shard's first series. */
+  @SeededTest
+  void lateListingOfARestoreWithdrawsNoLaterSeries(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+
+    String sourceId = ClusterIds.formatId(request.getSourceClusterId());
+    String ownId =
+        ClusterIds.formatId(
+            cluster.await(cluster.getAdmin().getClusterStatusAsync()).getClusterId());
+    long lastStreamNumber =
+        BackupSteps.readPoint(
+                cluster,
+                listKeys(cluster, sourceId + "/backup/00/").stream()
+                    .filter(key -> key.contains("/points/"))
+                    .findFirst()
+                    .orElseThrow())
+            .getShard()
+            .getLastStreamNumber();
+    List<String> laterKeys =
+        LongStream.range(0, 16)
+            .mapToObj(
+                offset ->
+                    "%s/backup/00/series/%014x/%016x-%08x"
+                        .formatted(ownId, lastStreamNumber + (1L << 40) + offset, 0, 0))
+            .toList();
+    laterKeys.forEach(key -> store.putObject(key, new byte[1]));
+    store.setPutListener(
+        key -> {
+          if (key.endsWith("-ffffffff")) {
+            laterKeys.forEach(store::deleteObject);
+            store.setPutListener(_ -> {});
+          }
+        });
+    restoreCluster(cluster, request);
+    backUpRecord(cluster, 1);
+
+    assertThat(StoreSteps.restoreAndRead(cluster)).containsExactly("0", "1");
   }
 
   /** Writes what release 0.3.0 writes in place of a header. */

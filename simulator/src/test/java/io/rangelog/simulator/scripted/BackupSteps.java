@@ -3,17 +3,24 @@ package io.rangelog.simulator.scripted;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.archive.PackedObject;
+import io.rangelog.archive.StoreClient;
+import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.client.SendResult;
+import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.ObjectStoreQueue;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /** Steps of the tests in which several clusters use one archive. */
@@ -97,5 +104,21 @@ final class BackupSteps {
     return cluster.getArchive().getStore().listKeys("").stream()
         .filter(key -> key.contains(part))
         .toList();
+  }
+
+  static RestorePoint readPoint(UncheckedCluster cluster, String key) {
+    StoreClient client =
+        new StoreClient() {
+          @Override
+          public <T> CompletableFuture<T> submit(ObjectStoreQueue.Request<T> request) {
+            try {
+              return CompletableFuture.completedFuture(
+                  request.run(cluster.getArchive().getStore()));
+            } catch (IOException e) {
+              return CompletableFuture.failedFuture(e);
+            }
+          }
+        };
+    return Messages.parse(RestorePoint.parser(), PackedObject.readSingleFrame(client, key).join());
   }
 }

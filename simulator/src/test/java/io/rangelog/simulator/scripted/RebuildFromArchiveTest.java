@@ -248,6 +248,30 @@ class RebuildFromArchiveTest {
   }
 
   @SeededTest
+  void rebuildDoesNotAdoptAnExpiredStreamThatRestorePointsPin(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    backUpRecord(cluster, 0);
+    moveStreams(cluster, cluster.selectNonMemberIds());
+    List<String> expiredKeys = cluster.getArchive().listStreamKeys();
+    for (long retentionMillis : List.of(10_000L, 3_600_000L)) {
+      cluster.await(
+          cluster
+              .getAdmin()
+              .alterTopicAsync(
+                  TOPIC, TopicSettings.newBuilder().setRetentionMillis(retentionMillis).build()));
+      cluster.runForSeconds(4);
+    }
+    assertThat(readRecords(cluster)).isEmpty();
+    backUpRecord(cluster, 1);
+
+    loseShardMembers(cluster);
+
+    assertThat(readRecords(cluster)).containsExactly("1");
+    cluster.runForSeconds(50);
+    assertThat(cluster.getArchive().listStreamKeys()).doesNotContainAnyElementsOf(expiredKeys);
+  }
+
+  @SeededTest
   void adoptedStreamsHaveTheirSizes(long seed) {
     UncheckedCluster cluster = startCluster(seed, 8);
     backUpRecord(cluster, 0);

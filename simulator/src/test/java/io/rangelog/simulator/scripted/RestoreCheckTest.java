@@ -22,8 +22,10 @@ import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.scenario.ArchivePlan;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a restore concludes from the objects that its points name. */
@@ -40,7 +43,7 @@ class RestoreCheckTest {
   private static final String COPY_URI = "copy";
 
   @ParameterizedTest
-  @ValueSource(strings = {"/manifests/", "/topics/", "truncated", "unreadable"})
+  @ValueSource(strings = {"/manifests/", "/topics/", "truncated", "changed", "unreadable"})
   void damagedArchivedStreamIsReportedAndNamedByTheHealth(String fault) throws IOException {
     UncheckedCluster cluster = startClusterWithOldHistory();
     RestoreFromArchive.Builder request = cluster.replaceCluster(3);
@@ -49,6 +52,7 @@ class RestoreCheckTest {
       byte[] content = store.getObject(key);
       switch (fault) {
         case "truncated" -> store.putObject(key, Arrays.copyOf(content, content.length - 1));
+        case "changed" -> store.damageObject(key, content.length / 2);
         case "unreadable" -> store.setUnreadable(key, true);
         default -> store.deleteObject(key);
       }
@@ -349,6 +353,73 @@ class RestoreCheckTest {
     listKeys(cluster, "/topics/").forEach(cluster.getArchive().getStore()::deleteObject);
 
     assertThat(runRestore(cluster, request).getHasDamagedRecords()).isTrue();
+  }
+
+  @SeededTest
+  void lostManifestOfARestoredTailIsWrittenAgain(long seed) {
+    UncheckedCluster cluster = StoreSteps.startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    // No upload of the restored tail succeeds.
+    store.setPutListener(key -> store.setUnreadable(key, key.endsWith(".parquet")));
+    restoreCluster(cluster, request);
+    List<String> manifestKeys = listKeys(cluster, "-ffffffff");
+    assertThat(manifestKeys).isNotEmpty();
+    manifestKeys.forEach(store::deleteObject);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+  }
+
+  /** The topic's leader cannot back it up, so it is incomplete on both sides of the rebuild. */
+  @SeededTest
+  void topicThatIsIncompleteAcrossAnAcceptedLossTakesNoOtherBack(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    List<Integer> brokerIds = cluster.selectNonMemberIds();
+    List<Integer> lostIds = cluster.listShardMemberIds().subList(0, 3);
+    cluster.handOff(Keys.LOWER, brokerIds);
+    cluster.handOff(Keys.UPPER, brokerIds);
+    backUpRecord(cluster, 0);
+    brokerIds.forEach(cluster.getArchive()::hangRequests);
+    cluster.runForSeconds(20);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    BackupSteps.loseDisks(cluster, lostIds);
+    cluster.runForSeconds(20);
+    String otherTopic = createTopicInSameShard(cluster);
+    ForceOperations.Builder handoff =
+        ForceOperations.newBuilder()
+            .setKind(ForceOperations.Kind.HANDOFF)
+            .setCount(1)
+            .addAllTargetBrokerIds(lostIds);
+    cluster.await(cluster.getAdmin().forceOperationsAsync(otherTopic, handoff.build()));
+    sendRecord(cluster, otherTopic, 0);
+    cluster.runForSeconds(20);
+    cluster.getBrokers().forEach(BrokerHost::losePower);
+    cluster.getArchive().endFaults();
+
+    RestoreProgress result = runRestore(cluster, cluster.replaceCluster(3));
+    assertThat(result.getEarlierTopicsList())
+        .map(RestoreProgress.EarlierTopic::getName)
+        .containsExactly(TOPIC);
+    assertThat(readTopic(cluster, otherTopic)).containsExactly("0", DATA_LOST);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V0_3, 1", "V0_4, 2"})
+  void formatOfAPointFollowsTheFeatureVersion(FeatureVersion version, int expectedFormat) {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(ArchivePlan.FIRST_SEED + 1).setBrokerCount(3),
+            TopicSettings.getDefaultInstance(),
+            version);
+    backUpRecord(cluster, 0);
+
+    assertThat(listKeys(cluster, "/points/"))
+        .isNotEmpty()
+        .allMatch(key -> BackupSteps.readPoint(cluster, key).getFormatVersion() == expectedFormat);
   }
 
   /** Returns a cluster whose record 0 is archived in every pinned point. */

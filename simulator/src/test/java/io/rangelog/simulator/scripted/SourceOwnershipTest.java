@@ -12,10 +12,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.RestoreFromArchive;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.scenario.ArchivePlan;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,7 +74,9 @@ class SourceOwnershipTest {
     cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
     cluster.runForSeconds(70);
 
-    assertThat(listKeys(cluster, sourceId)).isEqualTo(sourceKeys);
+    assertThat(listKeys(cluster, sourceId))
+        .filteredOn(key -> !key.startsWith("owners/"))
+        .isEqualTo(sourceKeys);
   }
 
   @SeededTest
@@ -103,5 +109,74 @@ class SourceOwnershipTest {
 
     assertThat(StoreSteps.listProblems(cluster))
         .noneMatch(row -> row.getError().contains("cannot be deleted"));
+  }
+
+  @SeededTest
+  void ownerIsHealthyAfterTheOperatorHasRemovedItsSourceFromAnotherStore(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    SimulatedObjectStore sourceStore = cluster.getArchive().getStore().createCopy();
+    cluster.getArchive().addSource("source", sourceStore);
+    RestoreFromArchive.Builder request =
+        cluster.replaceCluster(3).setUri("source").setTakeOwnership(true);
+    restoreCluster(cluster, request);
+    cluster.runForSeconds(5);
+
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    sourceStore
+        .listKeys(ClusterIds.formatId(request.getSourceClusterId()))
+        .forEach(sourceStore::deleteObject);
+    cluster.runForSeconds(70);
+
+    assertThat(StoreSteps.listProblems(cluster))
+        .noneMatch(row -> row.getError().contains("cannot be deleted"));
+  }
+
+  @SeededTest
+  void ownerAtFeatureVersion03DeletesASourceWithLaterPoints(long seed) {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(ArchivePlan.FIRST_SEED + seed)
+                .setBrokerCount(3)
+                .setRepairDelay(Duration.ofSeconds(5)),
+            TopicSettings.getDefaultInstance(),
+            FeatureVersion.V0_3);
+    backUpRecord(cluster, 0);
+    long restoreNanos = cluster.getWallClockNanos();
+    backUpRecord(cluster, 1);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setTakeOwnership(true);
+
+    restoreCluster(cluster, request.setMaxTimeNanos(restoreNanos));
+    cluster.runForSeconds(70);
+
+    assertThat(listKeys(cluster, ClusterIds.formatId(request.getSourceClusterId()) + "/backup/"))
+        .isEmpty();
+  }
+
+  @SeededTest
+  void ownerDeletesTheInterruptedUploadsOfItsSource(long seed) {
+    UncheckedCluster cluster = StoreSteps.startCluster(seed, 3);
+    List<String> archivedKeys = StoreSteps.archiveRecord(cluster, 0);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    store.setPutListener(
+        key -> {
+          if (key.contains("/manifests/")) {
+            store.deleteObject(key);
+          }
+        });
+    StoreSteps.closeRecord(cluster, 1);
+    cluster.runForSeconds(5);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setTakeOwnership(true);
+    store.setPutListener(_ -> {});
+    String sourcePrefix = ClusterIds.formatId(request.getSourceClusterId()) + "/00000000/topics/";
+    assertThat(listKeys(cluster, sourcePrefix)).hasSizeGreaterThan(archivedKeys.size());
+
+    restoreCluster(cluster, request);
+    cluster.runForSeconds(100);
+
+    assertThat(listKeys(cluster, sourcePrefix)).isEqualTo(archivedKeys);
+    assertThat(StoreSteps.readRecords(cluster))
+        .containsExactly("0", "1", ResumingConsumer.DATA_LOST);
   }
 }

@@ -6,6 +6,7 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.backup.BackupAge;
 import io.rangelog.broker.coordinator.backup.BackupDriver;
 import io.rangelog.broker.coordinator.backup.ProducerImportDriver;
+import io.rangelog.broker.coordinator.backup.RestoredTailRepair;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -58,6 +59,9 @@ public final class ArchiveDriver {
     checks = new CheckJobs(services);
     releases = new ReleaseDriver(services, checks, this::onDamageFound);
     verifier = releases.getVerifier();
+    if (backups != null) {
+      verifier.setManifestRepair(new RestoredTailRepair(services, backups)::writeManifest);
+    }
     uploadAudit =
         Optional.ofNullable(backups)
             .map(present -> new RecentUploadAudit(services, present, verifier::suspectStream));

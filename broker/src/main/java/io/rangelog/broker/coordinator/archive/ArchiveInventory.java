@@ -14,6 +14,7 @@ import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
+import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.BackupChange;
 import io.rangelog.broker.metadata.proto.Change;
@@ -196,6 +197,10 @@ public final class ArchiveInventory {
       }
     }
     changes.addAll(planSizes(filter));
+    for (ArchiveDeletion deletion : filter.listForgottenExpiries()) {
+      changes.add(
+          Change.newBuilder().setBackup(BackupChange.newBuilder().setImportDeletion(deletion)));
+    }
     return changes;
   }
 

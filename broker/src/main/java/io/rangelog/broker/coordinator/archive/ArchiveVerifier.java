@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
@@ -16,7 +17,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +63,8 @@ final class ArchiveVerifier {
   private final Map<ArchiveRef, Backoff> backoffsByArchive = new LinkedHashMap<>();
 
   private final Set<ArchiveRef> suspectedArchives = new LinkedHashSet<>();
+  private Function<ArchiveRef, CompletableFuture<Boolean>> manifestRepair =
+      _ -> CompletableFuture.completedFuture(false);
 
   ArchiveVerifier(
       CoordinatorContext services,
@@ -84,6 +89,11 @@ final class ArchiveVerifier {
                         outdatedNanos,
                         /* isUnreadable= */ true,
                         /* hadCopies= */ true)));
+  }
+
+  /** {@code repair} writes the manifest of a restored tail again, and returns whether it could. */
+  void setManifestRepair(Function<ArchiveRef, CompletableFuture<Boolean>> repair) {
+    manifestRepair = repair;
   }
 
   /** Has every archived stream checked that can be uploaded again from its local copies. */
@@ -202,7 +212,15 @@ final class ArchiveVerifier {
         archive,
         brokerIds,
         (brokerId, status) -> {
-          findStream(archive).ifPresent(stream -> onResult(stream, brokerId, status, firstStatus));
+          findStream(archive)
+              .ifPresent(
+                  stream ->
+                      onResult(
+                          stream,
+                          brokerId,
+                          status,
+                          firstStatus,
+                          /* mayRepair= */ archive.isRestoredTail()));
           startChecks();
         });
   }
@@ -211,7 +229,8 @@ final class ArchiveVerifier {
       ClosedStream stream,
       int brokerId,
       ArchiveStatus status,
-      Optional<ArchiveStatus> firstStatus) {
+      Optional<ArchiveStatus> firstStatus,
+      boolean mayRepair) {
     ArchiveRef archive = stream.getArchive();
     List<Integer> otherIds = brokers.listWorkingIdsExcept(brokerId);
     boolean isConfirmed =
@@ -238,6 +257,16 @@ final class ArchiveVerifier {
       } else {
         addFailure(archive, brokerId, "no second broker can read it");
       }
+    } else if (isFaultOfObject(status) && mayRepair && isFaultOfManifest(archive, status)) {
+      repairManifest(
+          archive,
+          brokerId,
+          () ->
+              findStream(archive)
+                  .ifPresent(
+                      present ->
+                          onResult(
+                              present, brokerId, status, firstStatus, /* mayRepair= */ false)));
     } else if (isFaultOfObject(status) && (isConfirmed || isDamaged(stream))) {
       recordDamage(archive, status);
     } else if (isFaultOfObject(status) && mayConfirm) {
@@ -249,6 +278,26 @@ final class ArchiveVerifier {
     } else {
       addFailure(archive, brokerId, "broker %d: %s".formatted(brokerId, status.getError()));
     }
+  }
+
+  /** Of the keys of a restored tail, only that of its manifest has its name. */
+  private static boolean isFaultOfManifest(ArchiveRef tail, ArchiveStatus status) {
+    return status.getError().contains(tail.toString());
+  }
+
+  /** The check is repeated, unless {@code onIrreparable} runs. */
+  private void repairManifest(ArchiveRef archive, int brokerId, Runnable onIrreparable) {
+    ArchiveStore.deliverOutcome(
+        manifestRepair.apply(archive),
+        services.loop(),
+        isRepaired -> {
+          if (isRepaired) {
+            addFailure(archive, brokerId, "broker %d lacks its manifest".formatted(brokerId));
+          } else {
+            onIrreparable.run();
+          }
+        },
+        failure -> addFailure(archive, brokerId, ArchiveStore.describeFailure(failure)));
   }
 
   private static boolean isFaultOfObject(ArchiveStatus status) {

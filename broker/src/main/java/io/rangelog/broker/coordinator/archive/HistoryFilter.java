@@ -4,6 +4,7 @@ import io.rangelog.broker.coordinator.backup.RecordedHistory;
 import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ShardMetadata;
+import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.proto.CopyList;
@@ -67,7 +68,8 @@ final class HistoryFilter {
     long streamId = archive.streamId();
     if (streamId >= metadata.getLossFloorId()
         || metadata.isStreamDeleted(streamId)
-        || metadata.getArchiveLedger().isDiscarded(archive)) {
+        || metadata.getArchiveLedger().isDiscarded(archive)
+        || isExpired(archive)) {
       return false;
     }
     if (archive.isRestoredTail()) {
@@ -126,6 +128,24 @@ final class HistoryFilter {
 
   boolean isPresent(ArchiveRef archive) {
     return archive.getGeneration() == generations.getPresentId();
+  }
+
+  /** Returns the deletions of expired streams that the lost log entries had recorded. */
+  List<ArchiveDeletion> listForgottenExpiries() {
+    return recorded.stream()
+        .flatMap(history -> history.getExpiries().entrySet().stream())
+        .filter(
+            entry ->
+                isExpired(entry.getKey())
+                    && !metadata.getArchiveLedger().isDiscarded(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Restore points keep the objects of such a stream, but its records must not return. */
+  private boolean isExpired(ArchiveRef archive) {
+    return !isKnown(archive.streamId())
+        && recorded.filter(history -> history.getExpiries().containsKey(archive)).isPresent();
   }
 
   private boolean isKnown(long streamId) {

@@ -110,12 +110,7 @@ final class ObjectDeleter {
       return;
     }
     CompletableFuture<?> result =
-        keepsManifest
-            ? backups
-                .getArchive()
-                .deleteRecords(
-                    services.loop(), deletion.getTopicName(), deletion.getTopicId(), archive)
-            : deleteObjects(deletion, archive);
+        keepsManifest ? deleteRecords(deletion, archive) : deleteObjects(deletion, archive);
     ArchiveStore.deliverOutcome(
         result,
         services.loop(),
@@ -153,10 +148,19 @@ final class ObjectDeleter {
     return deletion.getTopicName().isEmpty()
         ? ledger
             .findBackupTime()
-            .filter(time -> time.getElapsedNanos() < deletion.getElapsedNanos())
-            .isEmpty()
+            .map(time -> time.getElapsedNanos() >= deletion.getElapsedNanos())
+            .orElseGet(() -> hasLaterRetirement(deletion))
         : services.metadata().findClosedStream(archive.streamId()) == null
             && !archivesWithoutRecords.contains(archive);
+  }
+
+  /** Without a counted point, the series that were retired last may have the only usable one. */
+  private boolean hasLaterRetirement(ArchiveDeletion deletion) {
+    return services.metadata().getArchiveLedger().getDeletions().stream()
+        .anyMatch(
+            other ->
+                other.getTopicName().isEmpty()
+                    && other.getElapsedNanos() > deletion.getElapsedNanos());
   }
 
   private boolean hasFreeSlot(int generation) {
@@ -181,6 +185,22 @@ final class ObjectDeleter {
                     other ->
                         new ArchiveRef(other.getStreamId(), other.getArchiveId())
                             .isRestoredTail()));
+  }
+
+  private CompletableFuture<?> deleteRecords(ArchiveDeletion deletion, ArchiveRef archive) {
+    return ownership.runIfOwned(
+        archive.getGeneration(),
+        () ->
+            backups.runTask(
+                ShardIds.getShard(archive.streamId()),
+                store ->
+                    store
+                        .archive()
+                        .deleteRecords(
+                            store.loop(),
+                            deletion.getTopicName(),
+                            deletion.getTopicId(),
+                            archive)));
   }
 
   private CompletableFuture<?> deleteObjects(ArchiveDeletion deletion, ArchiveRef archive) {

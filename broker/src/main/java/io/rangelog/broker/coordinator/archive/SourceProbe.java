@@ -5,21 +5,30 @@ import io.rangelog.broker.archive.AsyncSteps;
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveGenerations;
+import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.RestoreSource;
+import io.rangelog.protocol.proto.RestoreFromArchive;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
 
-/** Checks that the archive from which a shard was restored is readable while its topics need it. */
+/**
+ * Checks that the archive from which a shard was restored is readable while its topics need it, and
+ * renews an owner's claim there.
+ */
 final class SourceProbe {
   private static final long INTERVAL_NANOS = 10_000_000_000L;
 
+  private static final int CLAIMS_PER_SERIES = 4;
+
   private final CoordinatorContext services;
+
   private final Backups backups;
   private Optional<String> error = Optional.empty();
   private long nextProbeNanos;
+  private long nextClaimNanos;
 
   SourceProbe(CoordinatorContext services, Backups backups) {
     this.services = services;
@@ -32,10 +41,56 @@ final class SourceProbe {
 
   void onInterval() {
     ArchiveGenerations generations = services.metadata().getArchiveLedger().getGenerations();
-    if (services.getElapsedNanos() < nextProbeNanos
-        || generations.findSource(generations.getPresentId()).isEmpty()) {
+    if (generations.findSource(generations.getPresentId()).isEmpty()) {
       return;
     }
+
+    if (services.getElapsedNanos() >= nextClaimNanos) {
+      renewClaims(generations);
+    }
+    if (services.getElapsedNanos() >= nextProbeNanos) {
+      probeSources(generations);
+    }
+  }
+
+  /** The claims keep a second owner from deleting what this shard needs, and end with that need. */
+  private void renewClaims(ArchiveGenerations generations) {
+    boolean hasSourceObjects =
+        !listNeededSources(generations).isEmpty()
+            || services.metadata().getArchiveLedger().getDeletions().stream()
+                .map(deletion -> new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId()))
+                .anyMatch(archive -> archive.getGeneration() != generations.getPresentId());
+    nextClaimNanos =
+        hasSourceObjects
+            ? services.getElapsedNanos() + backups.getSeriesNanos() / CLAIMS_PER_SERIES
+            : Long.MAX_VALUE;
+    generations.laterGenerations().reversed().stream()
+        .map(generation -> generation.getSource().getRequest())
+        .takeWhile(RestoreFromArchive::getTakeOwnership)
+        .forEach(request -> updateClaim(request, hasSourceObjects));
+  }
+
+  /** The probe or a deletion reports a failing store. */
+  private void updateClaim(RestoreFromArchive request, boolean isClaimed) {
+    long ownId = backups.getArchive().getClusterId();
+    ArchiveStore.deliverOutcome(
+        backups.runTask(
+            services.metadata().getShard(),
+            store ->
+                (isClaimed
+                        ? store.selectSource(request).writeOwnerClaim(ownId)
+                        : store.selectSource(request).deleteOwnerClaims(ownId))
+                    .thenApply(_ -> true)),
+        services.loop(),
+        _ -> {},
+        _ -> {
+          if (isClaimed) {
+            nextClaimNanos = Math.min(nextClaimNanos, services.getElapsedNanos() + INTERVAL_NANOS);
+          }
+        });
+  }
+
+  private void probeSources(ArchiveGenerations generations) {
     nextProbeNanos = Long.MAX_VALUE;
     Set<RestoreSource> sources = listNeededSources(generations);
     ArchiveStore.deliverOutcome(

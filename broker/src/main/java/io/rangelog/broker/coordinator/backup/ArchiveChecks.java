@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.rangelog.archive.ArchiveReader;
+import io.rangelog.archive.proto.ArchiveManifest;
 import io.rangelog.broker.archive.ArchiveStore;
 import io.rangelog.broker.archive.AsyncSteps;
 import io.rangelog.broker.archive.BackupStore;
@@ -12,24 +13,37 @@ import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.protocol.proto.RestoreFromArchive;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Checks each archived stream once for a restore: its manifest, and the size of each object. Only
- * the loop of the backups uses this.
+ * Checks each archived stream once for a restore: its manifest, the size of each object, and the
+ * checksums of the latest streams. Only the loop of the backups uses this.
  */
 final class ArchiveChecks {
   private static final int MAX_CONCURRENT_STREAM_COUNT = 16;
+
+  /** Producers resend the latest records, and a whole history would take hours to read. */
+  private static final long MAX_VERIFIED_BYTES = 256 << 20;
+
+  /** The requests for a small stream take about as long as the transfer of this size. */
+  private static final long MIN_CHARGED_BYTES = 4 << 20;
+
+  /** An extent is in memory compressed, decompressed, and as blocks. */
+  private static final int DECODING_FACTOR = 3;
 
   /** Tells what a check has found. */
   enum Kind {
     DAMAGED_MANIFEST,
     DAMAGED_OBJECT,
+    /** The source has deleted the records while its backup was stalled. */
+    EXPIRED,
     /** The store refuses an object, whose bytes may be intact. */
     UNREADABLE,
     /** The store of an earlier source fails, or lacks that cluster's markers. */
@@ -44,6 +58,8 @@ final class ArchiveChecks {
   private final Map<Key, Optional<Damage>> resultsByKey = new HashMap<>();
   private final Map<RestoreFromArchive, CompletableFuture<Boolean>> markerChecksBySource =
       new HashMap<>();
+
+  private long verifiedBytes;
 
   /**
    * Returns the earlier sources whose stores have the manifest or the objects of {@code archive}.
@@ -71,7 +87,9 @@ final class ArchiveChecks {
       BackupStore store, ArchiveGenerations generations, List<ArchiveRef> archives) {
     Map<Long, Damage> damageByStreamId = new HashMap<>();
     return AsyncSteps.runForEach(
-            archives,
+            archives.stream()
+                .sorted(Comparator.comparingLong(ArchiveRef::streamId).reversed())
+                .toList(),
             MAX_CONCURRENT_STREAM_COUNT,
             archive ->
                 checkOnce(store, generations, archive)
@@ -125,25 +143,54 @@ final class ArchiveChecks {
                             }));
   }
 
-  private static CompletableFuture<Optional<Damage>> checkArchive(
+  private CompletableFuture<Optional<Damage>> checkArchive(
       BackupStore store, ArchiveGenerations generations, ArchiveRef archive) {
     CompletableFuture<ArchiveReader> opened =
         store.archive().openStream(store.loop(), generations, archive);
     return opened
-        .thenCompose(ArchiveReader::checkObjectSizes)
+        .thenCompose(reader -> checkObjects(store, reader).thenApply(_ -> true))
         .thenApply(_ -> Optional.<Damage>empty())
         .exceptionallyCompose(
             failure -> {
               if (!ArchiveStore.isDamage(failure) && !ArchiveStore.isUnreadable(failure)) {
                 return failedFuture(failure);
               }
-              Kind damageKind =
-                  opened.isCompletedExceptionally() ? Kind.DAMAGED_MANIFEST : Kind.DAMAGED_OBJECT;
-              return completedFuture(
-                  Optional.of(
-                      new Damage(
-                          ArchiveStore.isUnreadable(failure) ? Kind.UNREADABLE : damageKind,
-                          ArchiveStore.describeFailure(failure))));
+              CompletableFuture<Kind> kind;
+              if (ArchiveStore.isUnreadable(failure)) {
+                kind = completedFuture(Kind.UNREADABLE);
+              } else if (opened.isCompletedExceptionally()) {
+                kind = completedFuture(Kind.DAMAGED_MANIFEST);
+              } else {
+                kind =
+                    store
+                        .archive()
+                        .selectWriter(generations, archive.getGeneration())
+                        .hasTombstone(store.loop(), opened.resultNow().getManifest())
+                        .thenApply(isExpired -> isExpired ? Kind.EXPIRED : Kind.DAMAGED_OBJECT);
+              }
+              return kind.thenApply(
+                  found -> Optional.of(new Damage(found, ArchiveStore.describeFailure(failure))));
             });
+  }
+
+  private CompletableFuture<?> checkObjects(BackupStore store, ArchiveReader reader) {
+    ArchiveManifest manifest = reader.getManifest();
+    if (reader.isInBackup()) {
+      long maxExtentBytes =
+          manifest.getRowGroupsList().stream()
+              .mapToLong(entry -> entry.getRawBlocks().getUncompressedBytes())
+              .max()
+              .orElse(0);
+      return store.runWithinBudget(DECODING_FACTOR * maxExtentBytes, reader::verifyObjects);
+    }
+    LongSummaryStatistics sizes =
+        manifest.getObjectsList().stream()
+            .mapToLong(ArchiveManifest.DataObject::getSizeBytes)
+            .summaryStatistics();
+    if (sizes.getCount() == 0 || verifiedBytes >= MAX_VERIFIED_BYTES) {
+      return reader.checkObjectSizes();
+    }
+    verifiedBytes += Math.max(sizes.getSum(), MIN_CHARGED_BYTES);
+    return store.runWithinBudget(sizes.getMax(), reader::verifyChecksums);
   }
 }

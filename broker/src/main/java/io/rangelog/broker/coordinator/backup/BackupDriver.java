@@ -24,8 +24,10 @@ import io.rangelog.protocol.version.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,6 +48,7 @@ public final class BackupDriver {
   private final ShardContext<?> context;
   private final Backups backups;
   private final BackupAge age;
+  private final PointConfirmation confirmation;
   private final Runnable onStoreReplaced;
   private final BooleanSupplier mayLackStreams;
   private final ArchiveLedger ledger;
@@ -55,14 +58,17 @@ public final class BackupDriver {
   private PointBase base;
   private JobTracker jobs;
   private RestorePoint lastPoint = RestorePoint.getDefaultInstance();
+  private String lastPointKey = "";
   private SeriesHeader header = SeriesHeader.getDefaultInstance();
   private long series;
   private long branch;
   private long publishedSeries;
   private int pointNumber;
   private boolean running;
+  private boolean hasStartedSeries;
 
   // Elapsed times.
+  private final long termStartNanos;
   private long nextRoundNanos;
   private long lastWriteNanos;
   private long nextIncompleteWriteNanos;
@@ -84,7 +90,9 @@ public final class BackupDriver {
     this.context = context;
     this.backups = backups;
     this.age = age;
+    confirmation = new PointConfirmation(services, backups, age);
     ledger = services.metadata().getArchiveLedger();
+    termStartNanos = services.getElapsedNanos();
     base = new PointBase(services.metadata());
     jobs = new JobTracker(services);
   }
@@ -96,6 +104,7 @@ public final class BackupDriver {
 
   public void onInterval(boolean isStoreWorking) {
     jobs.onInterval();
+    confirmation.onInterval();
     if (running || !isStoreWorking || services.getElapsedNanos() < nextRoundNanos) {
       return;
     }
@@ -112,6 +121,7 @@ public final class BackupDriver {
 
   public void onStatus(int brokerId, ArchiveStatus status) {
     jobs.onStatus(brokerId, status);
+    confirmation.onStatus(brokerId, status);
   }
 
   public void stop() {
@@ -203,9 +213,16 @@ public final class BackupDriver {
   }
 
   private void onSeriesStarted(SeriesHeaders published) {
-    series = ledger.getLiveSeries().lastKey();
+    NavigableMap<Long, Long> startNanosBySeries = new TreeMap<>(ledger.getLiveSeries());
+    series = startNanosBySeries.lastKey();
+    if (!hasStartedSeries) {
+      // Earlier series ended before this term, however long this coordinator has waited for the
+      // store.
+      startNanosBySeries.put(series, termStartNanos);
+      hasStartedSeries = true;
+    }
     branch = context.getRestoreId();
-    header = published.createHeader(describeSeries(), ledger.getLiveSeries(), context.getBrokers());
+    header = published.createHeader(describeSeries(), startNanosBySeries, context.getBrokers());
     // Only a stream without records stays open for good.
     tails.removeTails(tail -> tail.getLastRecordPosition() == 0);
     snapshotsByTopic.values().forEach(SnapshotIndex::markOutdated);
@@ -259,7 +276,7 @@ public final class BackupDriver {
   }
 
   private boolean isIncompletePointDue(RestorePointOrBuilder point) {
-    return context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
+    return point.getFormatVersion() == BackupStore.FORMAT_VERSION_0_4
         && countIncompleteTopics(point) < point.getTopicsCount()
         && services.getElapsedNanos() >= nextIncompleteWriteNanos;
   }
@@ -280,7 +297,7 @@ public final class BackupDriver {
             base,
             tails,
             topic -> snapshotsByTopic.computeIfAbsent(topic, SnapshotIndex::new),
-            mergesParts);
+            mergesParts ? tails.computeSmallPartBytes(backups.getExtentBytes()) : 0);
     jobs = new JobTracker(services);
     awaitResult(
         jobs.startJobs(series, round.getJobsByBrokerId())
@@ -294,6 +311,10 @@ public final class BackupDriver {
 
   private RestorePoint.Builder describeCluster() {
     return RestorePoint.newBuilder()
+        .setFormatVersion(
+            context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
+                ? BackupStore.FORMAT_VERSION_0_4
+                : BackupStore.FORMAT_VERSION_0_3)
         .setShardCount(context.getShardCount())
         .setPinNanos(backups.getPinNanos())
         .setGroups(context.exportGroups())
@@ -366,15 +387,19 @@ public final class BackupDriver {
         backups.runTask(
             services.metadata().getShard(),
             store ->
-                CompletableFuture.allOf(
-                    store.writePoint(target.number(), number, timed),
-                    needsIndexes
-                        ? store.publishSeries(target, targetHeader)
-                        : completedFuture(true),
-                    needsIndexes && point.getTopicsCount() > 0
-                        ? store.publishCluster()
-                        : completedFuture(true))),
-        _ -> {
+                store
+                    .writePoint(target.number(), number, timed.build())
+                    .thenCombine(
+                        CompletableFuture.allOf(
+                            needsIndexes
+                                ? store.publishSeries(target, targetHeader)
+                                : completedFuture(true),
+                            needsIndexes && point.getTopicsCount() > 0
+                                ? store.publishCluster()
+                                : completedFuture(true)),
+                        (key, _) -> key)),
+        key -> {
+          lastPointKey = key;
           publishedSeries = series;
           lastPoint = point;
           base.onPointWritten(point);
@@ -391,7 +416,7 @@ public final class BackupDriver {
   }
 
   private void finishRound(BackupTime startTime) {
-    age.onPointStored(startTime);
+    confirmation.confirmPoint(lastPointKey, startTime);
     nextRoundNanos = startTime.getElapsedNanos() + MIN_ROUND_INTERVAL_NANOS;
     running = false;
   }

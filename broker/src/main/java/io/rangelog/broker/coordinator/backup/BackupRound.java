@@ -36,8 +36,9 @@ final class BackupRound {
 
   /**
    * Further streams have their small parts merged in later rounds, so that this one stays short.
+   * The unit is the size limit of a small part.
    */
-  private static final long MAX_MERGED_BYTES_PER_JOB = 8 << 20;
+  private static final long MAX_MERGED_PARTS_PER_JOB = 128;
 
   private final CoordinatorContext services;
   private final TailIndex tails;
@@ -46,20 +47,24 @@ final class BackupRound {
   private final List<ClosedStream> unarchivedStreams;
   private final Map<Integer, BackupJob.Builder> jobsByBrokerId = new TreeMap<>();
   private final Map<Long, BackupJob.Stream> reportsByStreamId = new HashMap<>();
-  private final boolean mergesParts;
+  private final int smallPartBytes;
   private final Set<Long> mergedStreamIds = new HashSet<>();
   private final Map<Integer, Long> mergedBytesByBrokerId = new HashMap<>();
   private final Set<Long> incompleteTopicIds = new HashSet<>();
 
-  /** The metadata must include every command that was committed before the last snapshot ended. */
+  /**
+   * The metadata must include every command that was committed before the last snapshot ended.
+   *
+   * @param smallPartBytes the size up to which parts are merged, or 0
+   */
   BackupRound(
       CoordinatorContext services,
       RestorePoint.Builder point,
       PointBase base,
       TailIndex tails,
       Function<Topic, SnapshotIndex> snapshots,
-      boolean mergesParts) {
-    this.mergesParts = mergesParts;
+      int smallPartBytes) {
+    this.smallPartBytes = smallPartBytes;
     this.services = services;
     this.tails = tails;
     this.point = point.setShard(SnapshotEncoder.exportCounters(services.metadata()));
@@ -158,8 +163,8 @@ final class BackupRound {
   private BackupTail createRequest(long streamId, int leaderId) {
     BackupTail continuation = tails.createContinuation(streamId, /* lossEpoch= */ 0);
     Optional<BackupTail> smallParts =
-        mergesParts && mergedBytesByBrokerId.getOrDefault(leaderId, 0L) < MAX_MERGED_BYTES_PER_JOB
-            ? tails.findSmallParts(streamId)
+        mergedBytesByBrokerId.getOrDefault(leaderId, 0L) < MAX_MERGED_PARTS_PER_JOB * smallPartBytes
+            ? tails.findSmallParts(streamId, smallPartBytes)
             : Optional.empty();
     if (smallParts.isEmpty()) {
       return continuation;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -42,10 +43,22 @@ final class ExtentChecks {
     return AsyncSteps.runForEach(
             ExtentAudit.groupByObject(extents).values(),
             MAX_CONCURRENT_OBJECT_COUNT,
-            group ->
-                checkNewExtents(store, group)
-                    .thenCompose(_ -> AsyncSteps.runForEach(group, 1, check)))
+            group -> {
+              Supplier<CompletableFuture<Void>> read =
+                  () ->
+                      checkNewExtents(store, group)
+                          .thenCompose(_ -> AsyncSteps.runForEach(group, 1, check));
+              return group.stream().allMatch(checksByExtent::containsKey)
+                  ? read.get()
+                  : store.runWithinBudget(computeReadBytes(group), read);
+            })
         .thenApply(_ -> errorsByExtent);
+  }
+
+  /** A read holds all compressed extents, and decompresses one at a time. */
+  private static long computeReadBytes(List<BackupExtent> group) {
+    return group.stream().mapToLong(each -> each.getExtent().getSizeBytes()).sum()
+        + group.stream().mapToLong(each -> each.getExtent().getUncompressedBytes()).max().orElse(0);
   }
 
   /** Reads the extents of one object together. If one is damaged, each is read alone later. */

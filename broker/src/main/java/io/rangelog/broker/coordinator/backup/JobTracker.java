@@ -17,6 +17,7 @@ final class JobTracker {
   private static final class Job {
     final StreamCommand command;
     int silentIntervalCount;
+    boolean hasStarted;
 
     Job(StreamCommand command) {
       this.command = command;
@@ -57,7 +58,8 @@ final class JobTracker {
         .removeIf(
             entry ->
                 entry.getValue().silentIntervalCount++ >= MAX_SILENT_INTERVAL_COUNT
-                    || !services.brokers().getView().isAlive(entry.getKey()));
+                    || !services.brokers().getView().isAlive(entry.getKey())
+                    || (entry.getValue().hasStarted && hasFailingStore(entry.getKey())));
     jobsByBrokerId.forEach((brokerId, job) -> services.sender().sendCommand(brokerId, job.command));
     completeIfIdle();
   }
@@ -68,11 +70,24 @@ final class JobTracker {
       return;
     }
     job.silentIntervalCount = 0;
+    job.hasStarted = true;
     if (status.getState() != ArchiveStatus.State.RUNNING) {
       jobsByBrokerId.remove(brokerId);
       results.add(status.getBackup());
       completeIfIdle();
     }
+  }
+
+  /** Such a job may hang, and the shard's other topics must not wait for its timeout. */
+  private boolean hasFailingStore(int brokerId) {
+    return !services
+        .brokers()
+        .getView()
+        .getLoad(brokerId)
+        .checks()
+        .getArchive()
+        .getError()
+        .isEmpty();
   }
 
   private void completeIfIdle() {

@@ -8,12 +8,17 @@ import io.rangelog.broker.metadata.proto.BackupExtent;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.cursor.PositionMaps;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -92,5 +97,51 @@ record LoadedPoint(
                 earlier.deletions.stream().filter(each -> topicIds.contains(each.getTopicId())))
             .toList();
     return new LoadedPoint(key, newPoint.build(), newTails, newDeletions, newStreams);
+  }
+
+  /** Returns the floor that the expiry of {@code run} sets, or 0 if it has no record. */
+  static long computeFloor(Snapshot.Run run) {
+    long floor = Math.min(run.getEndPosition(), run.getLastRecordPosition());
+    return floor > run.getStartPosition() ? floor : 0;
+  }
+
+  /** Returns this point as it would be after the expiry of the listed streams. */
+  LoadedPoint expireStreams(Function<Long, List<Snapshot.ClosedStream>> streamsOfTopicId) {
+    RestorePoint.Builder newPoint = point.toBuilder();
+    List<ArchiveDeletion> newDeletions = new ArrayList<>(deletions);
+    for (RestorePoint.Topic.Builder topic : newPoint.getTopicsBuilderList()) {
+      Snapshot.Topic.Builder header = topic.getHeaderBuilder();
+      IntervalMap<Long> floors = PositionMaps.decodePositions(header.getFloorsList());
+      Set<Long> expiredIds = new HashSet<>();
+      for (Snapshot.ClosedStream stream : streamsOfTopicId.apply(header.getTopicId())) {
+        expiredIds.add(stream.getStreamId());
+        topic.addDeletedStreamIds(stream.getStreamId());
+        for (Snapshot.Run run : stream.getRunsList()) {
+          long floor = computeFloor(run);
+          if (floor > 0) {
+            floors.update(
+                HashInterval.fromProto(run.getInterval()),
+                0L,
+                previous -> Math.max(previous, floor));
+          }
+        }
+        newDeletions.add(
+            ArchiveDeletion.newBuilder()
+                .setStreamId(stream.getStreamId())
+                .setArchiveId(stream.getArchiveId())
+                .setTopicName(header.getName())
+                .setTopicId(header.getTopicId())
+                .build());
+      }
+      if (!expiredIds.isEmpty()) {
+        header.clearFloors().addAllFloors(PositionMaps.encodePositions(floors));
+        List<Snapshot.ClosedStream> changedStreams =
+            topic.getChangedStreamsList().stream()
+                .filter(stream -> !expiredIds.contains(stream.getStreamId()))
+                .toList();
+        topic.clearChangedStreams().addAllChangedStreams(changedStreams);
+      }
+    }
+    return new LoadedPoint(key, newPoint.build(), tails, newDeletions, streamsByExtent);
   }
 }

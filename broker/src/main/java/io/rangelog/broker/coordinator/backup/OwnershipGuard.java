@@ -7,23 +7,27 @@ import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.ArchiveGenerations;
+import io.rangelog.broker.metadata.ArchiveLedger;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
 import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Limits what {@code --take-ownership} deletes. A source that has written a point since the restore
- * still runs, whatever the operator has declared, and deletes its objects itself.
+ * Keeps a shard from deleting what another running cluster needs. A source that has written a point
+ * since the restore still runs, despite {@code --take-ownership}, and deletes its objects itself.
  */
 public final class OwnershipGuard {
   private static final Logger LOG = LoggerFactory.getLogger(OwnershipGuard.class);
@@ -31,11 +35,18 @@ public final class OwnershipGuard {
   /** The deletions that start within this time share one listing of the source's points. */
   private static final long MAX_CHECK_AGE_NANOS = 1_000_000_000;
 
+  /** The rest of the pin allows for the skew between the clocks of two clusters. */
+  private static final int PIN_PERCENT = 90;
+
+  private static final int CHECKS_PER_SERIES = 6;
+  private static final int FAILED_CHECKS_PER_SERIES = 120;
+
   private record Check(long startNanos, CompletableFuture<Boolean> permitsDeletion) {}
 
   private final CoordinatorContext services;
   private final Backups backups;
   private final Map<Integer, Check> checksByGeneration = new HashMap<>();
+  private @Nullable Check copyCheck;
 
   public OwnershipGuard(CoordinatorContext services, Backups backups) {
     this.services = services;
@@ -44,24 +55,56 @@ public final class OwnershipGuard {
 
   /**
    * Runs {@code deletion} of objects of {@code generation}, or succeeds without it if a cluster
-   * that needs them still runs, or an operator has removed their cluster's prefix. Any thread may
-   * call {@code deletion}.
+   * that needs them still runs, or an operator has removed their cluster's prefix. It fails while
+   * one of the {@link CompetingClusters} runs. Any thread may call {@code deletion}.
    */
   public CompletableFuture<?> runIfOwned(int generation, Supplier<CompletableFuture<?>> deletion) {
     ArchiveGenerations generations = services.metadata().getArchiveLedger().getGenerations();
+    return checkCopies(generations)
+        .thenCombine(checkOwnership(generations, generation), Boolean::logicalAnd)
+        .thenCompose(
+            isPermitted ->
+                isPermitted ? deletion.get().thenApply(_ -> true) : completedFuture(false));
+  }
+
+  /** A copy's own deletions are due only after a whole pin, so a passed check lasts for long. */
+  private CompletableFuture<Boolean> checkCopies(ArchiveGenerations generations) {
+    Check check = copyCheck;
+    if (check == null
+        || services.getElapsedNanos() - check.startNanos()
+            > (check.permitsDeletion().isCompletedExceptionally()
+                ? backups.getSeriesNanos() / FAILED_CHECKS_PER_SERIES
+                : backups.getSeriesNanos() / CHECKS_PER_SERIES)) {
+      ArchiveLedger ledger = services.metadata().getArchiveLedger();
+      Set<Long> ownNumbers = new HashSet<>(ledger.getLiveSeries().keySet());
+      ledger.getDeletions().stream()
+          .filter(entry -> entry.getTopicName().isEmpty())
+          .forEach(entry -> ownNumbers.add(ShardIds.getLocalId(entry.getStreamId())));
+      check =
+          new Check(
+              services.getElapsedNanos(),
+              backups.runTask(
+                  services.metadata().getShard(),
+                  store ->
+                      new CompetingClusters(backups, store, generations)
+                          .requireNoCopy(ownNumbers)
+                          .thenApply(_ -> true)));
+      copyCheck = check;
+    }
+    return check.permitsDeletion();
+  }
+
+  private CompletableFuture<Boolean> checkOwnership(
+      ArchiveGenerations generations, int generation) {
     if (generations.findWriter(generation).isEmpty()) {
-      return deletion.get();
+      return completedFuture(true);
     }
     Check check = checksByGeneration.get(generation);
     if (check == null || services.getElapsedNanos() - check.startNanos() > MAX_CHECK_AGE_NANOS) {
       check = new Check(services.getElapsedNanos(), checkSources(generations, generation));
       checksByGeneration.put(generation, check);
     }
-    return check
-        .permitsDeletion()
-        .thenCompose(
-            isPermitted ->
-                isPermitted ? deletion.get().thenApply(_ -> true) : completedFuture(false));
+    return check.permitsDeletion();
   }
 
   /**
@@ -112,10 +155,12 @@ public final class OwnershipGuard {
                     isRemoved ->
                         isRemoved
                             ? completedFuture(false)
-                            : areSourcesGone(store, imports, generations)));
+                            : new CompetingClusters(backups, store, generations)
+                                .requireNoOtherOwner(writer)
+                                .thenCompose(_ -> areSourcesGone(store, imports, generations))));
   }
 
-  private static CompletableFuture<Boolean> areSourcesGone(
+  private CompletableFuture<Boolean> areSourcesGone(
       BackupStore store, List<ArchiveGeneration> imports, ArchiveGenerations generations) {
     return AsyncSteps.mapEach(
             imports,
@@ -133,7 +178,9 @@ public final class OwnershipGuard {
         .thenApply(results -> !results.contains(false));
   }
 
-  /** Only the markers of this cluster in the source's store rule out an empty mount point. */
+  /**
+   * Only this cluster's markers or its claim in the source's store rule out an empty mount point.
+   */
   private static CompletableFuture<Boolean> isPrefixRemoved(
       BackupStore store, RestoreSource source) {
     RestoreFromArchive ownPrefix =
@@ -143,18 +190,37 @@ public final class OwnershipGuard {
         .hasAnyMarker()
         .thenCompose(
             hasMarker ->
-                hasMarker ? completedFuture(false) : store.selectSource(ownPrefix).hasAnyMarker());
+                hasMarker
+                    ? completedFuture(false)
+                    : store
+                        .selectSource(ownPrefix)
+                        .hasAnyMarker()
+                        .thenCombine(
+                            store.selectSource(source.getRequest()).listOwnerClaims(),
+                            (hasOwnMarker, claims) ->
+                                hasOwnMarker
+                                    || claims.stream()
+                                        .anyMatch(
+                                            claim ->
+                                                claim.ownerId()
+                                                    == store.archive().getClusterId())));
   }
 
-  private static CompletableFuture<Boolean> isSourceGone(
+  private CompletableFuture<Boolean> isSourceGone(
       BackupStore store, RestoreSource source, ArchiveGenerations sourceGenerations) {
     return SeriesGraph.loadGraph(store.selectSource(source.getRequest()))
         .thenApply(
             graph -> {
               long latestNanos =
                   graph.getLatestTimeNanos(series -> !isOrigin(series, sourceGenerations));
-              if (latestNanos
-                  <= Math.max(source.getPointTimeNanos(), source.getLatestPointTimeNanos())) {
+              // Feature version 0.3 does not record the latest point, but the restore is a pin ago.
+              boolean precedesRestore =
+                  source.getLatestPointTimeNanos() == 0
+                      && store.loop().getWallClockNanos() - latestNanos
+                          > backups.getPinNanos() * PIN_PERCENT / 100;
+              if (precedesRestore
+                  || latestNanos
+                      <= Math.max(source.getPointTimeNanos(), source.getLatestPointTimeNanos())) {
                 return true;
               }
               LOG.warn(

@@ -79,6 +79,14 @@ record PointLoader(BackupStore store) {
         .thenApply(_ -> nanosBySeries);
   }
 
+  /**
+   * Returns the shard's elapsed time in the first intact one of {@code keys}, if that is readable.
+   */
+  CompletableFuture<Optional<Long>> readElapsedNanos(Stream<BackupStore.PointKey> keys) {
+    return BackupStore.ignoreIfUnreadable(findIntact(keys, store::readPoint))
+        .thenApply(found -> found.map(point -> point.getShard().getElapsedNanos()));
+  }
+
   /** Returns what the restore from {@code source} imports. It reads no record. */
   CompletableFuture<LoadedPoint> loadSourcePoint(RestoreSource source) {
     CompletableFuture<LoadedPoint> result = loadStreams(source.getPointKey());

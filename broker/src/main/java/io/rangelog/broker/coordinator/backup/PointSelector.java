@@ -39,7 +39,9 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
         .thenCompose(
             graph -> {
               List<Chain> chains =
-                  graph.listChains(/* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE);
+                  graph.listChains(
+                      /* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE
+                          || request.hasBranch());
               return ChainSelection.selectChain(store, chains, request)
                   .thenCompose(
                       chain ->
@@ -52,7 +54,21 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
 
   private CompletableFuture<RestorePlan> searchChain(
       SeriesGraph graph, Chain chain, long maxTimeNanos) {
-    Search search = new Search(chain.getEnd().getLatestTimeNanos());
+    return new PointLoader(store)
+        .readElapsedNanos(chain.listPoints())
+        .thenCompose(
+            endElapsedNanos ->
+                runSearch(
+                    new Search(
+                        chain.getEnd().getLatestTimeNanos(),
+                        endElapsedNanos.orElse(Long.MAX_VALUE)),
+                    graph,
+                    chain,
+                    maxTimeNanos));
+  }
+
+  private CompletableFuture<RestorePlan> runSearch(
+      Search search, SeriesGraph graph, Chain chain, long maxTimeNanos) {
     return AsyncSteps.runForEach(
             TimeSelection.selectPoints(chain.listPoints().toList(), maxTimeNanos).toList(),
             1,
@@ -83,7 +99,13 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
                                 .thenApply(
                                     results ->
                                         createPlan(
-                                            source, loaded, generations, results.values()))));
+                                            source,
+                                            loaded.expireStreams(
+                                                id ->
+                                                    requireNonNull(results.get(id))
+                                                        .expiredStreams()),
+                                            generations,
+                                            results.values()))));
   }
 
   private static RestorePlan createPlan(
@@ -130,6 +152,7 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
   /** Visits the points from the latest to the earliest. */
   private final class Search {
     private final long endTimeNanos;
+    private final long endElapsedNanos;
 
     /** The topics of the main point that an earlier point may have in a better state. */
     private final Set<Long> pendingIds = new LinkedHashSet<>();
@@ -143,7 +166,8 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
     private ArchiveGenerations generations = new ArchiveGenerations(List.of());
     private boolean isAborted;
 
-    Search(long endTimeNanos) {
+    Search(long endTimeNanos, long endElapsedNanos) {
+      this.endElapsedNanos = endElapsedNanos;
       this.endTimeNanos = endTimeNanos;
     }
 
@@ -200,7 +224,12 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
 
     /** Also ends the search for the topics that {@code point} cannot supply. */
     private boolean isCandidate(RestorePoint point) {
-      boolean isPinned = endTimeNanos - point.getTimeNanos() <= point.getPinNanos();
+      // The source measures the pin in elapsed time, which no clock step changes.
+      boolean isPinned =
+          Math.min(
+                  endTimeNanos - point.getTimeNanos(),
+                  endElapsedNanos - point.getShard().getElapsedNanos())
+              <= point.getPinNanos();
       if (mainKey != null && (!isPinned || !sharesHistory(point))) {
         // An incomplete point pins the objects of its predecessors for longer.
         pendingIds.removeIf(pointsByTopicId::containsKey);

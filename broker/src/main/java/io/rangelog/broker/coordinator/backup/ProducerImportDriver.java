@@ -56,14 +56,20 @@ public final class ProducerImportDriver {
             });
   }
 
-  /** The lost run of the restore ends at {@code endPosition}. */
-  private void sendCommands(Topic topic, List<ProducerSnapshot> snapshots, long endPosition) {
+  /** Returns, for all keys, the position through which {@code snapshots} have their records. */
+  static IntervalMap<Long> computeCoverage(List<ProducerSnapshot> snapshots) {
     IntervalMap<Long> covered = new IntervalMap<>();
     covered.put(HashInterval.ALL, 0L);
     snapshots.stream()
         .flatMap(snapshot -> snapshot.getCoveredPositionsList().stream())
         .forEach(
             each -> covered.put(HashInterval.fromProto(each.getInterval()), each.getPosition()));
+    return covered;
+  }
+
+  /** The lost run of the restore ends at {@code endPosition}. */
+  private void sendCommands(Topic topic, List<ProducerSnapshot> snapshots, long endPosition) {
+    IntervalMap<Long> covered = computeCoverage(snapshots);
     List<ClosedStream> recentStreams =
         recentStreamIdsByTopicId
             .computeIfAbsent(

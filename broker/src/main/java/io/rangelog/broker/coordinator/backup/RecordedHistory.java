@@ -10,6 +10,7 @@ import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.coordinator.backup.SeriesGraph.Chain;
 import io.rangelog.broker.metadata.ArchiveGenerations;
+import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.SnapshotDecoder;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.RestoreSource;
@@ -23,6 +24,7 @@ import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.version.FeatureVersion;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -49,6 +51,7 @@ public final class RecordedHistory {
   private final long committedElapsedNanos;
   private final Map<Long, Entry> entriesByStreamId = new LinkedHashMap<>();
   private final Set<Long> deletedTopicIds = new HashSet<>();
+  private final Map<ArchiveRef, ArchiveDeletion> expiriesByArchive = new LinkedHashMap<>();
 
   private RecordedHistory(
       LoadedPoint loaded,
@@ -78,6 +81,15 @@ public final class RecordedHistory {
                       stream.getStreamId(),
                       new Entry(topicId, record, conversion.apply(stream, cut))));
       topic.getDeletedStreamIdsList().forEach(entriesByStreamId::remove);
+    }
+    for (ArchiveDeletion deletion : loaded.deletions()) {
+      ArchiveRef archive = new ArchiveRef(deletion.getStreamId(), deletion.getArchiveId());
+      if (!deletion.getTopicName().isEmpty()
+          && !isTopicDeleted(deletion.getTopicId())
+          && !entriesByStreamId.containsKey(archive.streamId())
+          && archive.getGeneration() == generations.getPresentId()) {
+        expiriesByArchive.put(archive, deletion);
+      }
     }
   }
 
@@ -176,6 +188,11 @@ public final class RecordedHistory {
   public boolean isGivenUp(long streamId) {
     return ShardIds.getLocalId(streamId) < counters.getLossFloor()
         && !entriesByStreamId.containsKey(streamId);
+  }
+
+  /** Returns the archives of expired streams that were waiting for their deletion. */
+  public Map<ArchiveRef, ArchiveDeletion> getExpiries() {
+    return Collections.unmodifiableMap(expiriesByArchive);
   }
 
   /** Knows only the topics whose objects were waiting for their deletion. */

@@ -1,6 +1,7 @@
 package io.rangelog.broker.coordinator.backup;
 
 import io.rangelog.broker.archive.ArchiveStore;
+import io.rangelog.broker.archive.BackupStore;
 import io.rangelog.broker.archive.Backups;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorContext;
@@ -16,6 +17,7 @@ import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.broker.proto.ImportRecord;
 import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
@@ -255,11 +257,13 @@ public final class RestoreSteps {
   }
 
   /**
-   * Withdraws the points of the empty shard, before any shard can write a point with topics. A
-   * locked shard starts no series.
+   * Withdraws the points of the empty shard, before any shard can write a point with topics. The
+   * listing may be answered after the restore, so the log limits the numbers that count.
    */
   private CompletableFuture<?> recordImport(RestoreSource source) {
     Set<Long> numbers = new TreeSet<>(metadata.getArchiveLedger().getLiveSeries().keySet());
+    long minLaterNumber =
+        numbers.stream().reduce(ShardIds.getLocalId(metadata.getLastStreamId()), Math::max);
     return backups.runTask(
         metadata.getShard(),
         store ->
@@ -267,7 +271,10 @@ public final class RestoreSteps {
                 .listSeries()
                 .thenCompose(
                     published -> {
-                      published.forEach(series -> numbers.add(series.number()));
+                      published.stream()
+                          .map(BackupStore.Series::number)
+                          .filter(number -> number < minLaterNumber)
+                          .forEach(numbers::add);
                       return store.writeImportRecord(
                           ImportRecord.newBuilder()
                               .setRequest(source.getRequest())
@@ -343,6 +350,10 @@ public final class RestoreSteps {
     if (plan.source().getHasDamagedRecords() || plan.source().getEarlierPointsCount() > 0) {
       throw new IllegalArgumentException(
           "the latest restore point is damaged or incomplete; finalize this cluster's upgrade to restore the intact streams, or pass an earlier --at");
+    }
+    if (plan.loaded().point().getFormatVersion() > BackupStore.FORMAT_VERSION_0_3) {
+      throw new IllegalArgumentException(
+          "the source had feature version 0.4; finalize this cluster's upgrade first");
     }
     return new RestorePlan(
         plan.source().toBuilder().clearLatestPointTimeNanos().build(),

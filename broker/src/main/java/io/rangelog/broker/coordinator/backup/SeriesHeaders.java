@@ -67,8 +67,13 @@ record SeriesHeaders(List<SeriesNode> published, Map<Long, Long> unloggedLimitsB
             .toList();
 
     Map<Long, Long> limitsBySeries = new TreeMap<>();
+    // A copy of the store can bring back a deleted series, which no parent names any more.
     sameHistory.stream()
-        .filter(node -> !node.hasHeader())
+        .filter(
+            node ->
+                !node.hasHeader()
+                    || (node.getNumber() < series.number()
+                        && node.sharesDiskGeneration(incarnations)))
         .forEach(node -> limitsBySeries.put(node.getNumber(), Long.MAX_VALUE));
     for (long number : startNanosBySeries.headMap(series.number()).keySet()) {
       limitsBySeries.put(number, startNanosBySeries.higherEntry(number).getValue());

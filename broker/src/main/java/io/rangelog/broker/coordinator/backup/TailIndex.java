@@ -15,6 +15,9 @@ final class TailIndex {
   /** A stream gains a part in each round in which it has records, however few. */
   static final int MAX_SMALL_PART_COUNT = 64;
 
+  /** About 8 MB. Beyond it, larger parts are merged too, so their blocks are uploaded twice. */
+  static final int MAX_PART_COUNT = 50_000;
+
   private static final int MAX_SMALL_PART_BYTES = 64 << 10;
 
   private final Map<Long, BackupTail> tailsByStreamId = new LinkedHashMap<>();
@@ -45,6 +48,16 @@ final class TailIndex {
     return List.copyOf(tailsByStreamId.values());
   }
 
+  private boolean isOverBudget() {
+    return tailsByStreamId.values().stream().mapToLong(BackupTail::getPartsCount).sum()
+        > MAX_PART_COUNT;
+  }
+
+  /** Returns the size up to which parts are merged. A merged one has about {@code extentBytes}. */
+  int computeSmallPartBytes(int extentBytes) {
+    return isOverBudget() ? Math.max(MAX_SMALL_PART_BYTES, extentBytes / 2) : MAX_SMALL_PART_BYTES;
+  }
+
   /** Returns an empty tail that starts where the stream's usable one ends. */
   BackupTail createContinuation(long streamId, long lossEpoch) {
     BackupTail empty =
@@ -59,16 +72,16 @@ final class TailIndex {
    * Returns the last parts of a stream's tail if they should be uploaded again as one. Each is at
    * most as large as those after it together, so a block is uploaded a logarithmic number of times.
    */
-  Optional<BackupTail> findSmallParts(long streamId) {
+  Optional<BackupTail> findSmallParts(long streamId, int smallPartBytes) {
     BackupTail tail = getTail(streamId);
     int startIndex = tail.getPartsCount();
     int smallCount = 0;
     long laterBytes = 0;
     for (int index = tail.getPartsCount() - 1;
-        index >= 0 && laterBytes < MAX_SMALL_PART_COUNT * MAX_SMALL_PART_BYTES;
+        index >= 0 && laterBytes < (long) MAX_SMALL_PART_COUNT * smallPartBytes;
         index--) {
       int sizeBytes = tail.getParts(index).getExtent().getExtent().getUncompressedBytes();
-      if (sizeBytes > MAX_SMALL_PART_BYTES) {
+      if (sizeBytes > smallPartBytes) {
         break;
       }
       startIndex = sizeBytes <= laterBytes ? index : startIndex;

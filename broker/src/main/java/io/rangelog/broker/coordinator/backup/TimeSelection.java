@@ -1,7 +1,14 @@
 package io.rangelog.broker.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangelog.broker.archive.BackupStore.PointKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -10,7 +17,68 @@ final class TimeSelection {
   /** Exceeds the interval between two points of a working backup. */
   private static final long MIN_CLOCK_STEP_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** The usual interval between two points is below this. */
+  private static final long MAX_POINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The point at {@code index} has a time that is {@code sizeNanos} before its predecessor's. */
+  private record BackwardStep(int index, long sizeNanos) {}
+
   private TimeSelection() {}
+
+  /**
+   * Returns the points that were written up to {@code maxTimeNanos}, each with a time that is not
+   * later than its true one.
+   *
+   * @param points the latest written first
+   */
+  static Stream<PointKey> selectPoints(List<PointKey> points, long maxTimeNanos) {
+    Map<String, Long> timesByKey = new HashMap<>();
+    points.forEach(point -> timesByKey.put(point.key(), point.timeNanos()));
+    return selectLastPass(raiseTimes(points.reversed()).reversed(), maxTimeNanos)
+        .map(
+            point ->
+                new PointKey(
+                    point.key(),
+                    Math.min(point.timeNanos(), requireNonNull(timesByKey.get(point.key())))));
+  }
+
+  /**
+   * Raises the times of the points after each backward step. If a later forward step may have
+   * undone it, the points between the two rise by its size. After any other step of less than a
+   * minute, they only rise to the time before it.
+   *
+   * @param points the earliest written first
+   */
+  private static List<PointKey> raiseTimes(List<PointKey> points) {
+    long[] offsetChanges = new long[points.size()];
+    Deque<BackwardStep> steps = new ArrayDeque<>();
+    for (int index = 1; index < points.size(); index++) {
+      long gapNanos = points.get(index).timeNanos() - points.get(index - 1).timeNanos();
+      if (gapNanos < 0) {
+        steps.push(new BackwardStep(index, -gapNanos));
+      }
+      while (gapNanos > MAX_POINT_INTERVAL_NANOS
+          && !steps.isEmpty()
+          && steps.getFirst().sizeNanos() <= gapNanos) {
+        BackwardStep step = steps.pop();
+        long offsetNanos = Math.min(gapNanos, step.sizeNanos() + MAX_POINT_INTERVAL_NANOS);
+        offsetChanges[step.index()] += offsetNanos;
+        offsetChanges[index] -= offsetNanos;
+        gapNanos -= step.sizeNanos();
+      }
+    }
+    List<PointKey> raised = new ArrayList<>();
+    long offsetNanos = 0;
+    for (PointKey point : points) {
+      offsetNanos += offsetChanges[raised.size()];
+      long timeNanos = point.timeNanos() + offsetNanos;
+      long previousNanos = raised.isEmpty() ? timeNanos : raised.getLast().timeNanos();
+      boolean isShortStep = previousNanos - timeNanos < MIN_CLOCK_STEP_NANOS;
+      raised.add(
+          new PointKey(point.key(), isShortStep ? Math.max(previousNanos, timeNanos) : timeNanos));
+    }
+    return raised;
+  }
 
   /**
    * Returns the points up to {@code maxTimeNanos}, from the last one after which the times pass it.
@@ -18,7 +86,7 @@ final class TimeSelection {
    *
    * @param points the latest written first
    */
-  static Stream<PointKey> selectPoints(List<PointKey> points, long maxTimeNanos) {
+  private static Stream<PointKey> selectLastPass(List<PointKey> points, long maxTimeNanos) {
     int startIndex = 0;
     while (startIndex < points.size() && points.get(startIndex).timeNanos() > maxTimeNanos) {
       startIndex++;

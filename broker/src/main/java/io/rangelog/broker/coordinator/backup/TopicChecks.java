@@ -8,6 +8,10 @@ import io.rangelog.broker.metadata.proto.BackupExtent;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.RestorePoint;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +44,12 @@ final class TopicChecks {
    *
    * @param errorsByStreamId omits the streams in an unreachable store, which are not known to be
    *     damaged
+   * @param expiredStreams those whose records the source has deleted since the point
    */
-  record Result(State state, Map<Long, String> errorsByStreamId) {}
+  record Result(
+      State state,
+      Map<Long, String> errorsByStreamId,
+      List<Snapshot.ClosedStream> expiredStreams) {}
 
   private final ExtentChecks extents = new ExtentChecks();
   private final ArchiveChecks archives = new ArchiveChecks();
@@ -109,7 +117,7 @@ final class TopicChecks {
                   .flatMap(tail -> tail.getPartsList().reversed().stream().limit(1))
                   .map(BackupTail.Part::getExtent));
       if (topic.getIsIncomplete() || requiredExtents.anyMatch(errorsByExtent::containsKey)) {
-        return new Result(State.UNUSABLE, Map.of());
+        return new Result(State.UNUSABLE, Map.of(), List.of());
       }
       Map<Long, String> errorsByStreamId = new LinkedHashMap<>();
       for (BackupTail tail : tails) {
@@ -120,32 +128,53 @@ final class TopicChecks {
             .ifPresent(error -> errorsByStreamId.put(tail.getStreamId(), error));
       }
       boolean hasLastingDamage = false;
+      List<Snapshot.ClosedStream> expiredStreams = new ArrayList<>();
       for (Snapshot.ClosedStream stream :
           loaded
               .listStreams(topic)
               .filter(each -> damageByStreamId.containsKey(each.getStreamId()))
               .toList()) {
         ArchiveChecks.Damage damage = requireNonNull(damageByStreamId.get(stream.getStreamId()));
+        if (damage.kind() == ArchiveChecks.Kind.EXPIRED && isInProducerSnapshots(topic, stream)) {
+          expiredStreams.add(stream);
+          continue;
+        }
         if (damage.kind() != ArchiveChecks.Kind.UNREACHABLE) {
           errorsByStreamId.put(stream.getStreamId(), damage.error());
         }
-        // A cluster whose backup is stalled deletes the objects of expired streams, but no
-        // manifest.
+        // A store that refuses writes has no tombstone for an expired stream.
         hasLastingDamage |=
-            damage.kind() == ArchiveChecks.Kind.DAMAGED_OBJECT && isExpired(topic, stream);
+            damage.kind() == ArchiveChecks.Kind.DAMAGED_OBJECT && mayHaveExpired(topic, stream);
         hasLastingDamage |=
-            damage.kind() == ArchiveChecks.Kind.UNREADABLE
+            damage.kind() == ArchiveChecks.Kind.EXPIRED
+                || damage.kind() == ArchiveChecks.Kind.UNREADABLE
                 || damage.kind() == ArchiveChecks.Kind.UNREACHABLE
                 || loaded.point().getTimeNanos() - stream.getCloseWallClockNanos()
                     > MAX_FALLBACK_NANOS;
       }
       State state = errorsByStreamId.isEmpty() ? State.INTACT : State.RECENTLY_DAMAGED;
-      return new Result(hasLastingDamage ? State.DAMAGED : state, errorsByStreamId);
+      return new Result(hasLastingDamage ? State.DAMAGED : state, errorsByStreamId, expiredStreams);
     }
 
-    private boolean isExpired(RestorePoint.Topic topic, Snapshot.ClosedStream stream) {
+    /** Returns whether the import of the producer state needs no record of {@code stream}. */
+    private static boolean isInProducerSnapshots(
+        RestorePoint.Topic topic, Snapshot.ClosedStream stream) {
+      IntervalMap<Long> covered =
+          ProducerImportDriver.computeCoverage(topic.getProducerSnapshotsList());
+      return stream.getRunsList().stream()
+          .allMatch(
+              run ->
+                  covered.getEntries(HashInterval.fromProto(run.getInterval())).stream()
+                      .allMatch(entry -> entry.value() >= LoadedPoint.computeFloor(run)));
+    }
+
+    /** Under a size limit, any stream may expire at once, and is deleted a pin later. */
+    private boolean mayHaveExpired(RestorePoint.Topic topic, Snapshot.ClosedStream stream) {
+      TopicSettings settings = topic.getHeader().getSettings();
       return TimeUnit.NANOSECONDS.toMillis(nowNanos - stream.getCloseWallClockNanos())
-          > topic.getHeader().getSettings().getRetentionMillis();
+              > settings.getRetentionMillis()
+          || (settings.getRetentionBytes() > 0
+              && nowNanos - loaded.point().getTimeNanos() > loaded.point().getPinNanos());
     }
   }
 }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The checks of a backup whose objects hold the extents of many streams. */
@@ -53,6 +54,27 @@ class ExtentChecksTest {
     assertThat(runTask(() -> checks.findDamage(store, extents.stream())).resultNow()).isEmpty();
 
     assertThat(objects.getRequestCount() - earlierRequestCount).isEqualTo(5);
+  }
+
+  /** Each shard alone would read eight objects of 1 MiB at once. */
+  @Test
+  void shardsOfOneBrokerShareABudget() {
+    ExtentWriter writer = new ExtentWriter(store, /* series= */ 1);
+    byte[] content = new byte[1 << 19];
+    new SplittableRandom(1).nextBytes(content);
+    for (int index = 0; index < 16; index++) {
+      extents.add(runTask(() -> writer.addExtent(content)).resultNow());
+    }
+    long earlierRequestCount = objects.getRequestCount();
+
+    List<CompletableFuture<Map<BackupExtent, String>>> results =
+        IntStream.range(0, 16)
+            .mapToObj(_ -> new ExtentChecks().findDamage(store, extents.stream()))
+            .toList();
+
+    assertThat(objects.getRequestCount() - earlierRequestCount).isBetween(1L, 16L);
+    scheduler.runFor(Duration.ofSeconds(10).toNanos());
+    assertThat(results).allMatch(result -> result.resultNow().isEmpty());
   }
 
   @Test

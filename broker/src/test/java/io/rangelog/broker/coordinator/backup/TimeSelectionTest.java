@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimeSelectionTest {
   @ParameterizedTest(name = "{0}")
@@ -23,6 +22,11 @@ class TimeSelectionTest {
     "lost after correction,  2000 2003 1006 1009,             1010, 1009 1006",
     "lost after a fast step, 1000 9003 1006 1009,             1010, 1009 1006 1000",
     "lost while set back,    2000 2003 1006 1009,             2001, 2000",
+    "during a backward step, 1000 1003 9 12 15 1018,          1010, 1003 1000",
+    "late in that step,      1000 1003 9 12 15 1018,          1016, 12 9 1003 1000",
+    "short lasting step,     1000 1003 1006 999 1002 1005,    1004, 1003 1000",
+    "after that step,        1000 1003 1006 999 1007 1010,    1008, 1007 999 1006 1003 1000",
+    "outage after a step,    5000 5003 1006 1009 1500,        1200, 1009 1006",
   })
   void selectionStartsAtThePointBeforeTheTime(
       String name, String writtenSeconds, long maxSeconds, String expectedSeconds) {
@@ -49,9 +53,6 @@ class TimeSelectionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/time-selects-point-after-clock-step.md",
-      withExceptions = AssertionError.class)
   void selectionSkipsABackwardStepOfLessThanAMinute() {
     List<PointKey> points = createPoints("1000 1003 1006 979 982 1015");
 

@@ -1,0 +1,14 @@
+# A mount that changed to a copy of the store took restore points and a restore's manifests with it
+
+A model fixer found the first by reading. The simulation found the second in seed 43950275.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| For up to 40 s, the age counted points that only the copy had. | Only the coordinator had read them. | `PointConfirmation` has another broker find each point before it counts. |
+| After a restore, consumers got `ARCHIVE_DAMAGED` for good, and the keys did not open. | The coordinator had written the manifests of the restored tails to the copy. | `RestoredTailRepair` writes such a manifest again from the source's point. Its absence is damage only if that fails. |
+
+**Tests.** `StalledBackupTest#pointInACopyOfTheStoreDoesNotCount` and `RestoreCheckTest#lostManifestOfARestoredTailIsWrittenAgain`.
+
+**Cost.** One message and one small read per point, whose duration adds to the age.
+
+**The limit.** A cluster of one broker cannot notice a copy that has its latest marker: each of its requests has the same result in the copy as in the store.
