@@ -17,6 +17,7 @@ import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.Impairment;
 import io.rangelog.simulator.history.Read;
 import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.loss.FinalRestore;
 import io.rangelog.simulator.loss.LossSimulation;
 import io.rangelog.simulator.observation.ClientFrameObserver;
 import io.rangelog.simulator.observation.ClusterModel;
@@ -174,6 +175,21 @@ public final class Simulation {
       availabilityChecker.checkProbe(probe.records(), probe.read());
     }
     addCount("probe deadlines during faults", availabilityChecker.getCheckedDuringFaultCount());
+    // No report can know of damage that no check has reached, so such a run restores nothing.
+    if (archiveFaults.filter(faults -> !faults.hasDamagedArchives()).isPresent()) {
+      checkRestore();
+    }
+  }
+
+  private void checkRestore() {
+    printTrace("FINAL RESTORE");
+    List<SentRecord> records =
+        history.getRecords().stream()
+            .filter(record -> !history.hasDeletionRequest(record.getTopic().name()))
+            .toList();
+    FinalRestore restore =
+        new FinalRestore(cluster, workload.getProbeSession(), workload.getClientHosts(), history);
+    addCount("records restored", restore.checkRestore(records));
   }
 
   private void runFaults(long durationNanos) {

@@ -11,8 +11,10 @@ import io.rangelog.simulator.observation.ClusterListener;
 import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.simulator.observation.TopicView;
 import io.rangelog.simulator.scenario.Draws;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -31,6 +33,7 @@ public final class ArchiveFaults implements ClusterListener {
   private final RandomGenerator random;
   private final Set<String> damagedKeys = new HashSet<>();
   private final Set<String> recordedKeys = new HashSet<>();
+  private final Map<Long, String> namesByStreamId = new HashMap<>();
   private long endNanos;
   private Predicate<String> isDamageable =
       key -> SimulatedArchive.isStreamKey(key) && !recordedKeys.contains(key);
@@ -57,6 +60,17 @@ public final class ArchiveFaults implements ClusterListener {
     isDamageable = filter;
   }
 
+  /** Returns whether a fault has damaged an object that has not been written again. */
+  public boolean hasDamagedObjects() {
+    return !damagedKeys.isEmpty();
+  }
+
+  /** Returns whether the metadata names an upload that a fault has damaged. */
+  public boolean hasDamagedArchives() {
+    return namesByStreamId.values().stream()
+        .anyMatch(name -> damagedKeys.stream().anyMatch(key -> key.contains(name)));
+  }
+
   public void start(long durationNanos) {
     endNanos = scheduler.getNowNanos() + durationNanos;
     startNextPhase();
@@ -66,9 +80,11 @@ public final class ArchiveFaults implements ClusterListener {
   public void onStreamChange(StreamModel stream, TopicView.Stream previous) {
     TopicView.Stream current = stream.getMetadata();
     if (!current.isArchived() || stream.isRemoved()) {
+      namesByStreamId.remove(current.streamId());
       return;
     }
     String name = new ArchiveRef(current.streamId(), current.archiveId()).toString();
+    namesByStreamId.put(current.streamId(), name);
     List<String> keys =
         archive.listKeys(current.streamId()).stream().filter(key -> key.contains(name)).toList();
     boolean isDamaged = damagedKeys.stream().anyMatch(key -> key.contains(name));

@@ -47,6 +47,7 @@ public final class LossSimulation {
   private final TraceHash traceHash;
   private final @Nullable Tracer tracer;
   private final List<Incident> incidents = new ArrayList<>();
+  private final List<SentRecord> survivingRecords = new ArrayList<>();
   private final SortedMap<String, Long> counts = new TreeMap<>();
 
   /** Prepares a run, which prints its trace to {@code traceOutput} unless that is null. */
@@ -76,6 +77,9 @@ public final class LossSimulation {
     try {
       runIncidents();
       checkTopics();
+      if (cluster.findArchive().isPresent()) {
+        checkRestore();
+      }
     } catch (RuntimeException | AssertionError | StackOverflowError e) {
       failure = e;
     }
@@ -160,12 +164,20 @@ public final class LossSimulation {
     workload.getReadsByTopic().forEach(this::checkTopic);
   }
 
+  private void checkRestore() {
+    printTrace("FINAL RESTORE");
+    FinalRestore restore =
+        new FinalRestore(cluster, workload.getAdminSession(), workload.getClientHosts(), history);
+    addCount("records restored", restore.checkRestore(survivingRecords));
+  }
+
   private void checkTopic(HistoryTopic topic, List<ReadLog> runningReads) {
     ReadLog finalRead = new ReadLog(topic, "the final read", /* atLeastOnce= */ false);
     if (options.usesClockSteps()) {
       finalRead.allowReusedPositions(scheduler::getNowNanos);
     }
     waitUntil(finalRead.toString(), workload.startFinalRead(finalRead)::isFinished);
+    finalRead.getDeliveries().forEach(delivery -> survivingRecords.add(delivery.record()));
     LossChecker checker =
         new LossChecker(ledger, incidents, finalRead, runningReads, scheduler.getNowNanos());
     List<SentRecord> records =

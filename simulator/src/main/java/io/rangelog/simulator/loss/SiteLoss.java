@@ -17,6 +17,7 @@ import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.workload.ClientSession;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -50,10 +51,16 @@ record SiteLoss(
     // A cluster has several points before the first of them is damaged.
     scheduler.runFor(2 * MAX_POINT_AGE_NANOS);
     long durationNanos = Draws.drawNanos(random, 1_000, 20_000);
-    if (hasFaults) {
-      startFaults(durationNanos);
-    }
+    ReportedAge age =
+        new ReportedAge(workload.getAdminSession(), cluster.getScenario().shardCount());
+    Optional<ArchiveFaults> storeFaults =
+        hasFaults ? Optional.of(startFaults(durationNanos)) : Optional.empty();
     scheduler.runFor(durationNanos + 1);
+    // No report can know of the damage to a point that has been counted.
+    long reportedNanos =
+        storeFaults.filter(ArchiveFaults::hasDamagedObjects).isPresent()
+            ? Long.MIN_VALUE
+            : age.getCoveredNanos();
 
     RestoreFromArchive request =
         RestoreFromArchive.newBuilder()
@@ -63,6 +70,7 @@ record SiteLoss(
             .build();
     listener.accept("SITE_LOSS: %s faults".formatted(hasFaults ? "after" : "without"));
     long lossNanos = scheduler.getNowNanos();
+    Instant lossTime = Instant.EPOCH.plusNanos(SimulatedProcess.EPOCH_NANOS + lossNanos);
     cluster.getBrokers().forEach(BrokerHost::losePower);
     // Acknowledgements that are in flight reach their clients.
     scheduler.runFor(Draws.drawNanos(random, 300, 1_000));
@@ -75,7 +83,11 @@ record SiteLoss(
       startFaults(faultNanos);
     }
     RestoreProgress result =
-        restoreCluster(request, scheduler.getNowNanos() + faultNanos + RESTORE_TIMEOUT_NANOS);
+        restoreCluster(
+            workload.getAdminSession(),
+            request,
+            lossTime,
+            scheduler.getNowNanos() + faultNanos + RESTORE_TIMEOUT_NANOS);
     long restoreNanos = scheduler.getNowNanos();
     workload.restartApplications();
     scheduler.runFor(faultNanos);
@@ -86,7 +98,9 @@ record SiteLoss(
             - SimulatedProcess.EPOCH_NANOS
             - cluster.getScenario().maxClockSkewNanos();
     return new Incident.ClusterRestore(
-        hasFaults ? pointNanos : Math.max(pointNanos, lossNanos - MAX_POINT_AGE_NANOS),
+        Math.max(
+            reportedNanos,
+            hasFaults ? pointNanos : Math.max(pointNanos, lossNanos - MAX_POINT_AGE_NANOS)),
         restoreNanos,
         /* graceful= */ true,
         /* erasedEnds= */ Map.of(),
@@ -111,11 +125,13 @@ record SiteLoss(
   }
 
   /** Repeats the command after a timeout, or a failure of the store. */
-  private RestoreProgress restoreCluster(RestoreFromArchive request, long deadlineNanos) {
+  static RestoreProgress restoreCluster(
+      ClientSession session, RestoreFromArchive request, Instant lossTime, long deadlineNanos) {
+    Scheduler scheduler = session.scheduler();
     Object lastFailure = "no answer";
     while (scheduler.getNowNanos() < deadlineNanos) {
       CompletableFuture<RestoreProgress> call =
-          workload.getAdminSession().client().getAdmin().restoreFromArchiveAsync(request);
+          session.client().getAdmin().restoreFromArchiveAsync(request);
       if (!scheduler.runUntil(call::isDone, deadlineNanos - scheduler.getNowNanos())) {
         break;
       }
@@ -123,11 +139,11 @@ record SiteLoss(
         return call.join();
       }
       lastFailure = call.exceptionNow();
-      Optional<Long> latestBranch = findLatestBranch(lastFailure.toString());
-      if (latestBranch.isPresent()) {
+      Optional<Long> branch = findBranch(lastFailure.toString(), lossTime);
+      if (branch.isPresent()) {
         // An earlier incident was a restore from data directories, and no drill.
         return restoreCluster(
-            request.toBuilder().setBranch(latestBranch.get()).build(), deadlineNanos);
+            session, request.toBuilder().setBranch(branch.get()).build(), lossTime, deadlineNanos);
       }
       if (!lastFailure.toString().contains("injected timeout")) {
         ClientSession.requireCode(call.exceptionNow(), ErrorCode.TIMEOUT);
@@ -137,17 +153,21 @@ record SiteLoss(
         Property.CONVERGENCE, "the restore from the archive fails: %s", lastFailure);
   }
 
-  /** Returns the branch with the latest restore point among those that {@code message} offers. */
-  private static Optional<Long> findLatestBranch(String message) {
+  /**
+   * Returns the branch of {@code message} whose last restore point is nearest to {@code lossTime}.
+   */
+  private static Optional<Long> findBranch(String message, Instant lossTime) {
     return Pattern.compile("--branch (\\d+) \\(until ([^)]+)\\)")
         .matcher(message)
         .results()
-        .max(Comparator.comparing(match -> Instant.parse(match.group(2))))
+        .min(
+            Comparator.comparing(
+                match -> Duration.between(Instant.parse(match.group(2)), lossTime).abs()))
         .map(match -> Long.parseLong(match.group(1)));
   }
 
   /** All faults end within {@code durationNanos}. */
-  private void startFaults(long durationNanos) {
+  private ArchiveFaults startFaults(long durationNanos) {
     ArchiveFaults storeFaults =
         new ArchiveFaults(
             scheduler, cluster, name -> listener.accept(name.replace("fault ", "") + ": store"));
@@ -161,6 +181,7 @@ record SiteLoss(
             startNanos, () -> interruptBroker(broker, random.nextLong(durationNanos - startNanos)));
       }
     }
+    return storeFaults;
   }
 
   private void interruptBroker(BrokerHost broker, long durationNanos) {

@@ -1,5 +1,6 @@
 package io.rangelog.simulator.observation;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
@@ -65,6 +66,21 @@ record ObservedCoordinator(ClusterModel model, int brokerId, ShardCoordinator de
     @Override
     public EventLoop getLoop() {
       return delegate.getLoop();
+    }
+
+    @Override
+    public int getShardCount() {
+      return delegate.getShardCount();
+    }
+
+    @Override
+    public long getRestoreId() {
+      return delegate.getRestoreId();
+    }
+
+    @Override
+    public ByteString exportGroups() {
+      return delegate.exportGroups();
     }
 
     @Override
