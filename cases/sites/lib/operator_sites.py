@@ -69,11 +69,14 @@ def start_seaweedfs(directory):
             }
         )
     )
+    # Its Unix sockets have fixed names in /tmp, which concurrent cases would share.
     subprocess.Popen(
         [
+            *("unshare", "--mount", "sh", "-c"),
+            'mount --bind "$PWD" /tmp && cd /tmp && exec "$0" "$@"',
             Path.home() / ".cache/rangelog/seaweedfs/bin/weed",
             "server",
-            f"-dir={directory}",
+            "-dir=/tmp",
             "-ip=127.0.0.1",
             "-ip.bind=127.0.0.1",
             "-master.telemetry=false",
