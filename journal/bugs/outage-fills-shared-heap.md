@@ -18,3 +18,15 @@ because small requests to the unavailable topic would fill it.
 **Cost.** In a full heap, the reserves took up to 8 MiB more, and a request above 1 MiB was still refused.
 
 **Test.** The reserves were later replaced by [one budget for produce requests](../http-capacity.md#produce-requests): `ProduceBudgetTest#stalledOwnerAndOtherBuffersLeaveRoomInASmallHeap`.
+
+## Stalled owners kept their memory
+
+That budget could not take memory back. Dozens of tokens that uploaded to unavailable keys, or one with a heap of 256 MiB, left no room for another token's large request until their records timed out (Q15).
+
+**Fix.** When the budget refuses a request while clients hold records of unavailable keys, `OutageShedder` probes the refused topic. If a leader of it commits, those clients fail all but a 64th of their send buffer with `KEY_UNAVAILABLE`,
+until their outage has ended. The repetition of the refused request then fits. Without the probe, an outage of all keys would fail records that now outlast it.
+
+**Tests.** `OutageShedderTest`, `KeyAvailabilityTest#pressureShedsUnavailableRecordsUntilTheOutageHasEnded` and `#probeReportsOnlyAnAvailableTopic`, and `cases/limits/stalled-uploads-refuse-other-tokens`.
+In that case, ten requests got 44 refusals and six were given up. With the fix, they got two, and all were stored.
+
+**Cost.** The first request is still refused, and so are those in the 3 s before a key counts as unavailable. Waiting for room instead would keep the refused bodies of the stalled tokens in memory too.

@@ -27,5 +27,11 @@ The queues are served round-robin, so neither starves the other. The limits of `
 
 **Tests.** `PacedUploadTest#slowFramesDoNotBlockAFastConnectionOfTheSameClient` and `FramePacerTest#priorityFramesBypassSlowFramesUpToThePoolLimitWithoutStarvingThem`.
 
-**What remains (from reading).** A frame above 256 KiB still waits behind the slow ones if it is its connection's first paced frame, or follows one that took more than 1 s. Hundreds of slow frames of at most 256 KiB can exhaust both pools.
-`FramePacerTest#firstLargeFrameOfAConnectionBypassesSlowFramesOfItsClient` shows the first wait at the pacer, and is expected to fail.
+## The first large frame of a connection
+
+A frame above 256 KiB still waited behind the slow ones if it was its connection's first paced frame, or followed a slow one (Q29). While only slow frames block it, the connection now reads on for 250 ms.
+If 64 KiB arrive in that time, the frame gets priority. Any frame may hold that much without a permit. Giving every first frame priority was rejected, because hundreds of new slow connections would fill the priority pool.
+
+**Test.** `PacedUploadTest#firstLargeFrameOfAFastConnectionBypassesSlowFramesOfItsClient`. It replaces a test of the pacer alone, which cannot tell a fast frame from a slow one.
+
+**What remains (from reading).** Hundreds of slow frames of at most 256 KiB can exhaust both pools.

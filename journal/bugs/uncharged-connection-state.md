@@ -11,7 +11,13 @@ it never drains, so healthy consumers would have looked stalled, and been evicte
 **Tests.** `ConnectionStateTest`, `ClientAccountsTest#evictsTheLargestStateOfTheLargestClient` and `RunningWorkerMemoryTest`.
 
 **Cost.** A default broker holds about 780,000 subscribed intervals. The first limit was 524,288, which a model tester calculated to be too few for B6: 600 consumers of 3,000 runs on three brokers
-(`ClientAccountsHeapTest#subscriptionsOfASurgeFit`). They still exceed it if one broker serves over 43% of them, and an evicted consumer reconnects without an error. `ClientAccountsHeapTest#subscriptionsOfASurgeFitOnTwoBrokers` shows the eviction, and is expected to fail. The 120 workers took 45 s instead of 31 s, in one run each on a busy machine.
+(`ClientAccountsHeapTest#subscriptionsOfASurgeFit`). The 120 workers took 45 s instead of 31 s, in one run each on a busy machine.
+
+## The brief's workload with a broker down
+
+Those consumers still exceeded the limit if one broker served over 43% of them (Q35), although its heap was mostly unused. The state may now take up to the whole base size, while that is at most half of what
+the other buffers leave. That is two million intervals, so one default broker can serve all 600 consumers alone. When the other buffers fill, the limit falls back to its row of the table.
+The tests are `ClientAccountsHeapTest#subscriptionsOfASurgeFitOnTwoBrokers` and `#wholeSurgeFitsOneDefaultBrokerOnlyWhileOtherBuffersAreUnused`. The workload did not run on real processes.
 
 ## Barriers, sealed runs and idle connections
 

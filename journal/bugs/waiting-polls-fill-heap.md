@@ -22,7 +22,7 @@ per poll, and a filter of 3,000 characters 0.35 MB, both with the broker's subsc
 
 Three parts of the Java client were not proportional to the cursor or filter, and now are. `CursorHistory` kept up to 256 copies of the subscribed intervals, each session held a parsed filter, and a prefetched delivery did not count its parsed intervals.
 
-Not covered: the cursors in the bodies of `reset` and `claim` while those requests wait, and the output of `cursors/split`.
+The cursors in request bodies were [added later](small-brokers-run-out-of-memory.md).
 
 ## Tests
 

@@ -34,13 +34,14 @@ The [HTTP API](../../docs/reference/limits.md#http) has its own list.
 | Unsent deliveries | 512 KiB and one frame per connection, within the limit of the first row | The consumer waits. |
 | Subscriptions | 65,536 intervals per consumer, and 16 consumers per connection | The connection is closed. |
 | Rejections that a producer has not confirmed | 65,536 topics and 4,096 producers per connection | The connection is closed, or the records are rejected and resent. |
-| The previous two, over all connections | 192 MiB, at 256 bytes per item | The largest connection of the largest client is closed. |
+| The previous two, over all connections | 192 MiB, or up to 512 MiB while other buffers leave the heap unused, at 256 bytes per item | The largest connection of the largest client is closed. |
 | Connections | [Per client](../../docs/operate/security.md), and by the limit of open files | New ones are refused. |
 | Tickets of administrative calls, and the keys of applied ones | 8,192 tickets, 4,096 topic keys and 4,096 group keys per shard | The oldest is forgotten. |
 | Cached lookups and topic names | 4,096 lookups of 1 KiB, and 65,536 names | They are fetched again. |
 | Proposals that are not applied yet | 64 MiB per shard, of which consumer groups take 4 MiB | The coordinator steps down; group requests are retried. |
 | A shard's Raft log | 1 MiB, or half the size of its snapshot | A snapshot replaces it. |
 | The queue of records to another broker | 8 MiB per replication link, and 16 MiB of forwarded requests | The follower catches up later; producers wait. |
+| The queues to all other brokers | 768 MiB off the heap, and at least 256 KiB each | Each queue acts as at its own limit. |
 | The tail cache | 64 MiB off the heap | The oldest records are read from disk. |
 | The chunk cache, which lagging consumers share | 819 MiB off the heap, or [less on a small machine](../../docs/reference/cli.md); a 64th of that on the heap | The least recently read records are read from disk again. |
 | Blocks that a repair or recovery fetches | 8 reads per source, for each of the two | The stream waits. |
@@ -68,9 +69,9 @@ The [HTTP API](../../docs/reference/limits.md#http) has its own list.
 | The chunk cache | 16 | 819 |
 | Incomplete requests; unread responses | 384 | 256 |
 | Subscriptions and rejections | 192 | |
-| Transfers, and the queues to 30 brokers that have all stopped reading | | 1,712 |
+| The queues to other brokers | | 768 |
 | The HTTP API | 768 | 240 |
-| Total, of 4,096 each | 3,185 | 3,091 |
+| Total, of 4,096 each | 3,185 | 2,147 |
 
 On a broker with an [archive](../../docs/operate/archive.md), uploads and replays take 288 MiB from the budget of the HTTP API. A smaller heap reserves a tenth of its size for them.
 
@@ -88,7 +89,7 @@ takes a concurrent garbage collection. The measurement includes what has no budg
 | New connections of a client that has 64 | 90% of the heap | `RESOURCE_EXHAUSTED` |
 
 In the last four rows, the heap also keeps a reserve for the gaps in producers' sequences and for consumer groups. It is 308 MiB with the defaults, and 40% of a heap of 512 MiB or less.
-State that a broker with a larger heap has accepted can still exhaust a smaller one, so give all brokers the same heap. The queues to other brokers do not shrink with the memory: allow 56 MiB for each broker of a rack.
+Coordinators also apply these limits for each broker whose heap is smaller than theirs.
 
 ## The HTTP API
 
@@ -104,9 +105,9 @@ them, and its connection after 60 s. `/healthz`, `/readyz`, `/metrics` and `/v1/
 | Long polls, streams and workers | 2,048; 1,536 per token | A consumer that waits for its client is dropped, and reopens at its cursor; else `OVERLOADED`. |
 | Request heads | 32 MiB; each has a request line of at most 1 MiB, and at most 100 headers of 1 MiB together | The longest idle or stalled connection is closed. A larger head gets `MALFORMED_REQUEST`. |
 | Bodies in transfer | 48 MiB in each direction | The longest stalled transfer fails. Otherwise the new request gets `OVERLOADED`, and an event stream is closed. Every cursor stays valid. |
-| Produce requests that wait for their outcomes | 288 MiB, of which a request needs about four times its size | While a fraction *f* is free, one token may hold *f*² for one topic. Its further requests get `OVERLOADED`, so those that wait for unavailable keys leave room for others. |
+| Produce requests that wait for their outcomes | 288 MiB, of which a request needs about four times its size | While a fraction *f* is free, one token may hold *f*² for one topic. Its further requests get `OVERLOADED`, so those that wait for unavailable keys leave room for others. After a refusal for an available topic, the waiting records of unavailable keys fail. |
 | Prefetched records | 240 MiB | The longest waiting consumer or worker fetches them again later, and a partial commit may get `STALE_BATCH`. If none waits, the newest long poll gets `OVERLOADED`. |
-| Cursors, filters and encoded records of waiting polls, streams and workers | 120 MiB of the budget for prefetched records; 90 MiB per token | A consumer that waits for its client is dropped; else `OVERLOADED`. A poll that has records returns them at once. A worker whose cursor grows too large leaves its group. |
+| Cursors, filters and encoded records of waiting polls, streams and workers, and JSON bodies | 120 MiB of the budget for prefetched records; 90 MiB per token | A consumer that waits for its client is dropped; else `OVERLOADED`. A poll that has records returns them at once. A worker whose cursor grows too large leaves its group. |
 | Responses that are being encoded | 48 MiB | Polls wait. |
 
 A broker that is stopped gracefully refuses new requests, ends long polls and streams, and waits up to 5 s to answer the other running requests.

@@ -21,7 +21,10 @@ HTTP_PORT = 8400
 def start_cluster(
     cluster, broker_count, java_options="", broker_options=(), has_archive=False, has_kafka=False
 ):
-    """Returns the brokers once the health is ok. Each JVM sees 4 processors unless java_options overrides that."""
+    """Returns the brokers once the health is ok.
+
+    java_options is one text, or a list with one for each broker. Each JVM sees 4 processors unless it overrides that.
+    """
     options = list(broker_options)
     if has_archive:
         (cluster.directory / "archive").mkdir(exist_ok=True)
@@ -31,7 +34,8 @@ def start_cluster(
         broker.options = options + (
             [f"--kafka-listen={broker.host.ip}:{KAFKA_PORT}"] if has_kafka else []
         )
-        broker.environment["RANGELOG_JAVA_OPTIONS"] = f"-XX:ActiveProcessorCount=4 {java_options}"
+        own_options = java_options if isinstance(java_options, str) else java_options[broker.id]
+        broker.environment["RANGELOG_JAVA_OPTIONS"] = f"-XX:ActiveProcessorCount=4 {own_options}"
 
     return cluster.add_brokers(broker_count, prepare_broker)
 

@@ -5,13 +5,15 @@ Usage, as root from the repository's root: cases/limits/lib/run_soak.py MINUTES 
 
 The brokers have an archive and a Kafka listener. Topics, groups, workers, producers and connections
 are created and removed throughout. Each retention is a few minutes, so the state should be steady
-after the first third of the run. The output directory gets each histogram and the brokers' logs.
+after the first third of the run. The brokers have few shards and frequent snapshots, and the load has
+many topics, so that the bounded caches and logs are full by then too. The output directory gets each histogram and the brokers' logs.
 """
 import itertools
 import json
 import shutil
 import struct
 import threading
+from collections.abc import Iterator
 
 import kafka_wire
 from limits_cluster import *
@@ -66,24 +68,24 @@ def run_worker(broker, topic: str, group: str, leaves_group: bool) -> None:
 
 
 def cycle_topic(cluster, broker, index: int) -> None:
-    """Creates and uses one topic, and deletes the one of 30 cycles ago."""
+    """Creates and uses one topic, and deletes the one of 100 cycles ago."""
     topic = f"topic-{index}"
     call_api(broker, "POST", "/topics", {"name": topic, "ranges": 2, **TOPIC_SETTINGS})
     produce_over_http(broker, topic, f"?producerId=producer-{index}&firstSequence=0")
+    produce_over_http(broker, topic, f"?producerId=second-{index}&firstSequence=0")
     produce_over_kafka(broker, topic, is_idempotent=True)
     call_api(broker, "POST", f"/topics/{topic}/handoff", {"count": 1})
     produce_over_http(broker, topic)
     call_api(broker, "GET", f"/topics/{topic}/records?untilEnd")
     run_worker(broker, topic, "group", leaves_group=index % 4 != 0)
-    if index >= 30:
-        call_api(broker, "GET", f"/topics/topic-{index - 30}/records?untilEnd")
-        call_api(broker, "DELETE", f"/topics/topic-{index - 30}")
+    if index >= 100:
+        call_api(broker, "GET", f"/topics/topic-{index - 100}/records?untilEnd")
+        call_api(broker, "DELETE", f"/topics/topic-{index - 100}")
 
 
 def cycle_group(cluster, broker, index: int) -> None:
     run_worker(broker, STEADY_TOPIC, f"group-{index}", leaves_group=True)
     call_api(broker, "DELETE", f"/topics/{STEADY_TOPIC}/groups/group-{index}")
-    run_worker(broker, STEADY_TOPIC, "permanent", leaves_group=True)
 
 
 def produce_steadily(cluster, broker, index: int) -> None:
@@ -109,11 +111,11 @@ def run_native_clients(cluster, broker, index: int) -> None:
         (["consume", *options, "--until-end"], ""),
     ):
         result = subprocess.run([RANGELOG, *command], input=stdin, text=True, capture_output=True)
-        outcome_counts[f"{command[0]} exit {result.returncode}" if result.returncode else "ok"] += 1
+        outcome_counts[result.stderr[:60] if result.returncode else "ok"] += 1
 
 
-def repeat_step(cluster, step, interval_seconds: float) -> None:
-    for index in itertools.count():
+def repeat_step(cluster, step, interval_seconds: float, indexes: Iterator[int]) -> None:
+    for index in indexes:
         start_time = time.monotonic()
         try:
             step(cluster, cluster.brokers[index % len(cluster.brokers)], index)
@@ -144,19 +146,24 @@ def compute_hourly_growth(samples: list[Histogram]) -> dict[str, int]:
 
 def run_soak(cluster) -> tuple[bool, str]:
     OUTPUT_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    options = ["--backup-retention=3m"]
+    options = [
+        "--backup-retention=3m",
+        "--set=cluster.shardCount=4",
+        "--set=cluster.raft.snapshotThresholdBytes=131072",
+    ]
     java_options = "-Xmx1g -XX:ActiveProcessorCount=2"
     brokers = start_cluster(cluster, 3, java_options, options, has_archive=True, has_kafka=True)
     create_topic(brokers[0], STEADY_TOPIC, ranges=8, **TOPIC_SETTINGS)
-    for step, interval_seconds in (
-        (cycle_topic, 0.7),
-        (cycle_group, 1),
-        (produce_steadily, 0.1),
-        (read_and_administer, 3),
-        (run_native_clients, 30),
+    for step, thread_count, interval_seconds in (
+        (cycle_topic, 6, 0.7),
+        (cycle_group, 2, 0.4),
+        (produce_steadily, 1, 0.1),
+        (read_and_administer, 1, 3),
+        (run_native_clients, 1, 30),
     ):
-        arguments = (cluster, step, interval_seconds)
-        threading.Thread(target=repeat_step, args=arguments, daemon=True).start()
+        arguments = (cluster, step, interval_seconds, itertools.count())
+        for _ in range(thread_count):
+            threading.Thread(target=repeat_step, args=arguments, daemon=True).start()
     samples_by_id = {broker.id: [] for broker in brokers}
     for sample_index in range(DURATION_SECONDS // SAMPLE_INTERVAL_SECONDS):
         time.sleep(SAMPLE_INTERVAL_SECONDS)

@@ -2,6 +2,7 @@ package io.rangelog.broker;
 
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.ClusterMemory;
 import io.rangelog.broker.cluster.ControlPlane;
 import io.rangelog.broker.cluster.DataPlane;
 import io.rangelog.broker.cluster.MachineWatermarks;
@@ -54,7 +55,7 @@ public final class Broker {
   private final BrokerRuntime runtime;
   private final Network network;
   private final Storage storage;
-  private final MemoryBudgets memory;
+  private final ClusterMemory memory;
   private final FeatureGate features;
   private final FlushPolicy flushPolicy = new FlushPolicy();
   private final DeliveryService delivery;
@@ -73,7 +74,7 @@ public final class Broker {
       BrokerConfig config,
       BrokerRuntime runtime,
       Storage storage,
-      MemoryBudgets memory,
+      ClusterMemory memory,
       IntFunction<ShardStateMachine<?>> shardFactory,
       @Nullable TokenTable tokens) {
     this.config = config;
@@ -101,7 +102,7 @@ public final class Broker {
                 new GroupShard<>(
                     shardFactory.apply(shard),
                     this::routeRequest,
-                    memory.computeGroupBytesPerShard(config.cluster().shardCount())));
+                    () -> memory.computeGroupBytesPerShard(config.cluster().shardCount())));
     accessControl =
         tokens == null
             ? null
@@ -126,13 +127,14 @@ public final class Broker {
       Storage storage,
       MemoryBudgets memory,
       @Nullable TokenTable tokens) {
-    RangeBudget rangeBudget = RangeBudget.createWithin(memory);
+    ClusterMemory clusterMemory = new ClusterMemory(memory);
+    RangeBudget rangeBudget = RangeBudget.createWithin(clusterMemory);
     Broker broker =
         new Broker(
             config,
             runtime,
             storage,
-            memory,
+            clusterMemory,
             shard ->
                 new TopicShard(
                     shard,
@@ -161,8 +163,8 @@ public final class Broker {
       Storage storage,
       IntFunction<ShardStateMachine<?>> shardFactory,
       @Nullable TokenTable tokens) {
-    return new Broker(config, runtime, storage, MemoryBudgets.createDefault(), shardFactory, tokens)
-        .listenAndJoin();
+    ClusterMemory memory = new ClusterMemory(MemoryBudgets.createDefault());
+    return new Broker(config, runtime, storage, memory, shardFactory, tokens).listenAndJoin();
   }
 
   /**
@@ -327,7 +329,7 @@ public final class Broker {
               runtime.dataLoop(),
               network,
               storage,
-              memory.sharedHeap(),
+              memory.getOwnBudgets().sharedHeap(),
               features,
               clusterId,
               identity,
@@ -365,6 +367,7 @@ public final class Broker {
 
     @Override
     public void onBrokers(List<BrokerInfo> brokers) {
+      memory.setBrokers(brokers);
       List<BrokerInfo> peers =
           brokers.stream()
               .filter(each -> each.alive() && each.getBrokerId() != config.cluster().brokerId())
@@ -396,6 +399,7 @@ public final class Broker {
           : leaderWeight.addLeaderWeight(
               node.getLoad()
                   .withDelays(delays)
+                  .withMemory(memory.describeOwnLimits())
                   .withChecks(createChecks(node, failedBandwidthCheckCount)),
               node.hasBacklog());
     }

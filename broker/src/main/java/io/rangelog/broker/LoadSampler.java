@@ -3,6 +3,7 @@ package io.rangelog.broker;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
+import io.rangelog.broker.cluster.proto.MemoryLimits;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
@@ -92,7 +93,8 @@ final class LoadSampler {
             context.network().isShortOfDescriptors(),
             BrokerDelays.getDefaultInstance(),
             BrokerUtilization.fromUsage(current.usage().subtract(recent.usage())),
-            BrokerChecks.getDefaultInstance());
+            BrokerChecks.getDefaultInstance(),
+            MemoryLimits.getDefaultInstance());
     updateRepairBudget(last, current);
   }
 

@@ -7,6 +7,7 @@ import static io.rangelog.client.ClientSimulation.UPPER_KEY;
 import static io.rangelog.client.ClientSimulation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.client.produce.KeyAvailability;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
@@ -126,6 +127,46 @@ class KeyAvailabilityTest {
 
     assertThat(simulation.awaitFailure(producer.send(toBytes(LOWER_KEY), VALUE)).getCode())
         .isEqualTo(ErrorCode.BUFFER_FULL);
+  }
+
+  @Test
+  void pressureShedsUnavailableRecordsUntilTheOutageHasEnded() {
+    GatewayClient client = (GatewayClient) simulation.client;
+    Producer producer = simulation.createProducer();
+    simulation.topic.stalledIntervals.put(HashInterval.ALL, true);
+    keepBufferFull(producer, 4000);
+    assertThat(client.hasSheddableRecords()).isTrue();
+
+    client.shedUnavailableRecords();
+    for (int second = 0; second < 12; second++) {
+      acceptedSends.add(producer.trySend(toBytes(LOWER_KEY), VALUE));
+      simulation.runForMillis(1000);
+      assertThat(acceptedSends).filteredOn(send -> !send.isDone()).hasSizeLessThan(2);
+    }
+    simulation.topic.stalledIntervals.put(HashInterval.ALL, null);
+    acceptedSends.stream().filter(send -> !send.isDone()).forEach(simulation::awaitResult);
+    assertThat(simulation.topic.log).hasSize(1);
+    assertThat(simulation.awaitFailure(acceptedSends.get(2)).getCode())
+        .isEqualTo(ErrorCode.KEY_UNAVAILABLE);
+
+    simulation.runForMillis(11_000);
+    acceptedSends.clear();
+    simulation.topic.stalledIntervals.put(HashInterval.ALL, true);
+    keepBufferFull(producer, 5000);
+    assertThat(acceptedSends).noneMatch(CompletableFuture::isDone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void probeReportsOnlyAnAvailableTopic(boolean isAvailable) {
+    CompletableFuture<Void> report = new CompletableFuture<>();
+    simulation.topic.stalledIntervals.put(HashInterval.ALL, isAvailable ? null : true);
+
+    ((GatewayClient) simulation.client)
+        .probeTopic(ClientSimulation.TOPIC, () -> report.complete(null));
+    simulation.runForMillis(3000);
+
+    assertThat(report.isDone()).isEqualTo(isAvailable);
   }
 
   private void keepBufferFull(Producer producer, int durationMillis) {

@@ -62,6 +62,24 @@ class StopOnFailureTest {
     assertThat(simulation.topic.log).isEmpty();
   }
 
+  /** Failing an earlier record could leave a gap before a later one of its key that is sent. */
+  @Test
+  void earlierWaitingRecordsOutlastTheFailureOfAnotherKey() {
+    simulation.topic.stalledIntervals.put(LOWER_HALF, true);
+    List<CompletableFuture<SendResult>> earlier =
+        List.of(sendRecord(LOWER_KEY), sendRecord(LOWER_KEY), sendRecord(LOWER_KEY));
+    simulation.runForMillis(200);
+    simulation.cluster.forcedOutcome = ProduceOutcome.DISK_FULL;
+    assertThat(simulation.awaitFailure(sendRecord(UPPER_KEY))).isNotNull();
+    simulation.cluster.forcedOutcome = null;
+    simulation.topic.stalledIntervals.put(LOWER_HALF, null);
+
+    earlier.forEach(simulation::awaitResult);
+
+    assertStopped(List.of(sendRecord(LOWER_KEY)));
+    assertThat(simulation.topic.log).hasSize(3);
+  }
+
   @Test
   void oversizedRecordFailsOnlyTheSendsAfterIt() {
     CompletableFuture<SendResult> earlier = sendRecord(LOWER_KEY);

@@ -45,12 +45,13 @@ final class TokenClients implements AutoCloseable {
   private TokenClient createClient(String token) {
     RangelogClient client =
         threads.createClient(
-            config
-                .clientConfigFactory()
-                .apply(token)
-                .setSendBufferBytes(SEND_BUFFER_BYTES)
-                .build());
+            config.clientConfigFactory().apply(token).setSendBufferBytes(SEND_BUFFER_BYTES).build(),
+            this::discardClient);
     return new TokenClient(client, new MetadataCache(client.getAdmin()));
+  }
+
+  private synchronized void discardClient(RangelogClient client) {
+    clientsByToken.values().removeIf(entry -> entry.client().equals(client));
   }
 
   private synchronized void abortClients(Throwable error) {

@@ -47,6 +47,14 @@ public interface Connection {
   long getQueuedBytes();
 
   /**
+   * Returns the size at which a sender must stop filling the queue to another broker. That is
+   * {@code ownLimitBytes}, or less while the queues to all brokers fill their common budget.
+   */
+  default long computeQueueLimit(long ownLimitBytes) {
+    return ownLimitBytes;
+  }
+
+  /**
    * Runs {@code callback} in a later task, once the socket has at most {@code maxQueuedBytes}
    * queued. It replaces an earlier callback, and may never run after a close.
    */

@@ -52,9 +52,6 @@ public record MemoryBudgets(
   private static final int BYTES_PER_PRODUCER = 80;
   private static final int BYTES_PER_SPAN = 40;
 
-  /** A rack of a cluster of 90 brokers. The queues to a broker that reads are nearly empty. */
-  private static final int STALLED_PEER_COUNT = 30;
-
   /** What one budget occupies at its hard limit. */
   public record Row(String name, long heapBytes, long directBytes) {}
 
@@ -109,6 +106,11 @@ public record MemoryBudgets(
     return getBaseBytes() / 8 * 3;
   }
 
+  /** Returns the same limit for the time in which other budgets leave the heap unused. */
+  public long getMaxConnectionStateBytes() {
+    return getBaseBytes();
+  }
+
   /** The archive takes its memory from this budget, which is the largest. */
   public long getGatewayBytes() {
     return getBaseBytes() / 2 * 3 - getArchiveBytes();
@@ -131,6 +133,11 @@ public record MemoryBudgets(
   /** Returns what the caches and the clients share. The rest is for replication and disk I/O. */
   public long getSharedDirectBytes() {
     return directBytes / 4 * 3;
+  }
+
+  /** Returns what the queues to all other brokers share. */
+  public long getPeerQueueBytes() {
+    return (directBytes - getSharedDirectBytes()) / 4 * 3;
   }
 
   /** The optional Kafka listener has no row, and takes only what {@code sharedHeap} has free. */
@@ -175,6 +182,10 @@ public record MemoryBudgets(
 
   /** The consumer groups of all shards get at most an eighth of the heap. */
   public long computeGroupBytesPerShard(int shardCount) {
+    return computeGroupBytesPerShard(heapBytes, shardCount);
+  }
+
+  public static long computeGroupBytesPerShard(long heapBytes, int shardCount) {
     return Math.min(
         heapBytes / 8 / shardCount,
         GroupLimits.estimateHeapBytes(
@@ -187,11 +198,6 @@ public record MemoryBudgets(
   public List<Row> listRows(int shardCount, long raftLogBytes) {
     long clientBytes = ALL_CLIENTS_FACTOR * computeClientBufferBytes(getTailCacheBytes());
     long chunkBytes = computeChunkCacheBytes(getTailCacheBytes());
-    long peerBytes =
-        2 * CONTROL_QUEUE_BYTES_PER_PEER
-            + Limits.MAX_FRAME_BYTES
-            + REPLICATION_QUEUE_BYTES_PER_PEER
-            + FORWARDING_QUEUE_BYTES_PER_PEER;
     return List.of(
         // A quarter of the ranges fits beside the limit of streams.
         new Row("topics, streams and ranges", storedStateBytes / 4 * 5, 0),
@@ -214,7 +220,7 @@ public record MemoryBudgets(
         // ZGC rounds a request of 4 MiB up to 6 MiB.
         new Row("client buffers", clientBytes / 2 * 3, clientBytes),
         new Row("subscriptions and rejections", getConnectionStateBytes(), 0),
-        new Row("queues to peers", 0, TRANSFER_QUEUE_BYTES + STALLED_PEER_COUNT * peerBytes),
+        new Row("queues to peers", 0, getPeerQueueBytes()),
         new Row("archive and backup", getArchiveBytes(), 0),
         // Bodies, responses and half of the produce requests are also in socket buffers.
         new Row("HTTP API", getGatewayBytes(), getGatewayBytes() / 16 * 5));

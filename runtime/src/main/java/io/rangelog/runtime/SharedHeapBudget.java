@@ -55,6 +55,10 @@ public final class SharedHeapBudget {
     return Math.max(0, maxAddedBytes - reservedBytes - chargedBytes.get());
   }
 
+  public boolean isMeasured() {
+    return maxBufferBytes != UNLIMITED_BYTES;
+  }
+
   public boolean isExhausted() {
     return getFreeBytes() == 0;
   }
@@ -91,6 +95,15 @@ public final class SharedHeapBudget {
       long heapBytes = Math.max(sharedBytes / MIN_SHARE_DIVISOR, sharedBytes - otherBytes);
       return Math.min(
           ownLimitBytes, Math.max(MIN_LIMIT_BYTES, (long) (heapBytes / expansionFactor)));
+    }
+
+    /**
+     * Like {@link #computeLimitBytes}, but grants up to {@code maxLimitBytes} while that is at most
+     * half of what the other accounts leave of a measured heap.
+     */
+    public long computeElasticLimitBytes(long ownLimitBytes, long maxLimitBytes) {
+      long spareBytes = isMeasured() ? computeLimitBytes(Long.MAX_VALUE) / 2 : 0;
+      return Math.max(computeLimitBytes(ownLimitBytes), Math.min(maxLimitBytes, spareBytes));
     }
 
     private long expandBytes(long sizeBytes) {

@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
+import io.rangelog.broker.cluster.proto.MemoryLimits;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.List;
@@ -27,7 +28,8 @@ public record BrokerLoad(
     boolean shortOfDescriptors,
     BrokerDelays delays,
     BrokerUtilization utilization,
-    BrokerChecks checks) {
+    BrokerChecks checks,
+    MemoryLimits memory) {
   public static final BrokerLoad NONE = new BrokerLoad(0, 0, 0, 0, 0, false, ByteString.EMPTY);
 
   /** The default write delay below which no disk counts as slow. */
@@ -59,7 +61,8 @@ public record BrokerLoad(
         /* shortOfDescriptors= */ false,
         BrokerDelays.getDefaultInstance(),
         BrokerUtilization.IDLE,
-        BrokerChecks.getDefaultInstance());
+        BrokerChecks.getDefaultInstance(),
+        MemoryLimits.getDefaultInstance());
   }
 
   /** Returns the write delay above which a disk is an outlier among {@code loads}. */
@@ -92,26 +95,31 @@ public record BrokerLoad(
   }
 
   public BrokerLoad withDraining() {
-    return copyLoad(/* isDraining= */ true, delays, utilization, checks);
+    return copyLoad(/* isDraining= */ true, delays, utilization, checks, memory);
   }
 
   public BrokerLoad withDelays(BrokerDelays newDelays) {
-    return copyLoad(draining, newDelays, utilization, checks);
+    return copyLoad(draining, newDelays, utilization, checks, memory);
   }
 
   public BrokerLoad withUtilization(BrokerUtilization newUtilization) {
-    return copyLoad(draining, delays, newUtilization, checks);
+    return copyLoad(draining, delays, newUtilization, checks, memory);
   }
 
   public BrokerLoad withChecks(BrokerChecks newChecks) {
-    return copyLoad(draining, delays, utilization, newChecks);
+    return copyLoad(draining, delays, utilization, newChecks, memory);
+  }
+
+  public BrokerLoad withMemory(MemoryLimits newMemory) {
+    return copyLoad(draining, delays, utilization, checks, newMemory);
   }
 
   private BrokerLoad copyLoad(
       boolean isDraining,
       BrokerDelays newDelays,
       BrokerUtilization newUtilization,
-      BrokerChecks newChecks) {
+      BrokerChecks newChecks,
+      MemoryLimits newMemory) {
     return new BrokerLoad(
         ledRecordsPerSecond,
         replicatedBytesPerSecond,
@@ -124,6 +132,7 @@ public record BrokerLoad(
         shortOfDescriptors,
         newDelays,
         newUtilization,
-        newChecks);
+        newChecks,
+        newMemory);
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +48,12 @@ final class GroupCoordinator {
       ShardContext<List<Outcome>> context,
       GroupTable table,
       RequestSender sender,
-      long maxStateBytes) {
+      LongSupplier getMaxStateBytes) {
     this.loop = context.getLoop();
     this.table = table;
     this.featureVersion = context::getFeatureVersion;
     this.watches = new AssignmentWatches(loop, table);
-    this.proposer = new GroupProposer(context, maxStateBytes, watches::answerChangedWatches);
+    this.proposer = new GroupProposer(context, getMaxStateBytes, watches::answerChangedWatches);
     this.sessions = new SessionTracker(loop, proposer, TICK_INTERVAL_NANOS);
     this.topics = new TopicWatcher(loop, sender);
     this.planner = new SlicePlanner(loop, table, proposer, topics);

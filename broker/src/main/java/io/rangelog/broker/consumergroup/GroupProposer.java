@@ -9,6 +9,7 @@ import io.rangelog.runtime.MemoryBudgets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ final class GroupProposer {
 
   private final ShardContext<List<Outcome>> context;
   private final EventLoop loop;
-  private final long maxStateBytes;
+  private final LongSupplier getMaxStateBytes;
   private final Consumer<GroupKey> onKeysMoved;
   private GroupCommand.Builder command = GroupCommand.newBuilder();
   private List<Consumer<Outcome>> changeCallbacks = new ArrayList<>();
@@ -34,8 +35,10 @@ final class GroupProposer {
   private long unappliedBytes;
 
   GroupProposer(
-      ShardContext<List<Outcome>> context, long maxStateBytes, Consumer<GroupKey> onKeysMoved) {
-    this.maxStateBytes = maxStateBytes;
+      ShardContext<List<Outcome>> context,
+      LongSupplier getMaxStateBytes,
+      Consumer<GroupKey> onKeysMoved) {
+    this.getMaxStateBytes = getMaxStateBytes;
     this.onKeysMoved = onKeysMoved;
     this.context = context;
     this.loop = context.getLoop();
@@ -113,7 +116,7 @@ final class GroupProposer {
   }
 
   private byte[] encodeCommand(GroupCommand.Builder builder) {
-    builder.setMaxStateBytes(maxStateBytes);
+    builder.setMaxStateBytes(getMaxStateBytes.getAsLong());
     builder.setRemembersSlices(context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4));
     return builder.setWallClockMillis(loop.getWallClockNanos() / 1_000_000).build().toByteArray();
   }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,15 +60,18 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
 
   private final ShardStateMachine<R> topics;
   private final RequestSender sender;
-  private final long maxStateBytes;
+  private final LongSupplier getMaxStateBytes;
   private GroupTable table = new GroupTable(GroupSnapshot.getDefaultInstance());
 
   /** The newest version of any group command so far. */
   private FeatureVersion groupVersion = FeatureVersion.OLDEST;
 
-  /** {@code maxStateBytes} limits the heap of the groups while this member is the coordinator. */
-  public GroupShard(ShardStateMachine<R> topics, RequestSender sender, long maxStateBytes) {
-    this.maxStateBytes = maxStateBytes;
+  /**
+   * {@code getMaxStateBytes} limits the heap of the groups while this member is the coordinator.
+   */
+  public GroupShard(
+      ShardStateMachine<R> topics, RequestSender sender, LongSupplier getMaxStateBytes) {
+    this.getMaxStateBytes = getMaxStateBytes;
     this.topics = topics;
     this.sender = sender;
   }
@@ -160,7 +164,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
             result -> Objects.requireNonNull(result.topicResult));
     ShardContext<List<Outcome>> groupContext =
         new PartContext<>(context, backup, wrapGroupCommand, result -> result.groupOutcomes);
-    GroupCoordinator groups = new GroupCoordinator(groupContext, table, sender, maxStateBytes);
+    GroupCoordinator groups = new GroupCoordinator(groupContext, table, sender, getMaxStateBytes);
     groups.start();
     return new Coordinators(topics.startCoordinator(topicContext), groups);
   }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator;
 
+import io.rangelog.broker.cluster.ClusterMemory;
 import io.rangelog.broker.consumergroup.RequestSender;
 import io.rangelog.broker.metadata.SealLog;
 import io.rangelog.broker.metadata.Topic;
@@ -18,12 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /**
- * Bounds the ranges and topics of all shards of which one broker is a member, so that they fit its
- * heap. Coordinators consult the budget of their own broker. Used on the control loop.
+ * Bounds the ranges and topics of all shards of which one broker is a member, so that they fit the
+ * heap of every broker. Coordinators consult the budget of their own broker. Used on the control
+ * loop.
  */
 public final class RangeBudget {
   /** Covers a range's metadata, its load estimate, and a snapshot or description in progress. */
@@ -108,9 +111,8 @@ public final class RangeBudget {
     }
   }
 
-  private final SharedHeapBudget heapBudget;
-  private final long maxRangeCount;
-  private final long maxStreamCount;
+  private final LongSupplier getStoredStateBytes;
+  private final LongSupplier getFreeBytes;
   private final Map<Integer, Supplier<Usage>> usagesByShard = new TreeMap<>();
   private final Map<Integer, Supplier<Collection<Topic>>> topicsByShard = new TreeMap<>();
   private final Map<Integer, Long> reservedCountsByShard = new TreeMap<>();
@@ -129,9 +131,12 @@ public final class RangeBudget {
   }
 
   RangeBudget(long maxRangeCount, SharedHeapBudget heapBudget) {
-    this.heapBudget = heapBudget;
-    this.maxRangeCount = maxRangeCount;
-    this.maxStreamCount = maxRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM;
+    this(() -> maxRangeCount * HEAP_BYTES_PER_RANGE, heapBudget::getFreeBytes);
+  }
+
+  private RangeBudget(LongSupplier getStoredStateBytes, LongSupplier getFreeBytes) {
+    this.getStoredStateBytes = getStoredStateBytes;
+    this.getFreeBytes = getFreeBytes;
   }
 
   public static RangeBudget createDefault() {
@@ -139,7 +144,11 @@ public final class RangeBudget {
   }
 
   public static RangeBudget createWithin(MemoryBudgets memory) {
-    return new RangeBudget(memory.storedStateBytes() / HEAP_BYTES_PER_RANGE, memory.sharedHeap());
+    return createWithin(new ClusterMemory(memory));
+  }
+
+  public static RangeBudget createWithin(ClusterMemory memory) {
+    return new RangeBudget(memory::getStoredStateBytes, memory::getFreeBytes);
   }
 
   /** Lets the coordinators of this broker ask the others for their reservations. */
@@ -152,7 +161,7 @@ public final class RangeBudget {
   }
 
   public long getMaxRangeCount() {
-    return maxRangeCount;
+    return getStoredStateBytes.getAsLong() / HEAP_BYTES_PER_RANGE;
   }
 
   /** Returns the ranges of a local shard, including those that accepted splits will add. */
@@ -183,7 +192,7 @@ public final class RangeBudget {
             .map(Topic::getSealLog)
             .sorted(Comparator.comparingInt(SealLog::getSealCount))
             .toList();
-    long remainingCount = maxRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_SEAL;
+    long remainingCount = getMaxRangeCount() * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_SEAL;
     for (int index = 0; index < logs.size(); index++) {
       SealLog log = logs.get(index);
       log.trimToCount(Math.clamp(remainingCount / (logs.size() - index), 1, Integer.MAX_VALUE));
@@ -229,24 +238,24 @@ public final class RangeBudget {
    * or whether the heap itself is exhausted.
    */
   public boolean isHistoryFull(Topic topic, int brokerCount) {
-    return heapBudget.isExhausted()
+    return getFreeBytes.getAsLong() <= 0
         || (topic.getClosedStreams().size() >= CLOSED_STREAMS_PER_OPEN_STREAM
             && findTopicShortage(brokerCount).isPresent());
   }
 
   public String describeShortage(int addedRangeCount, long freeRangeCount) {
-    return ("%d more ranges do not fit: the coordinator's heap allows %d ranges over all topics, of"
+    return ("%d more ranges do not fit: the smallest broker's heap allows %d ranges over all topics, of"
             + " which %d are free; delete topics, merge ranges or raise the brokers' -Xmx and stored-state-bytes")
-        .formatted(addedRangeCount, maxRangeCount, Math.max(0, freeRangeCount));
+        .formatted(addedRangeCount, getMaxRangeCount(), Math.max(0, freeRangeCount));
   }
 
   /**
    * Returns why no further topic fits, if {@code brokerCount} brokers share the streams' copies.
    */
   public Optional<String> findTopicShortage(int brokerCount) {
-    if (heapBudget.isExhausted()) {
+    if (getFreeBytes.getAsLong() <= 0) {
       return Optional.of(
-          "no further topic fits: stored state and buffers fill the coordinator's heap;"
+          "no further topic fits: stored state and buffers fill a broker's heap;"
               + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx and stored-state-bytes");
     }
     long streamCount =
@@ -254,7 +263,7 @@ public final class RangeBudget {
             sumUsage(Usage::openStreamCount),
             sumUsage(Usage::closedStreamCount) / CLOSED_STREAMS_PER_OPEN_STREAM);
     long sharedRangeCount =
-        Math.max(0, sumUsage(Usage::rangeCount) - maxRangeCount / UNSHARED_RANGE_DIVISOR);
+        Math.max(0, sumUsage(Usage::rangeCount) - getMaxRangeCount() / UNSHARED_RANGE_DIVISOR);
     int replicaCount = PlacementView.MAX_REPLICATION_FACTOR;
     long usedCount =
         Math.max(
@@ -262,6 +271,7 @@ public final class RangeBudget {
                 streamCount * replicaCount / Math.max(replicaCount, brokerCount))
             + sharedRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM
             + reservedTopicCountsByShard.values().stream().mapToLong(Long::longValue).sum();
+    long maxStreamCount = getMaxRangeCount() * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM;
     return usedCount < maxStreamCount
         ? Optional.empty()
         : Optional.of(
@@ -272,12 +282,12 @@ public final class RangeBudget {
 
   private long countUnusedRanges() {
     long sharedLimit =
-        maxRangeCount
-            + maxRangeCount / UNSHARED_RANGE_DIVISOR
+        getMaxRangeCount()
+            + getMaxRangeCount() / UNSHARED_RANGE_DIVISOR
             - countMetadataStreams() * HEAP_BYTES_PER_STREAM / HEAP_BYTES_PER_RANGE;
     return Math.min(
-        Math.min(maxRangeCount, sharedLimit) - sumUsage(Usage::rangeCount),
-        heapBudget.getFreeBytes() / MIN_HEAP_BYTES_PER_RANGE);
+        Math.min(getMaxRangeCount(), sharedLimit) - sumUsage(Usage::rangeCount),
+        getFreeBytes.getAsLong() / MIN_HEAP_BYTES_PER_RANGE);
   }
 
   /** Returns the charge, in open streams, that does not depend on the count of brokers. */

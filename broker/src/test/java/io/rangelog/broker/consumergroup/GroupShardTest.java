@@ -486,7 +486,7 @@ class GroupShardTest {
                 routes.getTopicId() == 0
                     ? Failures.createResponse(routesStatus, "")
                     : ControlResponse.newBuilder().setRoutes(routes).build()),
-        MAX_STATE_BYTES);
+        () -> MAX_STATE_BYTES);
   }
 
   private GroupResponse joinGroup(String group) {

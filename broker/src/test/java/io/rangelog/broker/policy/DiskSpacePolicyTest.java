@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.proto.BrokerChecks;
+import io.rangelog.broker.cluster.proto.MemoryLimits;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.List;
@@ -53,7 +54,8 @@ class DiskSpacePolicyTest {
                             false,
                             BrokerDelays.getDefaultInstance(),
                             BrokerUtilization.IDLE,
-                            BrokerChecks.getDefaultInstance())))
+                            BrokerChecks.getDefaultInstance(),
+                            MemoryLimits.getDefaultInstance())))
             .toList();
     PlacementView cluster = new PlacementView(brokers, PlacementConfig.createDefault());
     return cluster.getBrokerIds().stream().filter(id -> !cluster.isUsable(id)).toList();

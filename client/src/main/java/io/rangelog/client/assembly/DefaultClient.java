@@ -178,6 +178,21 @@ public final class DefaultClient implements GatewayClient {
   }
 
   @Override
+  public boolean hasSheddableRecords() {
+    return sender.hasSheddableRecords();
+  }
+
+  @Override
+  public void shedUnavailableRecords() {
+    sender.submitPressure();
+  }
+
+  @Override
+  public void probeTopic(String topic, Runnable onAvailable) {
+    sender.submitTopicProbe(topic, onAvailable);
+  }
+
+  @Override
   public CompletableFuture<Consumer> createConsumerAsync(
       String topic, StartPosition start, ConsumerOptions options) {
     Instant until = options.until();

@@ -20,6 +20,15 @@ public interface GatewayClient extends RangelogClient {
   /** Returns the total time for which the client was throttled, which no send timeout counts. */
   long getThrottledNanos();
 
+  /** Returns whether {@link #shedUnavailableRecords} would free memory. */
+  boolean hasSheddableRecords();
+
+  /** Fails all but the oldest waiting records of unavailable keys, until their outage has ended. */
+  void shedUnavailableRecords();
+
+  /** Runs {@code onAvailable} on the I/O thread if a probe finds an available key of the topic. */
+  void probeTopic(String topic, Runnable onAvailable);
+
   /**
    * Returns a <i>temporary</i> producer. Its caller chooses the sequences, but its ID is an
    * automatic one, which brokers may forget early. Each of its batches must therefore have a send

@@ -32,11 +32,6 @@ public final class SharedClientThreads implements AutoCloseable {
             ClientLimits.createDefault());
   }
 
-  /** An exception of the client goes to the handler of all clients. */
-  public RangelogClient createClient(ClientConfig config) {
-    return RangelogClient.create(config, selectLoop(), runtime.getNetwork());
-  }
-
   /** An exception of the client aborts only that client, which {@code onAborted} then receives. */
   public RangelogClient createClient(ClientConfig config, Consumer<RangelogClient> onAborted) {
     return new ExceptionScope(selectLoop(), runtime.getNetwork()).createClient(config, onAborted);

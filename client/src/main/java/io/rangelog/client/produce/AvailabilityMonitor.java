@@ -25,6 +25,7 @@ final class AvailabilityMonitor {
   private long unansweredNanos;
 
   private @Nullable Target lastResponder;
+  private long nanosSinceTopicProbe = PROBE_INTERVAL_NANOS;
 
   AvailabilityMonitor(LoopContext context) {
     this.context = context;
@@ -46,6 +47,7 @@ final class AvailabilityMonitor {
 
   void onTick(Iterable<TopicSender> topics, boolean needsEvidence, long nowNanos) {
     nanosSinceCommit += Ticker.INTERVAL_NANOS;
+    nanosSinceTopicProbe += Ticker.INTERVAL_NANOS;
     if (!needsEvidence) {
       unansweredNanos = 0;
     } else if (nanosSinceCommit >= PROBE_INTERVAL_NANOS) {
@@ -53,6 +55,18 @@ final class AvailabilityMonitor {
         sendProbes(topics, nowNanos);
       }
       unansweredNanos += Ticker.INTERVAL_NANOS;
+    }
+  }
+
+  /**
+   * Runs {@code onAvailable} if one leader of {@code topic} commits. Frequent calls are dropped.
+   */
+  void probeTopic(TopicSender topic, Runnable onAvailable) {
+    List<String> addresses = topic.listAvailableLeaders(context.loop().getMonotonicNanos());
+    if (!addresses.isEmpty() && nanosSinceTopicProbe >= PROBE_INTERVAL_NANOS) {
+      nanosSinceTopicProbe = 0;
+      String address = addresses.get(context.loop().getRandom().nextInt(addresses.size()));
+      LeaderProbe.sendProbe(context, address, topic.getTopicId(), intervals -> onAvailable.run());
     }
   }
 

@@ -37,6 +37,9 @@ final class ProducerSendState {
   /** Set once a record that was accepted has failed, if that stops the producer. */
   volatile @Nullable SendFailure stopFailure;
 
+  /** The send index of the earliest failed record. Only later ones get {@link #stopFailure}. */
+  long firstFailedSendIndex = Long.MAX_VALUE;
+
   final FlushTracker flushes = new FlushTracker();
 
   /** See {@link SendTimeoutControl#excludeQueueTime}. */

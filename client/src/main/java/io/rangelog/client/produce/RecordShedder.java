@@ -8,9 +8,17 @@ import java.util.List;
 /**
  * Fails the newest records of unavailable keys, so that they cannot exhaust the send buffer. It
  * starts when the buffer is nearly full, and then limits waiting records to half of it.
+ *
+ * <p>Under <i>pressure</i>, other clients of the process need the memory, so only a few records
+ * wait.
  */
 final class RecordShedder {
   private static final int MIN_FREE_DIVISOR = 8;
+
+  private static final int PRESSURE_LIMIT_DIVISOR = 64;
+
+  /** The pressure ends once no key has been unavailable for this long. */
+  private static final long PRESSURE_NANOS = 10_000_000_000L;
 
   /** After an outage of all keys, they return one stream at a time within about this long. */
   private static final long OUTAGE_GRACE_NANOS = 10_000_000_000L;
@@ -27,7 +35,9 @@ final class RecordShedder {
   private List<TopicSender> sheddableTopics = List.of();
 
   private long remainingGraceNanos;
+  private long remainingPressureNanos;
   private boolean shedding;
+  private volatile boolean hasSheddableRecords;
 
   RecordShedder(
       AvailabilityMonitor availability,
@@ -38,6 +48,16 @@ final class RecordShedder {
     this.availability = availability;
     this.buffer = buffer;
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns whether pressure would have freed memory at the last tick. Thread-safe. */
+  boolean hasSheddableRecords() {
+    return hasSheddableRecords;
+  }
+
+  /** Takes effect at the next tick. */
+  void startPressure() {
+    remainingPressureNanos = PRESSURE_NANOS;
   }
 
   void onTick(Iterable<TopicSender> topics, long nowNanos) {
@@ -67,26 +87,41 @@ final class RecordShedder {
         isTotalOutage
             ? OUTAGE_GRACE_NANOS
             : Math.max(0, remainingGraceNanos - Ticker.INTERVAL_NANOS);
-    sheddableTopics = remainingGraceNanos == 0 ? unavailableTopics : List.of();
+    if (remainingPressureNanos > 0) {
+      remainingPressureNanos =
+          unavailableTopics.isEmpty()
+              ? remainingPressureNanos - Ticker.INTERVAL_NANOS
+              : PRESSURE_NANOS;
+    }
+    sheddableTopics =
+        remainingGraceNanos == 0 || remainingPressureNanos > 0 ? unavailableTopics : List.of();
     shedRecords(nowNanos);
+    hasSheddableRecords =
+        remainingPressureNanos <= 0
+            && sumWaitingBytes(unavailableTopics) > capacityBytes / PRESSURE_LIMIT_DIVISOR;
   }
 
   void shedRecords(long nowNanos) {
+    boolean hasPressure = remainingPressureNanos > 0;
     // A key whose probe waits for the quota only looks unavailable.
     shedding =
         !sheddableTopics.isEmpty()
             && !timeoutClock.isStopped()
-            && availability.hasRecentCommit()
-            && (shedding || buffer.getFreeBytes() < capacityBytes / MIN_FREE_DIVISOR);
+            && (hasPressure
+                || (availability.hasRecentCommit()
+                    && (shedding || buffer.getFreeBytes() < capacityBytes / MIN_FREE_DIVISOR)));
     if (!shedding) {
       return;
     }
-    long excessBytes = -capacityBytes / 2;
-    for (TopicSender topic : sheddableTopics) {
-      excessBytes += topic.getWaitingBytes();
-    }
+    long excessBytes =
+        sumWaitingBytes(sheddableTopics)
+            - capacityBytes / (hasPressure ? PRESSURE_LIMIT_DIVISOR : 2);
     for (TopicSender topic : sheddableTopics) {
       excessBytes -= topic.shedUnavailableRecords(excessBytes, nowNanos);
     }
+  }
+
+  private static long sumWaitingBytes(List<TopicSender> topics) {
+    return topics.stream().mapToLong(TopicSender::getWaitingBytes).sum();
   }
 }

@@ -145,6 +145,25 @@ public final class Sender implements Ticker.Listener {
     return timeoutClock.getExcludedNanos();
   }
 
+  /** Returns whether {@link #submitPressure} would free memory. Thread-safe. */
+  public boolean hasSheddableRecords() {
+    return shedder.hasSheddableRecords();
+  }
+
+  public void submitPressure() {
+    loop.execute(shedder::startPressure);
+  }
+
+  public void submitTopicProbe(String topicName, Runnable onAvailable) {
+    var unused =
+        submitCreation(
+            topicName,
+            topic -> {
+              availability.probeTopic(topic, onAvailable);
+              return topic;
+            });
+  }
+
   public BarrierRequester getBarrierRequester() {
     return barriers;
   }

@@ -173,9 +173,9 @@ final class TopicSender {
   }
 
   void dispatchRecord(PendingRecord record) {
-    SendFailure failure = terminalFailure != null ? terminalFailure : record.producer.stopFailure;
-    if (failure != null || record.followsFailedRecord()) {
-      unresolvedRecords.failRecord(record, failure != null ? failure : SendBatch.STOP_FAILURE);
+    SendFailure failure = findFailure(record);
+    if (failure != null) {
+      unresolvedRecords.failRecord(record, failure);
       return;
     }
     Route route = routes.getRoute(record.keyHash);
@@ -185,6 +185,18 @@ final class TopicSender {
     }
     addWaitingRecord(record);
     prepareRoute(route);
+  }
+
+  /** Returns why {@code record} must not be sent, or null. */
+  private @Nullable SendFailure findFailure(PendingRecord record) {
+    if (terminalFailure != null) {
+      return terminalFailure;
+    }
+    SendFailure stopFailure = record.producer.stopFailure;
+    if (stopFailure != null && record.sendIndex > record.producer.firstFailedSendIndex) {
+      return stopFailure;
+    }
+    return record.followsFailedRecord() ? SendBatch.STOP_FAILURE : null;
   }
 
   /** Starts the next step toward a connection for a route that has waiting records. */
@@ -344,7 +356,7 @@ final class TopicSender {
             ErrorCode.KEY_UNAVAILABLE,
             "the key is unavailable in topic '"
                 + name
-                + "', and waiting records fill half of the send buffer");
+                + "', and other keys need the memory of its waiting records");
     return waitingRecords.shedRecords(
         targetBytes,
         record -> routes.getRoute(record.keyHash).isUnavailable(nowNanos),
@@ -381,7 +393,7 @@ final class TopicSender {
     }
     for (PendingRecord record : records) {
       Route route = routes.getRoute(record.keyHash);
-      if (acceptsProbe(route)) {
+      if (acceptsProbe(route) && findFailure(record) == null) {
         record.probedInterval = routes.startProbe(record.keyHash);
         connections.getOrConnect(route.address()).enqueueRecord(record);
       } else {

@@ -200,6 +200,8 @@ final class UnresolvedRecords {
     if (record.batch != null) {
       record.batch.addFailedRecord(record);
     }
+    record.producer.firstFailedSendIndex =
+        Math.min(record.producer.firstFailedSendIndex, record.sendIndex);
     if (record.producer.stopsOnFailure && record.producer.stopFailure == null) {
       record.producer.stopFailure = SendFailure.createForStoppedProducer(failure);
     }

@@ -25,6 +25,7 @@ public final class Api implements AutoCloseable {
     this.limits = limits;
     this.clients = new ClientPool(clientFactory, limits.maxClientCount(), System::nanoTime);
     this.consumers = new HttpConsumerPool(limits, System::nanoTime);
+    clients.setBodyBudget(consumers.getStateBudget());
     this.workers = new WorkerRegistry(consumers, System::nanoTime);
     this.prefetchBudget = new PrefetchBudget(limits.maxPrefetchedBytes(), limits.sharedHeap());
   }
@@ -34,7 +35,8 @@ public final class Api implements AutoCloseable {
     EncodingBudget encodingBudget =
         new EncodingBudget(limits.maxEncodingBytes(), limits.sharedHeap());
     List<Route> routes = new ArrayList<>(new TopicEndpoints().createRoutes(clients));
-    routes.add(new ProduceEndpoint(limits, clients.getProducers()).createRoute(clients));
+    OutageShedder shedder = new OutageShedder(clients::listClients);
+    routes.add(new ProduceEndpoint(limits, clients.getProducers(), shedder).createRoute(clients));
     routes.addAll(new ConsumeEndpoints(consumers, encodingBudget).createRoutes(clients));
     routes.addAll(new WorkerEndpoints(workers, encodingBudget).createRoutes(clients));
     routes.addAll(new GroupEndpoints().createRoutes(clients));

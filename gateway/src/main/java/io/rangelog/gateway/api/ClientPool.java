@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One client per bearer token, opened by its first request and closed when idle. Thread-safe. */
 final class ClientPool implements AutoCloseable {
@@ -100,6 +101,7 @@ final class ClientPool implements AutoCloseable {
   private final ProducerCache producers = new ProducerCache();
   private volatile UnaryOperator<String> authenticator = UnaryOperator.identity();
   private volatile UnaryOperator<String> namespaceResolver = _ -> "";
+  private @Nullable StateBudget bodyBudget;
 
   ClientPool(
       Function<String, RangelogClient> clientFactory, int maxClientCount, LongSupplier clock) {
@@ -117,12 +119,35 @@ final class ClientPool implements AutoCloseable {
     namespaceResolver = resolver;
   }
 
+  synchronized List<GatewayClient> listClients() {
+    return sessions.values().stream().map(Session::getGatewayClient).toList();
+  }
+
   /** Returns the producers of the open clients. */
   ProducerCache getProducers() {
     return producers;
   }
 
+  /** Must precede {@link #wrapHandler}. */
+  void setBodyBudget(StateBudget budget) {
+    bodyBudget = budget;
+  }
+
+  /** Reserves the heap of the request's JSON body for as long as {@code handler} runs. */
   Route.Handler wrapHandler(SessionHandler handler) {
+    StateBudget budget = bodyBudget;
+    return wrapUploadHandler(
+        budget == null
+            ? handler
+            : (request, session) -> {
+              try (var _ = budget.reserveBytes(session, StateSizes.estimateBodyBytes(request))) {
+                return handler.handleRequest(request, session);
+              }
+            });
+  }
+
+  /** {@code handler} must reserve the heap of the request's body. */
+  Route.Handler wrapUploadHandler(SessionHandler handler) {
     return wrapHandler(handler, maxClientCount);
   }
 

@@ -24,7 +24,7 @@ import tools.jackson.databind.type.LogicalType;
 /** Binds the JSON object in a request body to a record. An empty body is an empty object. */
 final class JsonBody {
   /** Holds the checkpoints of the largest group. */
-  private static final int MAX_BYTES = 1 << 20;
+  static final int MAX_BYTES = 1 << 20;
 
   /** A tree of short tokens takes many times the memory of its text. */
   private static final int MAX_TOKEN_COUNT = 1 << 15;

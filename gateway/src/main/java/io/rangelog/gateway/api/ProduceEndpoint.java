@@ -41,11 +41,13 @@ final class ProduceEndpoint {
   private final ProducerCache producers;
   private final ApiLimits limits;
   private final ProduceBudget budget;
+  private final OutageShedder shedder;
 
   /** Identifies the requests that wait together in an outage. */
   private record Owner(Session session, String topic) {}
 
-  ProduceEndpoint(ApiLimits limits, ProducerCache producers) {
+  ProduceEndpoint(ApiLimits limits, ProducerCache producers, OutageShedder shedder) {
+    this.shedder = shedder;
     this.producers = producers;
     this.limits = limits;
     this.budget = new ProduceBudget(limits.maxProduceBytes(), limits.sharedHeap());
@@ -55,7 +57,7 @@ final class ProduceEndpoint {
     return Route.create(
         HttpMethod.POST,
         "/v1/topics/{topic}/records",
-        clients.wrapHandler(this::produceRecords),
+        clients.wrapUploadHandler(this::produceRecords),
         "producerId",
         "firstSequence",
         "sendTime",
@@ -95,6 +97,7 @@ final class ProduceEndpoint {
         reservation.shrinkTo(OVERHEAD_BYTES_PER_REQUEST + unacknowledgedBytes.get());
       } while (!outcomes.waitForOutcomes(INPUT_RETENTION));
     } catch (ProduceBudget.ExhaustedException e) {
+      shedder.onRefusal(client, key.topic());
       throw HttpException.createOverloaded(String.valueOf(e.getMessage()))
           .withFlag(ProduceOutcomes.THROTTLED_FIELD, client.isThrottled());
     }

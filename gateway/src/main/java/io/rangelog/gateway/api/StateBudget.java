@@ -9,7 +9,8 @@ import java.util.function.Predicate;
 
 /**
  * Bounds what polls, streams and workers hold while they wait: their cursors, their filters, and
- * the records that they have encoded. A token gets at most three quarters of it. Thread-safe.
+ * the records that they have encoded. It also holds the JSON bodies of running requests. A token
+ * gets at most three quarters of it. Thread-safe.
  */
 final class StateBudget {
   /** This much of each reservation is always granted. The limit on consumers bounds the sum. */
@@ -98,7 +99,7 @@ final class StateBudget {
 
   static HttpException createOverloadError() {
     return HttpException.createOverloaded(
-        "the cursors, filters and encoded records of waiting polls and workers fill the limit");
+        "the cursors, filters, bodies and encoded records of waiting requests and workers fill the limit");
   }
 
   /** Throws OVERLOADED if {@code sizeBytes} does not fit. */

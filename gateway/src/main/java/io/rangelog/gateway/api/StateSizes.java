@@ -25,6 +25,9 @@ final class StateSizes {
   /** A worker also has its assignment, and its committed and stored positions. */
   private static final int WORKER_STEP_FACTOR = 2;
 
+  /** The body, its strings, their decoded bytes, and the request that passes those on. */
+  private static final int BODY_COPY_COUNT = 4;
+
   private StateSizes() {}
 
   /** Returns the heap of the request's cursors and filter once they are parsed. */
@@ -35,6 +38,14 @@ final class StateSizes {
             + Objects.requireNonNullElse(request.findHeader("last-event-id"), "").length();
     return cursorLength * PARSED_BYTES_PER_CURSOR_CHARACTER
         + sumLengths(request.listValues("filter")) * PARSED_BYTES_PER_FILTER_CHARACTER;
+  }
+
+  /** Returns the heap of a JSON body and of the cursors in it. A larger body is never parsed. */
+  static long estimateBodyBytes(Request request) {
+    long sizeBytes = request.getBodyBytes();
+    return sizeBytes > JsonBody.MAX_BYTES
+        ? 0
+        : sizeBytes * (BODY_COPY_COUNT + PARSED_BYTES_PER_CURSOR_CHARACTER);
   }
 
   static long estimateCursorBytes(@Nullable Cursor cursor) {

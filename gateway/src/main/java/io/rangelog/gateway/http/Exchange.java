@@ -87,6 +87,11 @@ final class Exchange implements Request.Source {
   }
 
   @Override
+  public int getBodyBytes() {
+    return body.readableBytes();
+  }
+
+  @Override
   public ByteBuf takeBody() {
     ByteBuf takenBody = body;
     body = Unpooled.EMPTY_BUFFER;

@@ -24,6 +24,8 @@ public final class Request {
 
   /** The part of a request that its connection holds. Thread-safe. */
   interface Source {
+    int getBodyBytes();
+
     ByteBuf takeBody();
 
     boolean mayWait();
@@ -103,6 +105,11 @@ public final class Request {
           "parameter " + name + " must be true or false, but is '" + text + "'");
     }
     return !text.equalsIgnoreCase("false");
+  }
+
+  /** Returns the size of the body, unless it has been taken. */
+  public int getBodyBytes() {
+    return source.getBodyBytes();
   }
 
   /**

@@ -19,6 +19,8 @@ import io.rangelog.client.group.JoinedWorker;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.api.HttpConsumerPool.Lease;
 import io.rangelog.gateway.http.HttpException;
+import io.rangelog.gateway.http.Response;
+import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.http.TestRequests;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -63,6 +65,27 @@ class StateBudgetTest {
     cursorsByMethodName.put("getCursor", createCursor(2));
     pool.closeLease(pool.openLease(session, "parcels", StartPosition.earliest(), DEFAULTS));
     leases.forEach(pool::closeLease);
+    assertThat(heapBudget.getChargedBytes()).isZero();
+  }
+
+  /** A reset or a claim holds its parsed cursors while it waits for a coordinator. */
+  @Test
+  void bodyOfARunningRequestIsReserved() throws Exception {
+    clients.setBodyBudget(pool.getStateBudget());
+    String body = "x".repeat(CAPACITY_BYTES / 32);
+    Route.Handler secondHandler =
+        clients.wrapHandler((_, _) -> Response.createText(200, "text/plain", ""));
+    Route.Handler firstHandler =
+        clients.wrapHandler(
+            (_, _) -> {
+              assertThatThrownBy(
+                      () -> secondHandler.handleRequest(TestRequests.createWithBody(body)))
+                  .hasMessageContaining("fill the limit");
+              return secondHandler.handleRequest(TestRequests.createWithBody("{}"));
+            });
+
+    firstHandler.handleRequest(TestRequests.createWithBody(body));
+
     assertThat(heapBudget.getChargedBytes()).isZero();
   }
 

@@ -23,6 +23,11 @@ public final class TestRequests {
         Map.of(),
         new Request.Source() {
           @Override
+          public int getBodyBytes() {
+            return takeBody().readableBytes();
+          }
+
+          @Override
           public ByteBuf takeBody() {
             return Unpooled.copiedBuffer(body, StandardCharsets.UTF_8);
           }

@@ -143,6 +143,11 @@ public abstract class Link implements ConnectionHandler {
     return getConnection().getQueuedBytes();
   }
 
+  /** See {@link Connection#computeQueueLimit}. */
+  public final long computeQueueLimit(long ownLimitBytes) {
+    return getConnection().computeQueueLimit(ownLimitBytes);
+  }
+
   /** Returns an ID for {@link #openChannel}, which must be called before the next allocation. */
   public final long allocateChannelId() {
     nextChannelId += 2;

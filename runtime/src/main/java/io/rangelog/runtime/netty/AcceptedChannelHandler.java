@@ -37,6 +37,7 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
       ClientLimits limits,
       PendingHandshakes handshakes,
       ClientAccounts accounts,
+      PeerQueueBudget peerQueues,
       ThrottledLog log) {}
 
   private final Listener listener;
@@ -177,6 +178,8 @@ final class AcceptedChannelHandler extends SimpleChannelInboundHandler<ByteBuf> 
       }
       channel.closeFuture().addListener(ignored -> lease.release());
       connection.applyClientLimits(lease);
+    } else {
+      connection.applyPeerLimits(listener.peerQueues());
     }
     endHandshake();
     channel.deregister().addListener(ignored -> moveChannel(connection, accept, response));

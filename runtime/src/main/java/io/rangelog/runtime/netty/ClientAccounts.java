@@ -226,7 +226,10 @@ final class ClientAccounts {
         } else {
           account.statefulLeases.remove(this);
         }
-        long maxBytes = stateAccount.computeLimitBytes(limits.memory().getConnectionStateBytes());
+        long maxBytes =
+            stateAccount.computeElasticLimitBytes(
+                limits.memory().getConnectionStateBytes(),
+                limits.memory().getMaxConnectionStateBytes());
         while (grew && stateAccount.getUsedBytes() > maxBytes) {
           evictLargestState(maxBytes);
         }

@@ -38,6 +38,9 @@ final class FramePacer {
   /** A frame up to this size has priority even if its connection is not known to be fast. */
   static final int MAX_SMALL_FRAME_BYTES = 256 << 10;
 
+  /** A waiting frame gets priority if its first {@link #MIN_FRAME_BYTES} arrive in this time. */
+  static final long PROBE_NANOS = 250_000_000;
+
   private record QueueKey(String clientName, boolean hasPriority) {}
 
   private static final class ReservationPool {
@@ -138,6 +141,15 @@ final class FramePacer {
           waitingPermitsByQueue.computeIfAbsent(queueKey, key -> new LinkedHashSet<>()).add(this);
         }
         return pool != null;
+      }
+    }
+
+    /** Returns whether slow frames block this one, and would not if it had priority. */
+    boolean wouldGainFromPriority() {
+      synchronized (FramePacer.this) {
+        return !queueKey.hasPriority()
+            && !sharedPool.canReserve(queueKey.clientName())
+            && priorityPool.canReserve(queueKey.clientName());
       }
     }
 

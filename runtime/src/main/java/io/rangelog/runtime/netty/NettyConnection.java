@@ -45,6 +45,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Null unless a listener accepted the connection from a client. */
   private ClientAccounts.@Nullable Lease lease;
 
+  /** Null unless the connection is open and leads to another broker. */
+  private @Nullable PeerQueueBudget peerQueues;
+
   private EventLoop.@Nullable Timer handshakeTimer;
 
   /** For the incomplete frame, if that is large. Reading stops until it is granted. */
@@ -52,6 +55,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   /** Set once {@link #permit} is granted. */
   private EventLoop.@Nullable Timer permitTimer;
+
+  /** Set while the connection reads without its {@link #permit}, to measure the frame's rate. */
+  private EventLoop.@Nullable Timer probeTimer;
 
   /** Whether the most recently granted frame has not outlasted its turn. */
   private boolean lastFrameWasFast;
@@ -84,6 +90,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     lease = clientLease;
     decoder.setMaxPayloadBytes(ClientLimits.MAX_REQUEST_BYTES);
     decoder.setPreallocating(false);
+  }
+
+  /** Must precede the first frame. */
+  void applyPeerLimits(PeerQueueBudget budget) {
+    peerQueues = budget;
   }
 
   /**
@@ -189,7 +200,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       unflushedBuffers.add(buffer);
     }
     unflushedBytes += frameBytes;
-    queuedBytes += FrameDecoder.HEADER_BYTES + length;
+    addQueuedBytes(FrameDecoder.HEADER_BYTES + length);
     requestFlush();
     return FrameDecoder.writeHeader(buffer, type, length);
   }
@@ -219,6 +230,18 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public long computeQueueLimit(long ownLimitBytes) {
+    return peerQueues == null ? ownLimitBytes : peerQueues.computeQueueLimit(ownLimitBytes);
+  }
+
+  private void addQueuedBytes(long deltaBytes) {
+    queuedBytes += deltaBytes;
+    if (peerQueues != null) {
+      peerQueues.addUsedBytes(deltaBytes);
+    }
+  }
+
+  @Override
   public void setRetainedBytes(long sizeBytes) {
     retainedBytes = sizeBytes;
     reportBufferedBytes();
@@ -238,7 +261,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (handshakeComplete && !closed) {
       Objects.requireNonNull(channel)
           .config()
-          .setAutoRead(enabled && (permit == null || permitTimer != null));
+          .setAutoRead(enabled && (permit == null || permitTimer != null || probeTimer != null));
     }
   }
 
@@ -252,6 +275,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     closed = true;
     unflushedBuffers.forEach(ByteBuf::release);
     unflushedBuffers.clear();
+    if (peerQueues != null) {
+      peerQueues.addUsedBytes(-queuedBytes);
+      peerQueues = null;
+    }
     cancelHandshakeTimer();
     releasePermit();
     if (channel != null) {
@@ -282,7 +309,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
           .write(buffer)
           .addListener(
               write -> {
-                queuedBytes -= sizeBytes;
+                addQueuedBytes(-sizeBytes);
                 if (!write.isSuccess()) {
                   // The peer must receive a prefix, so no later buffer may follow a failed one.
                   TlsContext.closeChannel(openChannel);
@@ -324,6 +351,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         dispatchFrame(handler, type, decoder.takePayload());
       }
       requestPermit();
+      if (probeTimer != null && decoder.getReceivedPayloadBytes() >= FramePacer.MIN_FRAME_BYTES) {
+        lastFrameWasFast = true;
+        releasePermit();
+        requestPermit();
+      }
       reportBufferedBytes();
     } catch (MalformedDataException e) {
       evict("malformed frame: " + e.getMessage());
@@ -370,10 +402,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       permit = requested;
       if (requested.tryAcquire()) {
         onPermitGranted(requested);
+      } else if (requested.wouldGainFromPriority()) {
+        probeTimer = loop.schedule(FramePacer.PROBE_NANOS, this::endProbe);
       } else {
         setReadEnabled(readEnabled);
       }
     }
+  }
+
+  private void endProbe() {
+    if (probeTimer != null) {
+      probeTimer.cancel();
+      probeTimer = null;
+    }
+    setReadEnabled(readEnabled);
   }
 
   private void onPermitGranted(FramePacer.Permit granted) {
@@ -388,7 +430,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 scheduleProgressCheck(granted);
               });
       decoder.setPreallocating(true);
-      setReadEnabled(readEnabled);
+      endProbe();
     }
   }
 
@@ -417,7 +459,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         permitTimer = null;
       }
       decoder.setPreallocating(false);
-      setReadEnabled(readEnabled);
+      endProbe();
     }
   }
 

@@ -64,6 +64,7 @@ final class NettyNetwork implements Network {
   private final HostResolver hostResolver;
   private final @Nullable TlsContext tls;
   private final ClientLimits limits;
+  private final PeerQueueBudget peerQueues;
   private final ThrottledLog log = new ThrottledLog();
   private final List<NettyLoop> acceptorLoops = new CopyOnWriteArrayList<>();
   private final ChannelGroup serverChannels =
@@ -78,6 +79,7 @@ final class NettyNetwork implements Network {
       ClientLimits limits) {
     this.tls = tls;
     this.limits = limits;
+    this.peerQueues = new PeerQueueBudget(limits.memory().getPeerQueueBytes());
     this.transport = transport;
     this.handshakeTimeoutNanos = handshakeTimeoutNanos;
     this.acceptorLoopFactory = acceptorLoopFactory;
@@ -97,6 +99,9 @@ final class NettyNetwork implements Network {
       EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
     NettyLoop nettyLoop = (NettyLoop) loop;
     NettyConnection connection = new NettyConnection(nettyLoop, address, new FrameDecoder(), log);
+    if (!WireVersion.isClient(hello.getKind())) {
+      connection.applyPeerLimits(peerQueues);
+    }
     connection.startConnecting(handler, handshakeTimeoutNanos);
     // Deferred, because an immediate failure must not call the handler inline.
     loop.execute(() -> resolveAndConnect(nettyLoop, connection, address, hello));
@@ -120,6 +125,7 @@ final class NettyNetwork implements Network {
                     limits.maxHandshakeCount(),
                     SocketBudget.PROCESS.getMaxHandshakeCountPerHost())),
             new ClientAccounts(limits),
+            peerQueues,
             log);
     ChannelFactory<ServerChannel> channelFactory = transport::createServerChannel;
     ChannelFuture binding =

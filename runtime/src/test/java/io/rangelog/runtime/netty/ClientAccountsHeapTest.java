@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients get their own limits only while the heap has room for them. */
 class ClientAccountsHeapTest {
@@ -80,9 +79,6 @@ class ClientAccountsHeapTest {
 
   /** One broker serves half of the 3,000 intervals of each of 600 consumers. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/uncharged-connection-state.md",
-      withExceptions = AssertionError.class)
   void subscriptionsOfASurgeFitOnTwoBrokers() {
     // The limit follows this JVM's base size, so the state is scaled from a default broker's.
     long baseBytes = memory.getBaseBytes();
@@ -92,6 +88,24 @@ class ClientAccountsHeapTest {
     IntStream.range(0, 600).forEach(index -> acquireLease("a", "reader").setStateBytes(stateBytes));
 
     assertThat(evictedNames).isEmpty();
+  }
+
+  @Test
+  void wholeSurgeFitsOneDefaultBrokerOnlyWhileOtherBuffersAreUnused() {
+    MemoryBudgets defaults = MemoryBudgets.createForSizes(4L << 30, 4L << 30);
+    defaults.sharedHeap().setMeasurement(defaults.heapBytes(), 200 * MEBIBYTE);
+    ClientAccounts broker = new ClientAccounts(new ClientLimits(1, 1000, HEAP_BYTES / 4, defaults));
+    for (int index = 0; index < 600; index++) {
+      broker.acquireLease("a", evictedNames::add).setStateBytes(3000 * 256);
+    }
+    assertThat(evictedNames).isEmpty();
+
+    long otherBytes = 1600L * MEBIBYTE;
+    defaults.sharedHeap().createAccount(1).setUsedBytes(otherBytes);
+    broker.acquireLease("b", evictedNames::add).setStateBytes(256);
+
+    assertThat(defaults.sharedHeap().getChargedBytes() - otherBytes)
+        .isLessThanOrEqualTo(defaults.getConnectionStateBytes());
   }
 
   @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FramePacerTest {
   @Test
@@ -64,20 +63,5 @@ class FramePacerTest {
     permits.get(0).release();
 
     assertThat(granted).containsExactly(permits.get(4), permits.get(1));
-  }
-
-  /** A connection's first frame above {@link FramePacer#MAX_SMALL_FRAME_BYTES} has no priority. */
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/slow-uploads-evict-each-other.md",
-      withExceptions = AssertionError.class)
-  void firstLargeFrameOfAConnectionBypassesSlowFramesOfItsClient() {
-    FramePacer pacer = new FramePacer(1, () -> 2, () -> 2);
-    FramePacer.Permit slowPermit = pacer.new Permit("a", 1, /* hasPriority= */ false, unused -> {});
-    slowPermit.tryAcquire();
-    slowPermit.endTurn();
-
-    assertThat(pacer.new Permit("a", 1, /* hasPriority= */ false, unused -> {}).tryAcquire())
-        .isTrue();
   }
 }

@@ -72,6 +72,22 @@ class PacedUploadTest {
     assertThat(outcomes).containsExactly("frame", "frame");
   }
 
+  @Test
+  void firstLargeFrameOfAFastConnectionBypassesSlowFramesOfItsClient() {
+    startUploads(CONNECTION_COUNT - 1);
+    runSteps(30, 512);
+    // A further slow frame must not take the room of the fast one.
+    new Upload(FRAME_BYTES);
+    runSteps(5, 512);
+    Upload fastUpload = new Upload(FRAME_BYTES);
+    fastUpload.sendBytes(16 << 10);
+    runSteps(1, 512);
+    fastUpload.sendBytes(FRAME_BYTES);
+    runSteps(1, 512);
+
+    assertThat(outcomes).containsExactly("frame");
+  }
+
   private void startUploads(int count) {
     for (int index = 0; index < count; index++) {
       new Upload(FRAME_BYTES);

@@ -37,7 +37,7 @@ final class FrameChannel {
     boolean isClientTraffic = isClientTraffic(body);
     queuedClientBytes = Math.min(queuedClientBytes, connection.getQueuedBytes());
     if (connection.getQueuedBytes() - (isClientTraffic ? 0 : queuedClientBytes)
-        > MAX_QUEUED_BYTES) {
+        > connection.computeQueueLimit(MAX_QUEUED_BYTES)) {
       return;
     }
     PeerFrame.Builder builder = stamp(local, body);

@@ -183,6 +183,11 @@ public final class PeerTrafficMeter {
     }
 
     @Override
+    public long computeQueueLimit(long ownLimitBytes) {
+      return connection.computeQueueLimit(ownLimitBytes);
+    }
+
+    @Override
     public void setRetainedBytes(long sizeBytes) {
       connection.setRetainedBytes(sizeBytes);
     }

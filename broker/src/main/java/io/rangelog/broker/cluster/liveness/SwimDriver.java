@@ -150,7 +150,8 @@ public final class SwimDriver implements SwimHost {
             load.getDelays(),
             new BrokerUtilization(
                 load.getUtilizationPercent(), 100 - load.getLeaderWeightReductionPercent()),
-            load.getChecks()),
+            load.getChecks(),
+            load.getMemory()),
         // The next release will gossip a higher number while it runs together with this one.
         FeatureVersion.fromNumber(
             Math.clamp(
@@ -182,6 +183,9 @@ public final class SwimDriver implements SwimHost {
         .addAllLedGroups(ledGroups);
     if (load.delays().getSerializedSize() > 0) {
       gossip.getLoadBuilder().setDelays(load.delays());
+    }
+    if (load.memory().getSerializedSize() > 0) {
+      gossip.getLoadBuilder().setMemory(load.memory());
     }
     if (load.checks().getSerializedSize() > 0) {
       gossip.getLoadBuilder().setChecks(load.checks());

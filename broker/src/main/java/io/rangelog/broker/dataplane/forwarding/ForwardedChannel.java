@@ -58,7 +58,7 @@ final class ForwardedChannel {
 
   private boolean closeIfPeerQueueIsFull() {
     long peerQueuedBytes = peerLink.getQueuedBytes();
-    if (peerQueuedBytes <= MAX_PEER_QUEUED_BYTES) {
+    if (peerQueuedBytes <= peerLink.computeQueueLimit(MAX_PEER_QUEUED_BYTES)) {
       return false;
     }
     close(Link.createFailure("the leader has not read " + peerQueuedBytes + " forwarded bytes"));

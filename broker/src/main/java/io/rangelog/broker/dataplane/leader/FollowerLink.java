@@ -105,7 +105,8 @@ final class FollowerLink implements ConnectionHandler {
   }
 
   boolean hasWindow() {
-    return connection != null && connection.getQueuedBytes() < MAX_QUEUED_BYTES;
+    return connection != null
+        && connection.getQueuedBytes() < connection.computeQueueLimit(MAX_QUEUED_BYTES);
   }
 
   boolean isSilent() {

@@ -89,7 +89,8 @@ public final class TransferScheduler {
       Peer peer = peersByConnection.computeIfAbsent(connection, _ -> new Peer());
       long queuedBytes = connection.getQueuedBytes();
       boolean hasCapacity =
-          queuedBytes < MAX_QUEUED_BYTES_PER_CONNECTION && totalQueuedBytes < MAX_QUEUED_BYTES;
+          queuedBytes < connection.computeQueueLimit(MAX_QUEUED_BYTES_PER_CONNECTION)
+              && totalQueuedBytes < MAX_QUEUED_BYTES;
       boolean isIdle = peer.runningCount == 0 && queuedBytes == 0;
       // Reads come first, or a steady flow of tasks could take all of a connection's capacity.
       if (hasStartableRead(peer) && (isIdle || hasCapacity)) {

@@ -20,6 +20,7 @@ import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.engine.LogStorage;
 import java.util.List;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,6 +30,7 @@ class FrameChannelTest {
   /** The peer reads nothing. */
   private static final class StalledConnection implements Connection {
     long queuedBytes;
+    long sharedLimitBytes = Long.MAX_VALUE;
 
     @Override
     public void send(FrameType type, byte[] array, int offset, int length) {
@@ -43,6 +45,11 @@ class FrameChannelTest {
     @Override
     public long getQueuedBytes() {
       return queuedBytes;
+    }
+
+    @Override
+    public long computeQueueLimit(long ownLimitBytes) {
+      return Math.min(ownLimitBytes, sharedLimitBytes);
     }
 
     @Override
@@ -82,6 +89,19 @@ class FrameChannelTest {
     }
 
     assertThat(connection.queuedBytes >> 20).isEqualTo(16);
+  }
+
+  @Test
+  void queueStopsAtTheLimitThatOtherPeersLeave() {
+    StalledConnection connection = new StalledConnection();
+    connection.sharedLimitBytes = 2 << 20;
+    FrameChannel channel = new FrameChannel(createLocalBroker(), connection);
+
+    for (int index = 0; index < 20; index++) {
+      channel.send(createClientFrames().getFirst());
+    }
+
+    assertThat(connection.queuedBytes >> 20).isEqualTo(2);
   }
 
   private static LocalBroker createLocalBroker() {

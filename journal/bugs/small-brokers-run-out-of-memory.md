@@ -1,0 +1,23 @@
+# Unequal heaps and stalled peers could exhaust a small broker
+
+**Found by** a model, by reading (Q18 and Q75), and then shown by a model fixer on real processes.
+
+**How it showed.** In `cases/limits/all-budgets-fill-together`, a broker of 128 MiB beside two default ones exited with `OutOfMemoryError` before any client had connected to it.
+
+**Causes.** A coordinator checked topics, ranges and groups against its own heap, and the members applied whatever it had accepted. The queues to other brokers had fixed limits of 56 MiB per peer, whatever the container had.
+The JSON body of a running HTTP request, with the cursors of a reset or a claim, was in no budget.
+
+**Fixes.**
+
+- Brokers gossip their heap, their `stored-state-bytes` and their free heap. Coordinators use the lowest of each (`ClusterMemory`). The free heap counts only for a running broker with a smaller heap,
+  so that clusters of equal brokers behave as before. Followers already sent their limits on producer IDs.
+- The queues to all peers share three sixteenths of the off-heap memory (`PeerQueueBudget`). A queue grows only while it is smaller than the free part, and each can hold 256 KiB and one frame.
+  Closing the stalest connection instead was rejected: it would also close healthy links of a small broker under full load.
+- Each HTTP request but a produce reserves 20 times its body in `StateBudget`.
+
+**Tests.** `ClusterMemoryTest`, `PeerQueueBudgetTest`, `FrameChannelTest#queueStopsAtTheLimitThatOtherPeersLeave`, `StateBudgetTest#bodyOfARunningRequestIsReserved`, and the case above.
+
+**Cost.** Gossip has about 12 more bytes per broker, which release 0.3.0 ignores. The smallest broker sets the cluster's limits, and a raised `stored-state-bytes` counts only once all brokers have it.
+A broker of the smallest container queues up to 6 MiB for a follower instead of 8. Requests with large JSON bodies can get `OVERLOADED`.
+
+**The limit.** A broker must hold the state that exists already. If it joins or restarts with a heap that is smaller than that state, no admission can help.
