@@ -20,4 +20,6 @@ One pass over the loaded copies per tick. Any damaged copy demands the flag whil
 
 ## What remains
 
-Damage that no read and no scrub has found is unknown to every check, with or without a coordinator. Excluding it would take a read of every disk before each declaration.
+Damage that no read and no scrub has found is unknown to every check, with or without a coordinator. No check can exclude it: a block can be damaged just after any read, and before the repair has copied it.
+A read of every disk before each declaration would only shorten that window, and would delay the repair by as long. The declaration also states that the disk will never return, so a refusal would save nothing that the operator has not written off.
+The damage is never given up silently. `LossAdviceTest#damageThatIsFoundAfterADeclarationNeedsItsOwnAcceptance` shows that limit.

@@ -12,5 +12,9 @@ An independent model tester found both (`operator-02`, `operator-06`).
 
 **Cost.** None.
 
-**What remains.** A drill's upload can still cut the records after the latest point, if its stream had none between the snapshot and that point. Streams that a drill creates and uploads before its `cluster restore` are not recognized.
+**The drill's own streams.** A model fixer reproduced that the rebuild also adopted the streams that a drill had created. Their recovery log then cut the original's streams to the snapshot's end.
+`HistoryFilter` now rejects a stream that the point lacks if its log ends another stream below what the point has of it. `RebuildFromArchiveTest#rebuildDoesNotAdoptTheNewStreamsOfADrill` fails without that.
+A first attempt compared each stream's start with the point's cut, and missed the streams of a drill that was still running.
+
+**What remains.** A drill's streams are adopted if no stream of their topic has had a block between the snapshot and the latest point, or if the drill has recovered none, as on snapshots with memory. A drill's upload can still cut the records after the latest point, if its stream had none between the snapshot and that point. 
 An upload that is replaced after the latest point is preferred to its replacement.

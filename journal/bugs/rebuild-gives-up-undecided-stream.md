@@ -1,7 +1,5 @@
 # A rebuild gives up a stream whose end is unknown
 
-**Update.** What remains is a limit of the [fault model](../../docs/reference/fault-model.md). The tests that were expected to fail now assert its stated behavior.
-
 The [loss runs](../loss-simulation.md) of the simulator found this: 10 of 640 seeds failed, such as 30000019.
 
 ## How it showed
@@ -44,10 +42,18 @@ A committed position that is stored with the blocks was rejected on paper. It ch
 Each stream command and stored descriptor grows by 21 bytes per recovery, up to about 350. Closed copies share those bytes only if no recovery lies between their closures. An open copy rewrites its metadata at its first
 assignment after a recovery in its topic.
 
+## Third fix: a stored commit position (Q60)
+
+If more than 16 recoveries of the topic lay between a stream and the next surviving one, a single copy on a restarted broker still kept nothing.
+An open copy now stores its committed position in its metadata, at most once a minute and only after new records. The rebuild also takes the end of the stream's backup as committed, whether or not it copies any block from there.
+
+`OnlyCopyRebuildTest#recordBelowTheStoredCommitIsKept` fails without the stored position. The use of the backup's end has no test of its own.
+The cost is one write of metadata per active copy and minute, with one field that is written only at feature version 0.4.
+
 ## What remains
 
-If more than 16 recoveries of the topic lie between a stream and the next surviving one, a single copy on a restarted broker still keeps nothing. Its files stay, and the loss is reported.
-`HistoryBuilderTest#onlyCopyIsGivenUpAfterMoreRecoveriesThanTheLogHolds` is expected to fail.
+Without a backup, such a copy still loses its records of up to the last minute, and the loss is reported. A position per block would change the block format, and still give up the last acknowledged blocks.
+`OnlyCopyRebuildTest#recordAboveTheStoredCommitIsKept` is expected to fail.
 
 By reading, an uncommitted tail can still appear beside its retries in two cases. No test shows them.
 

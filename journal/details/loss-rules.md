@@ -28,7 +28,7 @@ Each span of keys and time without a surviving copy is a possible loss, includin
 - The retention time of a rebuilt stream starts again, so its records can stay up to twice as long.
 - A forgotten topic returns with the ranges of its creation. The shard's consumer groups are not rebuilt.
 - A stream whose copies have missed its end gets that from a later stream of its keys, which lists the topic's last 16 failovers. If the list does not reach back far enough, the stream keeps
-  only the records that two copies hold, or that a running broker knows to be committed. The later stream may hold the retries of the others.
+  only the records that two copies hold, that the backup has, or that a broker knows to be committed. Each copy stores that position once a minute. The later stream may hold the retries of the others.
 - A missing span counts as [deleted by retention](../../docs/operate/lost-disks.md#accepting-data-loss) if it is older than the retention, or if the topic has a size limit. Retries of its records are then refused, and if no broker has its producer state, so are named producers.
   The time after an open stream is exempt if two of its copies survive, or one whose broker has not restarted.
 - A forgotten stream is not rebuilt if an earlier release wrote it, if it is open and damage hides the metadata of its longest copies, or if earlier

@@ -13,6 +13,7 @@ import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
@@ -120,10 +121,17 @@ class BackedUpLossTest {
   @SeededTest
   void brokersWithoutTheArchiveSettingDoNotEndTheCopy(long seed) {
     startCluster(seed);
-    backUpRecordsOn(otherIds);
+    cluster.handOff(Keys.LOWER, otherIds);
+    backUpRecord(cluster, 0);
+    BrokerHost survivor = cluster.getBrokers(otherIds).getFirst();
+    SimulatedDisk.Snapshot shortCopy = survivor.getDisk().takeSnapshot();
+    backUpRecord(cluster, 1);
+    cluster.getBrokers(otherIds).forEach(BrokerHost::crash);
     cluster.getArchive().removeSetting();
+    survivor.restoreDisk(shortCopy);
+    survivor.start();
 
-    loseDisks(cluster, otherIds);
+    cluster.destroyAndAccept(otherIds.subList(1, 3));
 
     assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
     assertThat(readKey()).containsSubsequence("0", "1");

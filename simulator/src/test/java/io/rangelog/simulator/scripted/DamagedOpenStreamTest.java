@@ -16,11 +16,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The only complete copy of an open stream is damaged in the middle. No record may be skipped
@@ -74,7 +76,7 @@ class DamagedOpenStreamTest {
       boolean hasShortCopy,
       boolean isDetectedFirst) {
     cluster = new UncheckedCluster(seed, 9);
-    loseRecords(shardState, damage, hasShortCopy, isDetectedFirst, () -> {});
+    acceptDamage(loseRecords(shardState, damage, hasShortCopy, isDetectedFirst, () -> {}));
 
     requireRecords(getExpectedLossCount(shardState, damage));
   }
@@ -94,25 +96,44 @@ class DamagedOpenStreamTest {
     cluster = new UncheckedCluster(ArchivePlan.FIRST_SEED + seed, 9);
     SimulatedObjectStore store = cluster.getArchive().getStore();
 
-    loseRecords(
-        shardState,
-        damage,
-        hasShortCopy,
-        isDetectedFirst,
-        () -> {
-          cluster.runForSeconds(8);
-          store.setPutListener(
-              key -> {
-                if (key.contains("/points/")) {
-                  store.deleteObject(key);
-                }
-              });
-        });
+    BrokerHost holder =
+        loseRecords(
+            shardState,
+            damage,
+            hasShortCopy,
+            isDetectedFirst,
+            () -> {
+              cluster.runForSeconds(8);
+              store.setPutListener(
+                  key -> {
+                    if (key.contains("/points/")) {
+                      store.deleteObject(key);
+                    }
+                  });
+            });
+    acceptDamage(holder);
 
     requireRecords(/* lostCount= */ 0);
   }
 
-  private void loseRecords(
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/blocks-behind-damage-have-one-copy.md",
+      withExceptions = AssertionError.class)
+  void blocksBehindTheDamageAreCopiedBeforeItIsAccepted() {
+    cluster = new UncheckedCluster(1, 9);
+    BrokerHost holder = loseRecords(ShardState.INTACT, Damage.TWO_BLOCKS, false, false, () -> {});
+    cluster.runForSeconds(120);
+
+    holder.destroy();
+    cluster.runForSeconds(5);
+    acceptDamage(holder);
+
+    assertThat(readValues()).contains(ALL_VALUES.getLast());
+  }
+
+  /** Accepts the loss of all other disks, and returns the broker with the damaged copy. */
+  private BrokerHost loseRecords(
       ShardState shardState,
       Damage damage,
       boolean hasShortCopy,
@@ -163,7 +184,11 @@ class DamagedOpenStreamTest {
     destroyedIds.addAll(lostMemberIds);
     cluster.runForSeconds(5);
     destroyedIds.forEach(this::acceptLoss);
-    // Each damaged block needs its own acceptance.
+    return holder;
+  }
+
+  /** Each damaged block needs its own acceptance. */
+  private void acceptDamage(BrokerHost holder) {
     for (int count = 0; count < 3; count++) {
       cluster.runForSeconds(12);
       acceptLoss(holder.getBrokerId());

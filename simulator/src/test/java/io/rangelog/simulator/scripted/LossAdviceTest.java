@@ -161,6 +161,32 @@ class LossAdviceTest {
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0");
   }
 
+  /** Until a read reaches the damage, the brokers equal those of a cluster without it. */
+  @Test
+  void damageThatIsFoundAfterADeclarationNeedsItsOwnAcceptance() {
+    UncheckedCluster cluster = new UncheckedCluster(1, 5);
+    cluster.runForSeconds(10);
+    cluster.handOff(Keys.LOWER, List.of(3, 4, 2));
+    cluster.getBrokers().get(2).losePower();
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds((int) DiskFiles.CHECKPOINT_DELAY.toSeconds());
+    cluster.getBrokers().get(3).destroy();
+    cluster.runForSeconds(3);
+    SimulatedDisk disk = cluster.getBrokers().get(4).getDisk();
+    disk.listFiles().stream()
+        .filter(name -> name.endsWith(".data") && disk.getFileSizeBytes(name) > 0)
+        .forEach(name -> disk.flipBurst(name, disk.getFileSizeBytes(name) / 2 * Byte.SIZE));
+
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(3, /* acceptDataLoss= */ false));
+
+    cluster.getBrokers().get(2).start();
+    cluster.runForSeconds(60);
+    assertThat(listCommands(cluster.getHealth().getFindingsList()))
+        .isNotEmpty()
+        .allMatch(command -> command.contains("--accept-data-loss"));
+    assertThat(BackupSteps.describeTopic(cluster).getLostRunsList()).isEmpty();
+  }
+
   @Test
   void soleFounderNeedsTheFlagWhileTheShardsWait() {
     UncheckedCluster cluster =

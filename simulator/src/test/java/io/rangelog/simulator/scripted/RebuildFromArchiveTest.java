@@ -72,7 +72,18 @@ class RebuildFromArchiveTest {
 
   /** The drill runs on the original's machines here, which then return to their later images. */
   @SeededTest
-  void rebuildDoesNotCutAnOpenStreamToTheUploadOfADrill(long seed) {
+  void rebuildDoesNotCutAnOpenStreamToTheUploadOfADrill(long seed) throws IOException {
+    checkRebuildAfterDrill(seed, _ -> {});
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void rebuildDoesNotAdoptTheNewStreamsOfADrill(long seed) throws IOException {
+    checkRebuildAfterDrill(seed, BackupSteps::releaseStreams);
+  }
+
+  private static void checkRebuildAfterDrill(long seed, Consumer<UncheckedCluster> duringDrill)
+      throws IOException {
     UncheckedCluster cluster = startCluster(seed, 3);
     cluster.await(
         cluster
@@ -89,11 +100,16 @@ class RebuildFromArchiveTest {
     SimulatedObjectStore originalStore = store.createCopy();
     startDrill.run();
     cluster.runForSeconds(15);
+    duringDrill.accept(cluster);
     assertThat(cluster.getArchive().listStreamKeys()).anyMatch(key -> !originalKeys.contains(key));
     cluster.getBrokers().forEach(BrokerHost::losePower);
     listKeys(cluster, "/backup/").stream()
         .filter(key -> originalStore.listKeys(key).isEmpty())
         .forEach(store::deleteObject);
+    // The drill has retired the original's series, which a running original would have replaced.
+    for (String key : originalKeys) {
+      store.putObject(key, originalStore.getObject(key));
+    }
     resumeOriginal.run();
 
     BackupSteps.loseDisks(cluster, List.of(0, 1));

@@ -100,6 +100,8 @@ final class HistoryFilter {
         return entry.map(inherited -> describeInheritedCopy(manifest, inherited));
       }
       return (recorded.get().isTopicDeleted(topicId) && !isKnown(streamId))
+              || (entry.isEmpty()
+                  && recorded.get().contradictsRecoveries(manifest.getStream().getTopic()))
               || entry
                   .filter(own -> !isRecorded(archive) && endsEarlier(manifest, own.stream()))
                   .isPresent()

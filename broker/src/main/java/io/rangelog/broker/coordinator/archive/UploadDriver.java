@@ -150,7 +150,10 @@ final class UploadDriver {
                 ? ArchiveProposals.createLoss(
                     services, stream, upload.getBrokerId(), verifier.isUnreadable(stream))
                 : ArchiveProposals.createPartialLoss(stream, span),
-            () -> endingUploads.remove(getArchive(upload)));
+            () -> {
+              endingUploads.remove(getArchive(upload));
+              startUploads();
+            });
   }
 
   private ClosedStream getStream(ArchiveUpload upload) {

@@ -195,6 +195,23 @@ public final class RecordedHistory {
     return Collections.unmodifiableMap(expiriesByArchive);
   }
 
+  /**
+   * Returns whether {@code topic} lists a recovery below what the point has of its stream, and no
+   * later accepted loss that explains it. It is then the record of a drill on machine snapshots.
+   */
+  public boolean contradictsRecoveries(TopicRecord topic) {
+    return topic.getRecoveryLog().getEntriesList().stream()
+        .anyMatch(
+            recovery ->
+                findEntry(recovery.getStreamId())
+                    .filter(entry -> recovery.getEndPosition() < entry.stream().getEndPosition())
+                    .filter(
+                        entry ->
+                            topic.getAppliedScopeChangeCount()
+                                <= entry.topic().getAppliedScopeChangeCount())
+                    .isPresent());
+  }
+
   /** Knows only the topics whose objects were waiting for their deletion. */
   public boolean isTopicDeleted(long topicId) {
     return deletedTopicIds.contains(topicId);

@@ -125,7 +125,9 @@ final class StreamEvidence {
    * startPositions} of the topic's runs.
    */
   long computeCommittedPosition(Set<Long> startPositions) {
-    return Math.max(backedUpPosition, computeLocalCommit(startPositions));
+    return copiesByBrokerId.values().stream()
+        .mapToLong(Copy::getStoredCommittedPosition)
+        .reduce(Math.max(backedUpPosition, computeLocalCommit(startPositions)), Math::max);
   }
 
   private long computeLocalCommit(Set<Long> startPositions) {

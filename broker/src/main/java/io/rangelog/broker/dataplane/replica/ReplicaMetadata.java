@@ -113,7 +113,8 @@ final class ReplicaMetadata {
             .setLastPosition(replica.getLastUsablePosition())
             .setLastRecordPosition(replica.getLastRecordPosition())
             .setReplicatedPosition(replica.getReplicatedPosition())
-            .setCommittedPosition(replica.getCommittedPosition());
+            .setCommittedPosition(replica.getCommittedPosition())
+            .setStoredCommittedPosition(metadata.getCommittedPosition());
     if (metadata.hasClosure()) {
       copy.setClosure(metadata.getClosure());
     } else if (metadata.hasMarkers() && !metadata.getDamaged()) {

@@ -23,6 +23,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Marker;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.RecoveredStream;
@@ -41,6 +42,7 @@ public final class StreamReplica implements RepairTarget {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReplica.class);
   private static final long MIN_REPORT_INTERVAL_NANOS = 200_000_000;
   private static final long MAX_REPORT_INTERVAL_NANOS = 2_000_000_000;
+  private static final long COMMIT_STORE_INTERVAL_NANOS = 60_000_000_000L;
 
   private final ReplicaServices services;
   private final DataContext context;
@@ -82,6 +84,7 @@ public final class StreamReplica implements RepairTarget {
   private int durableStateNumber;
   private long reportIntervalNanos = MIN_REPORT_INTERVAL_NANOS;
   private long nanosSinceReport;
+  private long nanosSinceCommitStore;
 
   private StreamReplica(ReplicaServices services, StoredStream metadata) {
     this.services = services;
@@ -571,6 +574,7 @@ public final class StreamReplica implements RepairTarget {
       repair.onTick();
     }
     if (state instanceof Active active) {
+      storeCommitIfDue(active.committed().getPosition());
       active.role().onTick();
       return;
     }
@@ -580,6 +584,17 @@ public final class StreamReplica implements RepairTarget {
     if (nanosSinceReport >= reportIntervalNanos) {
       reportIntervalNanos = Math.min(reportIntervalNanos * 5 / 4, MAX_REPORT_INTERVAL_NANOS);
       reportStatus();
+    }
+  }
+
+  /** After a restart, nothing else may prove to a rebuild that these blocks were committed. */
+  private void storeCommitIfDue(long position) {
+    nanosSinceCommitStore += DataPlaneConfig.TICK_NANOS;
+    if (nanosSinceCommitStore >= COMMIT_STORE_INTERVAL_NANOS
+        && Math.min(position, lastRecordPosition) > metadata.getCommittedPosition()
+        && context.features().isEnabled(FeatureVersion.V0_4)) {
+      nanosSinceCommitStore = 0;
+      storeMetadata(metadata.toBuilder().setCommittedPosition(position).build());
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HistoryBuilderTest {
   @Test
@@ -129,6 +130,17 @@ class HistoryBuilderTest {
     copy.getStreamBuilder().getTopicBuilder().setAppliedScopeChangeCount(100);
 
     assertThat(buildRuns(copy)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/too-many-scopes-lose-streams.md",
+      withExceptions = AssertionError.class)
+  void intactStreamSurvivesWithoutItsProducerScopes() {
+    Copy.Builder copy = createClosedCopy(1, 0, 50);
+    copy.getStreamBuilder().getTopicBuilder().setAppliedScopeChangeCount(5000);
+
+    assertThat(buildRuns(copy)).containsExactly(tuple(1L, 0L, 50L));
   }
 
   private static RecoveryLog.Builder getRecoveryLog(Copy.Builder copy) {
