@@ -8,6 +8,7 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -47,6 +48,21 @@ def send_until_refused(producer: rangelog.Producer) -> str:
     return "never refused"
 
 
+def send_one_batch(producer: rangelog.Producer) -> str:
+    # The sender's thread needs the lock to take the batch.
+    with producer._lock:
+        deliveries = [producer.send(key, "v") for key in "abc"]
+    results: list[str] = []
+    for delivery in deliveries:
+        try:
+            results.append(delivery.wait_for_result())
+        except rangelog.SendError as error:
+            results.append(f"{error.code} {error.outcome}")
+    with suppress(rangelog.SendError):
+        producer.flush()
+    return ",".join(results)
+
+
 def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str:
     """Returns the outcome of a send, the records of a poll, or the error's code and outcome."""
     client = rangelog.Client(urls, ca_file=ca_file or None, retry_timeout=retry_timeout)
@@ -58,6 +74,8 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
                 selection: Any = {"key": b"k"} if call == "key-to-end" else {"cursor": "c"}
                 consumer = client.create_consumer("parcels", stop_at_end=True, **selection)
                 return consumer.poll().cursor
+            if call == "three":
+                return send_one_batch(client.create_producer("parcels"))
             if call == "reload":
                 return send_until_refused(client.create_producer("parcels"))
             if call == "backlog":
@@ -270,6 +288,76 @@ class SlowBrokerTest(FaultTestCase):
             self.assert_result("send", start_brokers, "APPENDED", retry_timeout=30)
         finally:
             test_end.set()
+
+
+class FailedLineTest(FaultTestCase):
+    @staticmethod
+    def create_reply(duplicate_lines: list[int], *failures: tuple[int, str, str]) -> Reply:
+        entries = [
+            {"lines": [line], "code": code, "message": "", "outcome": outcome}
+            for line, code, outcome in failures
+        ]
+        body = {**STORED.body, "duplicateLines": duplicate_lines, "failures": entries}
+        return Reply(504, {**entries[0], **body}) if entries else Reply(200, body)
+
+    def assert_outcomes(self, replies: list[Reply], expected: str, timeout: float = 60) -> None:
+        def start_broker() -> str:
+            pending = iter(replies)
+            return self.start_server(lambda body: next(pending, replies[-1]) if body else STORED)
+
+        self.assert_result("three", start_broker, expected, retry_timeout=timeout)
+
+    def test_temporary_failures_are_repeated_and_stored_lines_keep_their_result(self) -> None:
+        replies = [
+            self.create_reply([], (2, "TIMEOUT", "UNKNOWN"), (3, "KEY_UNAVAILABLE", "NOT_STORED")),
+            self.create_reply(
+                [2], (1, "TIMEOUT", "UNKNOWN"), (3, "PRODUCER_STOPPED", "NOT_STORED")
+            ),
+            self.create_reply([1, 2]),
+        ]
+        self.assert_outcomes(replies, "APPENDED,DUPLICATE,APPENDED")
+
+    def test_later_refusal_keeps_the_earlier_outcomes(self) -> None:
+        replies = [
+            self.create_reply([], (2, "TIMEOUT", "UNKNOWN"), (3, "TIMEOUT", "NOT_STORED")),
+            Reply(403, {"code": "PERMISSION_DENIED", "message": ""}),
+        ]
+        expected = "APPENDED,PERMISSION_DENIED UNKNOWN,PERMISSION_DENIED NOT_STORED"
+        self.assert_outcomes(replies, expected)
+
+    def test_each_line_has_its_own_failure_at_the_deadline(self) -> None:
+        reply = self.create_reply(
+            [], (2, "TIMEOUT", "UNKNOWN"), (3, "PRODUCER_STOPPED", "NOT_STORED")
+        )
+        self.assert_outcomes([reply], "APPENDED,TIMEOUT UNKNOWN,PRODUCER_STOPPED NOT_STORED", 1)
+
+    def test_permanent_failure_is_not_repeated(self) -> None:
+        replies = [self.create_reply([], (2, "STALE_SEQUENCE", "NOT_STORED")), STORED]
+        self.assert_outcomes(replies, "APPENDED,STALE_SEQUENCE NOT_STORED,APPENDED")
+
+
+class SessionTest(FaultTestCase):
+    def test_session_that_ends_without_a_response_is_left(self) -> None:
+        def start_broker() -> str:
+            worker_ids = iter(["first", "second"])
+            has_left = threading.Event()
+
+            def select_reply(target: str, _: bytes) -> Reply:
+                path = urlsplit(target).path
+                if path.endswith("/workers"):
+                    return Reply(200, {"workerId": next(worker_ids)})
+                if path.endswith("/first/poll"):
+                    return Reply(502, b"", "text/html")
+                if path.endswith("/first"):
+                    has_left.set()
+                if not path.endswith("/poll"):
+                    return Reply(200, {})
+                batch = {"records": [], "generation": str(int(has_left.wait(8))), "batchId": "1"}
+                return Reply(200, msgpack.packb(batch), "application/vnd.msgpack")
+
+            return self.start_routing_server(select_reply)
+
+        self.assert_result("rejoin", start_broker, "generation 1")
 
 
 class SelectionTest(FaultTestCase):

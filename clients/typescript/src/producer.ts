@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { setImmediate } from "node:timers/promises";
 import { types } from "node:util";
+import { BatchAttempts, type ProduceResponse } from "./attempts.js";
 import { type ErrorResponse, hasCode, RangelogError, SendError } from "./errors.js";
 import { unreportedSends } from "./exit.js";
 import type { Request, Transport } from "./transport.js";
@@ -41,14 +42,6 @@ export interface SendOptions {
   headers?: Record<string, Bytes> | Iterable<readonly [string, Bytes]>;
   /** Is required exactly if the producer has a `producerId`. */
   sequence?: number | bigint;
-}
-
-interface ProduceResponse {
-  topicId?: string;
-  sendTime?: string;
-  throttled?: boolean;
-  duplicateLines: number[];
-  failures: (ErrorResponse & { lines: number[] })[];
 }
 
 /** One request. */
@@ -261,7 +254,7 @@ export class Producer {
   /** Reports any error as a failure of all lines. */
   async #sendLines(batch: Batch, deadlineMillis: number): Promise<ProduceResponse> {
     const body = batch.buffer.subarray(0, batch.sizeBytes);
-    let mayBeStored = false;
+    const attempts = new BatchAttempts(batch.lineCount);
     let previousEndMillis = performance.now();
     // Only the keepalives of a throttled request let it last longer than its timeout.
     const excludeQuotaDelay = (isThrottled: unknown, maxSilentEndMillis: number) => {
@@ -271,45 +264,33 @@ export class Producer {
     };
     const postLines = async (origin: string, timeoutMillis: number) => {
       // All copies that can be stored must have the same send time, or none.
-      if (!mayBeStored) {
+      if (!(attempts.hasUnknownAttempt || attempts.hasResponse)) {
         await this.#lookUpTopic(origin, timeoutMillis);
       }
       const maxSilentEndMillis = performance.now() + timeoutMillis;
-      try {
-        const response = await this.#postBody(origin, body, timeoutMillis);
-        excludeQuotaDelay(response.throttled, maxSilentEndMillis);
-        return response;
-      } catch (error) {
-        const isThrottled = error instanceof RangelogError && error.response.throttled;
-        excludeQuotaDelay(isThrottled, maxSilentEndMillis);
-        // A retry of a failed line could store it after a later line of its key.
-        if (error instanceof RangelogError && error.response.failures) {
-          return error.response as ErrorResponse & ProduceResponse;
+      const response = await this.#postBody(origin, body, timeoutMillis).catch((error) => {
+        const fields = error instanceof RangelogError ? error.response : undefined;
+        if (fields?.failures) {
+          return fields as ErrorResponse & ProduceResponse;
         }
-        mayBeStored ||= !hasCode(error, ...NOT_STORED_CODES);
+        excludeQuotaDelay(fields?.throttled, maxSilentEndMillis);
+        attempts.hasUnknownAttempt ||= !hasCode(error, ...NOT_STORED_CODES);
         throw error;
-      }
-    };
-    const response = await this.transport
-      .runWithFailover(postLines, deadlineMillis, () => this.#readTimeoutClock())
-      .catch((error): ProduceResponse => {
-        const cause =
-          error instanceof RangelogError
-            ? error.response
-            : { code: "INTERNAL", message: `${error}` };
-        const failure = {
-          ...cause,
-          outcome: "NOT_STORED",
-          lines: Array.from({ length: batch.lineCount }, (_, index) => index + 1),
-        };
-        return { duplicateLines: [], failures: [failure] };
       });
-    return mayBeStored
-      ? {
-          ...response,
-          failures: response.failures.map((failure) => ({ ...failure, outcome: "UNKNOWN" })),
-        }
-      : response;
+      excludeQuotaDelay(response.throttled, maxSilentEndMillis);
+      // Each copy stores a prefix of each key's lines, so a repeat keeps their order.
+      attempts.addResponse(response);
+    };
+    await this.transport
+      .runWithFailover(postLines, deadlineMillis, () => this.#readTimeoutClock())
+      .catch((error) => {
+        const isKnown = error instanceof RangelogError;
+        attempts.hasUnknownAttempt ||= !isKnown;
+        attempts.addFinalError(
+          isKnown ? error.response : { code: "INTERNAL", message: `${error}` },
+        );
+      });
+    return attempts.createResponse();
   }
 
   #readOutcomes(response: ProduceResponse): Awaited<Batch["outcomes"]> {

@@ -19,6 +19,8 @@ export class Session {
   hasEnded = false;
   /** The batch ID of a DATA_LOST error that the application has seen. */
   reportedLossId: unknown;
+  /** Its broker may still keep the keys, until the session timeout. */
+  #mayBeAlive = false;
   readonly #heartbeatTimer: NodeJS.Timeout;
 
   constructor(
@@ -38,6 +40,7 @@ export class Session {
       return await this.transport.sendRequest(this.origin, request, FIRST_RESPONSE_TIMEOUT_MILLIS);
     } catch (error) {
       if (hasCode(error, ...SESSION_END_CODES)) {
+        this.#mayBeAlive = error.code === "NO_RESPONSE";
         this.#endSession();
       } else if (!hasCode(error, "STALE_BATCH")) {
         throw error;
@@ -75,6 +78,14 @@ export class Session {
         this.sessionTimeoutMillis,
       )
       .catch(this.transport.onRetry);
+  }
+
+  /** Frees the keys of an ended session, without waiting for a broker that may be down. */
+  startLeaving(): void {
+    if (this.#mayBeAlive) {
+      this.#mayBeAlive = false;
+      void this.leaveGroup();
+    }
   }
 
   #endSession(): void {

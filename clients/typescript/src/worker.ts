@@ -169,6 +169,7 @@ abstract class BaseWorker {
 
   async #getOrJoinSession(origin: string, timeoutMillis: number): Promise<Session> {
     if (!this.#isClosed && (this.#session?.hasEnded ?? true)) {
+      this.#session?.startLeaving();
       const { sessionTimeoutMillis = 3000, processingTimeoutMillis = 60_000 } = this.options;
       const path = ["topics", this.group.topic, "groups", this.group.name, "workers"];
       const body = {

@@ -32,6 +32,12 @@ async function makeCall(): Promise<string> {
   if (call === "send") {
     return await client.createProducer("parcels").send("k", "v");
   }
+  if (call === "three") {
+    const producer = client.createProducer("parcels");
+    const sendRecord = (key: string) =>
+      producer.send(key, "v").catch((error: SendError) => `${error.code} ${error.outcome}`);
+    return (await Promise.all(["a", "b", "c"].map(sendRecord))).join();
+  }
   if (call === "reload") {
     const producer = client.createProducer("parcels");
     for (const end = performance.now() + 20_000; performance.now() < end; await sleep(50)) {

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Literal, Self
 
+from rangelog._attempts import BatchAttempts
 from rangelog._exit import get_exit_callbacks, is_process_exiting, run_before_exit
 from rangelog._process import ProcessKey, describe_inheritance, get_process_key
 from rangelog._transport import LOGGER, Transport, format_path
@@ -290,7 +291,7 @@ class Producer:
         return self._transport.send_request("POST", url, timeout, query=query, body=body)
 
     def _send_batch(self, lines: list[bytes], deadline: float, outcomes: _Outcomes) -> None:
-        may_be_stored = False
+        attempts = BatchAttempts(len(lines))
         previous_end_time = time.monotonic()
 
         def exclude_quota_delay(fields: Mapping[str, Any], max_silent_end_time: float) -> None:
@@ -300,47 +301,39 @@ class Producer:
             previous_end_time = time.monotonic()
             self._throttled_duration += max(0, previous_end_time - start_time)
 
-        def post_batch(api_url: str, timeout: float) -> Any:
-            nonlocal may_be_stored
+        def post_batch(api_url: str, timeout: float) -> None:
             # All copies that can be stored must have the same send time, or none.
-            if not may_be_stored:
+            if not (attempts.has_unknown_attempt or attempts.has_response):
                 self._look_up_topic(api_url, timeout)
             max_silent_end_time = time.monotonic() + timeout
             try:
                 response = self._post_lines(api_url, timeout, b"".join(lines))
             except RangelogError as error:
-                exclude_quota_delay(error.fields, max_silent_end_time)
-                # A retry of a failed line could store it after a later line of its key.
-                if "failures" in error.fields:
-                    return error.fields
-                may_be_stored |= error.code not in _NOT_STORED_CODES
-                raise
+                response = error.fields
+                if "failures" not in response:
+                    exclude_quota_delay(response, max_silent_end_time)
+                    attempts.has_unknown_attempt |= error.code not in _NOT_STORED_CODES
+                    raise
             exclude_quota_delay(response, max_silent_end_time)
-            return response
+            # Each copy stores a prefix of each key's lines, so a repeat keeps their order.
+            attempts.add_response(response)
 
-        def fail_lines(numbers: Iterable[int], code: str, message: str, outcome: str) -> None:
-            error = SendError(code, message, {"outcome": "UNKNOWN" if may_be_stored else outcome})
-            outcomes.errors_by_line.update(dict.fromkeys(numbers, error))
-
-        all_lines = range(1, len(lines) + 1)
         try:
-            response = self._transport.run_with_failover(
-                post_batch, deadline, self._read_timeout_clock
-            )
-            outcomes.duplicate_lines = frozenset(response["duplicateLines"])
-            for entry in response["failures"]:
-                fail_lines(entry["lines"], entry["code"], entry["message"], entry["outcome"])
-                if entry["code"] == "STALE_SEQUENCE" and self._has_own_sequences:
-                    # Keys that have lost their producer state accept only IDs that are newer.
-                    self._producer_id = _create_producer_id()
-                    self._lookup_times = (0.0, 0.0)
-            self._is_established |= len(outcomes.errors_by_line) < len(lines)
+            self._transport.run_with_failover(post_batch, deadline, self._read_timeout_clock)
         except RangelogError as error:
-            outcome = "UNKNOWN" if error.code == "UNEXPECTED_RESPONSE" else "NOT_STORED"
-            fail_lines(all_lines, error.code, error.message, outcome)
+            attempts.has_unknown_attempt |= error.code == "UNEXPECTED_RESPONSE"
+            attempts.add_final_error(error)
         except Exception as error:
             # Without this thread, every flush would wait forever.
-            fail_lines(all_lines, "INTERNAL", repr(error), "UNKNOWN")
+            attempts.has_unknown_attempt = True
+            attempts.add_final_error(RangelogError("INTERNAL", repr(error)))
+        outcomes.duplicate_lines = frozenset(attempts.duplicate_lines)
+        outcomes.errors_by_line = errors = attempts.create_errors()
+        self._is_established |= len(errors) < len(lines)
+        if self._has_own_sequences and any(e.code == "STALE_SEQUENCE" for e in errors.values()):
+            # Keys that have lost their producer state accept only IDs that are newer.
+            self._producer_id = _create_producer_id()
+            self._lookup_times = (0.0, 0.0)
 
 
 def _require_process(process_key: ProcessKey, outcome: str) -> None:

@@ -40,6 +40,8 @@ class _Session:
 
     def __init__(self, transport: Transport, worker_url: str, session_timeout: float) -> None:
         self.has_ended = False
+        # Its broker may still keep the keys, until the session timeout.
+        self._may_be_alive = False
         # Unlike an Event, it takes no lock that a signal handler could wait for.
         self._end_signals: queue.SimpleQueue[None] = queue.SimpleQueue()
         # The batch ID of a DATA_LOST error that the application has seen.
@@ -62,6 +64,7 @@ class _Session:
             )
         except RangelogError as error:
             if error.code in _SESSION_END_CODES:
+                self._may_be_alive = error.code == "NO_RESPONSE"
                 self._end_session()
                 # The failover would ascribe a refusal to its own URL, not to the session's.
                 code = "WORKER_NOT_FOUND" if error.code in BROKER_REFUSAL_CODES else error.code
@@ -75,6 +78,12 @@ class _Session:
             self._transport.send_request("DELETE", self._worker_url, self._session_timeout)
         except RangelogError as error:
             LOGGER.info("The worker's keys move after its session timeout, because of %s", error)
+
+    def start_leaving(self) -> None:
+        """Frees the keys of an ended session, without waiting for a broker that may be down."""
+        if self._may_be_alive:
+            self._may_be_alive = False
+            threading.Thread(target=self.leave_group, name="rangelog-leave", daemon=True).start()
 
     def _end_session(self) -> None:
         self.has_ended = True
@@ -151,6 +160,7 @@ class _BaseWorker:
 
         def join_and_poll(api_url: str, response_timeout: float) -> GroupBatch:
             if self._session.has_ended and not self._is_closed:
+                self._session.start_leaving()
                 self._session = self._join_group(api_url, response_timeout)
                 if self._is_closed:
                     self._session.leave_group()
