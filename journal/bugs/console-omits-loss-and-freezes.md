@@ -15,4 +15,4 @@ An independent model tester found these in a browser.
 
 **Cost.** None.
 
-**What remains.** Brokers do not know each other's HTTP ports, so the page links to the others only on the default ports. Otherwise it now says so, and names the file in which `cluster up` lists them.
+**Links.** While its broker hung, the page linked to the others only if they had the default HTTP ports. Brokers now gossip their ports, which takes one field that 0.3.0 ignores. `ConsoleIT` checks a link.

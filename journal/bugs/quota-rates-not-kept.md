@@ -20,4 +20,16 @@ Independent model testers found both (`commits/04`, `limits/10`).
 
 **Test.** `QuotaTest#newConsumersShareTheRate`.
 
-**Limits.** Sessions that start at the same time each get one frame, which the following ones then wait for. By reading, each new produce connection still has one request admitted before its first pause.
+**Limits.** Sessions that start at the same time each get one frame, which the following ones then wait for.
+
+## New produce connections bypassed the quota
+
+A model fixer found this by reading. A series of short-lived clients stored as much as it liked.
+
+**Cause.** A pause followed each request, and a client that had ended did not wait for it.
+
+**Fix.** If its token is in debt, a connection's first request is charged at once, and admitted when that charge is covered (`ProduceQuota`). Barriers before it do not wait.
+
+**Test.** `QuotaTest#newProduceConnectionsShareTheRate`.
+
+**Cost.** The waiting request counts toward its client's limit on buffered bytes. A client that disconnects meanwhile has paid for it.

@@ -49,3 +49,6 @@ A cold JVM parses 600 tokens in 0.15 s, and 60,000 in 1.2 s. The tokens file now
 
 Tokens without a namespace, and clusters without tokens, still share their IDs. Deleting the last such line of a name and then creating the name again gives it a namespace.
 A broker remembers no earlier file across a restart, so only running brokers refuse a changed namespace.
+
+No fix is possible without an identity: a second service's request with the same ID and sequence equals the first service's retry, except for contents that a retry may change too.
+`cluster status` therefore names the tokens that have no isolation (`QuotaTest#onlyAClusterAdminLearnsWhichTokensLackIsolation`).

@@ -16,3 +16,14 @@ Looking a retry up under both IDs was rejected. It would let a token's records b
 
 **Cost.** After a switch, isolating a producer takes an edit on each broker. A secured directory of 0.3.0 that never had a producing token has no such file either, so it needs the same edit before its first one.
 A broker whose disk is replaced forgets the line. It then counts as impaired if it accepts a file that most others refuse.
+
+## After a restore from the archive
+
+Another independent model tester restored the archive of a cluster without tokens into a secured one, and created a producer's token only afterwards. Its resends were stored twice, because no restored broker had the line `* none`.
+A first fix only checked the tokens that existed at the restore.
+
+The restore now waits until the registry has recorded that its source had such producers. Each broker then adds the line once, unless it already has a token with a namespace. Restore points carry the line on, so a restore of a secured cluster keeps it too.
+The tests are `NamespaceFileTest.restoredAnonymousProducersRefuseANamespaceUntilTheOperatorDeletesTheirLine` and `cases/tokens/restore-forgets-anonymous-producers/verify`.
+
+That costs one field each in the registry and in restore points, and a read of `token-namespaces` twice a second. `--ignore-namespaces` records nothing.
+A broker that first starts later, on a file that the others refuse, accepts that file and counts as impaired.

@@ -69,6 +69,7 @@ public final class Broker {
 
   private volatile BrokerDelays delays = BrokerDelays.getDefaultInstance();
   private volatile BooleanSupplier hasRefusedFile = () -> false;
+  private volatile int httpPort;
 
   private Broker(
       BrokerConfig config,
@@ -196,6 +197,26 @@ public final class Broker {
   /** The health reports the broker while {@code check}, which any thread may call, returns true. */
   public void setRefusedFileCheck(BooleanSupplier check) {
     hasRefusedFile = check;
+  }
+
+  /** Publishes {@code port} in the cluster status. Any thread may call this. */
+  public void publishHttpPort(int port) {
+    httpPort = port;
+  }
+
+  /**
+   * Returns whether the cluster was restored from an archive with producers that had no token. Any
+   * thread may call this.
+   */
+  public boolean hasRestoredAnonymousProducers() {
+    return clusterNode.hasRestoredAnonymousProducers();
+  }
+
+  /** Restore points state whether producers without a token may still resend. */
+  public void setAnonymousProducers(boolean mayResend) {
+    if (runtime.archive() != null) {
+      runtime.archive().backups().setAnonymousProducers(mayResend);
+    }
   }
 
   /** Replaces the tokens of a broker that was started with some. Any thread may call this. */
@@ -410,6 +431,7 @@ public final class Broker {
       return checks
           .setFailedBandwidthCheckCount(failedBandwidthCheckCount)
           .setDeliverySaturated(delivery.isSaturated())
+          .setHttpPort(httpPort)
           .setHasRefusedFile(hasRefusedFile.getAsBoolean())
           .setTokensHash(accessControl == null ? 0 : accessControl.getTokensHash())
           .setImpairment(

@@ -135,6 +135,11 @@ public final class BrokerServer {
             ProcessHandle.current().pid(),
             config.dataDirectory());
     clients.setBroker(broker);
+    for (Listener listener : listeners) {
+      if (listener instanceof HttpListener http) {
+        broker.publishHttpPort(http.gateway().getPort());
+      }
+    }
     startListeners(broker, hasRefusedFile);
     try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime, storage))) {
       new CountDownLatch(1).await();
@@ -174,7 +179,9 @@ public final class BrokerServer {
                 broker.replaceTokens(newTokens);
                 listeners.forEach(listener -> listener.replaceTokens(newTokens));
               });
-      watchers.add(FileWatcher.startWatching(List.of(file), loader));
+      watchers.add(
+          FileWatcher.startWatching(
+              List.of(file), new AnonymousProducerSync(broker, namespaces, loader)));
     }
     return () -> watchers.stream().anyMatch(FileWatcher::hasRefusedFiles);
   }

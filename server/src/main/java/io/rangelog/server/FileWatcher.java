@@ -21,6 +21,9 @@ public final class FileWatcher {
   /** Loads the files, or throws and leaves the previous version in use. */
   public interface Loader {
     void loadFiles() throws IOException;
+
+    /** Runs on the same thread at each poll, before any load. */
+    default void onPoll() {}
   }
 
   private volatile boolean hasRefusedFiles;
@@ -44,6 +47,7 @@ public final class FileWatcher {
     List<Optional<ByteBuffer>> previousContents = List.of();
     int failureCount = 0;
     for (long pollCount = 0; ; pollCount++) {
+      loader.onPoll();
       List<Optional<ByteBuffer>> contents = files.stream().map(FileWatcher::readFile).toList();
       boolean isChanged = !contents.equals(loadedContents);
       // The same contents may load later, such as a certificate that is not valid yet.

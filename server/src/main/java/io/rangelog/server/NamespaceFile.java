@@ -32,6 +32,9 @@ final class NamespaceFile {
   private static final Map<String, String> ANONYMOUS_ENTRY =
       Map.of(ANONYMOUS_NAME, Grant.NO_NAMESPACE);
 
+  /** Keeps a restore from adding the anonymous entry again, after the operator has deleted it. */
+  private static final String RESTORED_NAME = "*restored";
+
   private static final Pattern LINE =
       Pattern.compile(
           "(?<entry>(?<name>[\\w.*-]+) (?<namespace>none|[\\w.-]+:[0-9a-f]{16}))(?: (?<checksum>\\S+))?");
@@ -84,6 +87,22 @@ final class NamespaceFile {
 
   void addNamespaces(TokenTable tokens) throws IOException {
     addEntries(listNamespaces(tokens));
+  }
+
+  /**
+   * Records that the cluster was restored with producers that had no token. A directory that has a
+   * namespace has joined after the operator has allowed those.
+   */
+  void addRestoredAnonymousClients() throws IOException {
+    Map<String, String> stored = readNamespaces();
+    if (!stored.containsKey(RESTORED_NAME)
+        && Set.of(Grant.NO_NAMESPACE).containsAll(stored.values())) {
+      addEntries(Map.of(ANONYMOUS_NAME, Grant.NO_NAMESPACE, RESTORED_NAME, Grant.NO_NAMESPACE));
+    }
+  }
+
+  boolean hasAnonymousClients() throws IOException {
+    return readNamespaces().containsKey(ANONYMOUS_NAME);
   }
 
   private void recordAnonymousClients() throws IOException {

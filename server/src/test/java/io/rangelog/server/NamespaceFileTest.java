@@ -43,6 +43,24 @@ class NamespaceFileTest {
   }
 
   @Test
+  void restoredAnonymousProducersRefuseANamespaceUntilTheOperatorDeletesTheirLine()
+      throws IOException {
+    NamespaceFile restored = new NamespaceFile(directory);
+    restored.selectStartTokens(parseLines(formatLine("other", "produce=*")));
+    TokenTable isolated = parseLines(formatIsolatedLine("scanner", "produce=*"));
+
+    restored.addRestoredAnonymousClients();
+    assertThatThrownBy(() -> restored.requireSameNamespaces(isolated))
+        .hasMessageContaining("--no-isolation");
+
+    Path path = directory.resolve("token-namespaces");
+    Files.writeString(path, Files.readString(path).replaceAll("(?m)^\\* none.*", ""));
+    restored.addRestoredAnonymousClients();
+    restored.requireSameNamespaces(isolated);
+    assertThat(restored.hasAnonymousClients()).isFalse();
+  }
+
+  @Test
   void producersWithoutTokensGetNoNamespaceUntilTheOperatorAllowsIt() throws IOException {
     NamespaceFile file = new NamespaceFile(directory);
     file.selectStartTokens(null);

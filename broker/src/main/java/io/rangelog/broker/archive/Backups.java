@@ -32,6 +32,7 @@ public final class Backups {
   private final int objectBytes;
   private volatile Supplier<List<Grant>> grants = List::of;
   private volatile int brokerId = -1;
+  private volatile boolean hadAnonymousProducers;
 
   /**
    * Creates the backups of a broker.
@@ -58,6 +59,14 @@ public final class Backups {
   /** Returns the ID of the broker whose coordinators use this. */
   public int getBrokerId() {
     return brokerId;
+  }
+
+  public void setAnonymousProducers(boolean mayResend) {
+    hadAnonymousProducers = mayResend;
+  }
+
+  public boolean hadAnonymousProducers() {
+    return hadAnonymousProducers;
   }
 
   public ArchiveStore getArchive() {

@@ -55,6 +55,14 @@ public interface ShardContext<R> {
     return 0;
   }
 
+  /**
+   * Requests that all brokers learn of restored producers that had no token, and returns whether
+   * that is committed. The request may be lost, so the caller repeats it.
+   */
+  default boolean recordAnonymousProducers() {
+    return true;
+  }
+
   /** Returns the consumer groups that share the shard's log, without their workers. */
   default ByteString exportGroups() {
     return ByteString.EMPTY;

@@ -52,6 +52,9 @@ final class Group {
   /** Of both position maps. */
   Timeline timeline;
 
+  /** Identifies the token name whose share of the shard's limits it uses, or is 0. */
+  long ownerId;
+
   boolean usesCheckpointStore;
 
   /** Null until the first worker joins. */
@@ -97,6 +100,7 @@ final class Group {
     group.resetGeneration = snapshot.getResetGeneration();
     group.resetId = snapshot.getResetId();
     group.replacedResetIds.addAll(snapshot.getReplacedResetIdsList());
+    group.ownerId = snapshot.getOwnerId();
     group.storeId = snapshot.getStoreId();
     group.rewinds.addAll(snapshot.getRewindsList());
     snapshot.getSkipsList().forEach(group.skips::addSkip);
@@ -123,6 +127,7 @@ final class Group {
         .setTopicName(key.topicName())
         .setName(key.name())
         .setInstanceId(instanceId)
+        .setOwnerId(ownerId)
         .setCursor(encodePositions(positionMap))
         .setUsesCheckpointStore(usesCheckpointStore)
         .setResetGeneration(resetGeneration)

@@ -149,7 +149,9 @@ final class GroupCoordinator {
     GroupRequest body = request.getGroupRequest();
     GroupChange.Builder change = key.createChange().setIdempotencyKey(request.getIdempotencyKey());
     if (hasInstanceIds() && (body.hasJoin() || body.hasReset())) {
-      change.setInstanceId(request.getIdempotencyKey());
+      change
+          .setInstanceId(request.getIdempotencyKey())
+          .setOwnerId(body.hasJoin() ? body.getOwnerId() : 0);
     }
     Consumer<Outcome> outcomeResponder =
         outcome -> {

@@ -240,6 +240,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     }
 
     @Override
+    public boolean recordAnonymousProducers() {
+      return shard.recordAnonymousProducers();
+    }
+
+    @Override
     public ByteString exportGroups() {
       return backup.exportGroups();
     }

@@ -44,7 +44,7 @@ final class GroupTable {
   private final GenerationCounter generations;
   private final GroupLoss loss;
 
-  private final GroupUsage usage = new GroupUsage();
+  private final GroupUsage usage = new GroupUsage(groups.values());
 
   /** Of the command that is being applied. */
   private boolean remembersSlices;
@@ -167,7 +167,9 @@ final class GroupTable {
           GroupStatus.GROUP_STATUS_NOT_FOUND,
           "the group that this worker has joined no longer exists; another one may have its name");
     }
-    Outcome capacity = usage.checkNewWorker();
+    long ownerId =
+        existing == null || existing.ownerId == 0 ? change.getOwnerId() : existing.ownerId;
+    Outcome capacity = usage.checkNewWorker(ownerId);
     if (!capacity.isOk()) {
       return capacity;
     }
@@ -179,6 +181,7 @@ final class GroupTable {
                 change.getInstanceId(),
                 decodeCursor(join.getStartCursor()),
                 generations::createGeneration);
+    group.ownerId = ownerId;
     Outcome admission = existing == null ? usage.checkNewGroup(group) : checkNewWorker(group, join);
     if (!admission.isOk()) {
       return admission;
@@ -461,7 +464,7 @@ final class GroupTable {
       IntervalMap<Long> positionMap,
       @Nullable IntervalMap<Long> startPositions) {
     int stepCount = Group.countSteps(positionMap, startPositions);
-    Outcome outcome = usage.checkStepCount(group.getStepCount(), stepCount);
+    Outcome outcome = usage.checkStepCount(group.ownerId, group.getStepCount(), stepCount);
     if (outcome.isOk()) {
       usage.addSteps(stepCount - group.getStepCount());
       if (group.skips.getCount() > 0) {

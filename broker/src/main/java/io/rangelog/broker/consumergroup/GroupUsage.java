@@ -5,17 +5,35 @@ import io.rangelog.protocol.proto.RecordSkip;
 import java.util.Collection;
 import java.util.List;
 
-/** Sums the state of one shard's groups, and checks its growth against their limits. */
+/**
+ * Sums the state of one shard's groups, and checks its growth against their limits. A reserve
+ * beyond each limit is left to the <i>small owners</i>, so that no token can use up all of it.
+ */
 final class GroupUsage {
   /** The rest of the heap budget is left for the cursors of running workers. */
   private static final double ADMISSION_FRACTION = 0.75;
 
+  /** The part of the heap budget that only small owners can use, once groups have owners. */
+  private static final double HEAP_RESERVE_FRACTION = 0.125;
+
+  /** The reserve beyond a limit on a count is that limit divided by this. */
+  private static final int RESERVE_DIVISOR = 4;
+
+  /** A small owner has less than each limit divided by this. */
+  private static final int SMALL_SHARE_DIVISOR = 32;
+
+  private final Collection<Group> groups;
   private int groupCount;
   private int workerCount;
   private int rememberedWorkerCount;
   private int stepCount;
   private long skipBytes;
   private long maxStateBytes;
+
+  /** {@code groups} is a live view of the shard's groups. */
+  GroupUsage(Collection<Group> groups) {
+    this.groups = groups;
+  }
 
   /** The budget comes with each command, so that members with different heaps agree. 0 is none. */
   void setMaxStateBytes(long sizeBytes) {
@@ -61,7 +79,11 @@ final class GroupUsage {
     int newCount = rememberedWorkerCount + workers.size();
     if (group.workersBeforeLeave.isEmpty()
         && newCount <= GroupLimits.MAX_WORKERS_PER_SHARD
-        && checkHeap(GroupLimits.estimateHeapBytes(0, newCount, 0), 1).isOk()) {
+        && checkHeap(
+                group.ownerId,
+                GroupLimits.estimateHeapBytes(0, newCount, 0),
+                /* isAdmission= */ false)
+            .isOk()) {
       group.workersBeforeLeave = List.copyOf(workers);
       rememberedWorkerCount = newCount;
     }
@@ -76,44 +98,75 @@ final class GroupUsage {
     return group.skips.getCount() >= GroupLimits.MAX_SKIPS_PER_GROUP
         ? Outcome.createLimitExceeded(
             GroupLimits.MAX_SKIPS_PER_GROUP, "skips that the group's cursor has not passed")
-        : checkHeap(PendingSkips.estimateHeapBytes(skip), 1);
+        : checkHeap(group.ownerId, PendingSkips.estimateHeapBytes(skip), /* isAdmission= */ false);
   }
 
   Outcome checkNewGroup(Group group) {
-    if (groupCount >= GroupLimits.MAX_GROUPS_PER_SHARD) {
+    if (exceedsLimit(group.ownerId, groupCount + 1, GroupLimits.MAX_GROUPS_PER_SHARD)) {
       return Outcome.createLimitExceeded(GroupLimits.MAX_GROUPS_PER_SHARD, "groups per shard");
     }
-    Outcome outcome = checkStepCount(0, group.getStepCount());
+    Outcome outcome = checkStepCount(group.ownerId, 0, group.getStepCount());
     return outcome.isOk()
-        ? checkHeap(GroupLimits.estimateHeapBytes(1, 1, group.getStepCount()), ADMISSION_FRACTION)
+        ? checkHeap(
+            group.ownerId,
+            GroupLimits.estimateHeapBytes(1, 1, group.getStepCount()),
+            /* isAdmission= */ true)
         : outcome;
   }
 
-  Outcome checkNewWorker() {
-    return workerCount >= GroupLimits.MAX_WORKERS_PER_SHARD
+  Outcome checkNewWorker(long ownerId) {
+    return exceedsLimit(ownerId, workerCount + 1, GroupLimits.MAX_WORKERS_PER_SHARD)
         ? Outcome.createLimitExceeded(GroupLimits.MAX_WORKERS_PER_SHARD, "workers per shard")
-        : checkHeap(GroupLimits.estimateHeapBytes(0, 1, 0), ADMISSION_FRACTION);
+        : checkHeap(ownerId, GroupLimits.estimateHeapBytes(0, 1, 0), /* isAdmission= */ true);
   }
 
-  Outcome checkStepCount(int oldStepCount, int newStepCount) {
+  Outcome checkStepCount(long ownerId, int oldStepCount, int newStepCount) {
     int addedCount = newStepCount - oldStepCount;
     if (newStepCount > GroupLimits.MAX_CURSOR_STEPS_PER_GROUP) {
       return Outcome.createLimitExceeded(
           GroupLimits.MAX_CURSOR_STEPS_PER_GROUP, "cursor steps per group");
     }
-    if (stepCount + addedCount > GroupLimits.MAX_CURSOR_STEPS_PER_SHARD) {
+    // A reserve that is in use must not refuse the commits that add nothing.
+    if (addedCount > 0
+        && exceedsLimit(ownerId, stepCount + addedCount, GroupLimits.MAX_CURSOR_STEPS_PER_SHARD)) {
       return Outcome.createLimitExceeded(
           GroupLimits.MAX_CURSOR_STEPS_PER_SHARD, "cursor steps per shard");
     }
     return addedCount > 0
-        ? checkHeap(GroupLimits.estimateHeapBytes(0, 0, addedCount), 1)
+        ? checkHeap(
+            ownerId, GroupLimits.estimateHeapBytes(0, 0, addedCount), /* isAdmission= */ false)
         : Outcome.OK;
   }
 
-  private Outcome checkHeap(long addedBytes, double budgetFraction) {
-    int limitBytes = (int) (maxStateBytes * budgetFraction);
-    long usedBytes = GroupLimits.estimateHeapBytes(groupCount, workerCount, stepCount) + skipBytes;
-    return maxStateBytes == 0 || usedBytes + addedBytes <= limitBytes
+  private boolean exceedsLimit(long ownerId, int count, int limit) {
+    return count > limit && (count > limit + limit / RESERVE_DIVISOR || !isSmallOwner(ownerId));
+  }
+
+  /** It scans all groups, so it runs only at a limit. */
+  private boolean isSmallOwner(long ownerId) {
+    if (ownerId == 0) {
+      return false;
+    }
+    GroupUsage owned = new GroupUsage(List.of());
+    groups.stream().filter(group -> group.ownerId == ownerId).forEach(owned::addGroup);
+    return owned.groupCount < GroupLimits.MAX_GROUPS_PER_SHARD / SMALL_SHARE_DIVISOR
+        && owned.workerCount < GroupLimits.MAX_WORKERS_PER_SHARD / SMALL_SHARE_DIVISOR
+        && owned.stepCount < GroupLimits.MAX_CURSOR_STEPS_PER_SHARD / SMALL_SHARE_DIVISOR
+        && (maxStateBytes == 0 || owned.estimateHeapBytes() < maxStateBytes / SMALL_SHARE_DIVISOR);
+  }
+
+  private long estimateHeapBytes() {
+    return GroupLimits.estimateHeapBytes(groupCount, workerCount, stepCount) + skipBytes;
+  }
+
+  private Outcome checkHeap(long ownerId, long addedBytes, boolean isAdmission) {
+    long neededBytes = estimateHeapBytes() + addedBytes;
+    double otherFraction = ownerId == 0 ? 1 : 1 - HEAP_RESERVE_FRACTION;
+    int limitBytes = (int) (maxStateBytes * (isAdmission ? ADMISSION_FRACTION : otherFraction));
+    double smallFraction = isAdmission ? 1 - HEAP_RESERVE_FRACTION / 2 : 1;
+    return maxStateBytes == 0
+            || neededBytes <= limitBytes
+            || (neededBytes <= maxStateBytes * smallFraction && isSmallOwner(ownerId))
         ? Outcome.OK
         : Outcome.createLimitExceeded(
             limitBytes, "bytes of groups per shard; give the brokers a larger heap");

@@ -160,7 +160,7 @@ public final class AccessControl {
   }
 
   private Network.Admission acceptControlConnection(Grant grant) {
-    RequestGuard guard = new RequestGuard(grant, names, pendingBytes, router);
+    RequestGuard guard = new RequestGuard(grant, this::listGrants, names, pendingBytes, router);
     return new Network.Accept(
         controlLoop, connection -> new ControlClientSession(connection, guard::routeRequest));
   }

@@ -1,12 +1,16 @@
 package io.rangelog.broker.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Checks the control requests of one token, and passes the allowed ones to the router. */
 record RequestGuard(
     Grant grant,
+    Supplier<List<Grant>> allGrants,
     TopicNames names,
     PendingBytes pendingBytes,
     BiConsumer<ControlRequest, Consumer<ControlResponse>> router) {
@@ -35,13 +40,45 @@ record RequestGuard(
         response -> {
           pendingBytes.releaseBytes(grant.name(), sizeBytes);
           ChangeLog.describeChange(grant, request, response).ifPresent(LOG::info);
-          responder.accept(AccessRules.filterResponse(grant, response));
+          responder.accept(AccessRules.filterResponse(grant, addSharedTokens(response)));
         };
     checkRequirement(
         AccessRules.getRequirement(request),
         request,
-        () -> router.accept(request, response -> checkKeyHashes(request, response, finishRequest)),
+        () ->
+            router.accept(
+                addOwner(request), response -> checkKeyHashes(request, response, finishRequest)),
         finishRequest);
+  }
+
+  /** The owner is never 0, and is the same through a rotation of the token. */
+  private ControlRequest addOwner(ControlRequest request) {
+    if (!request.hasGroupRequest()) {
+      return request;
+    }
+    long ownerId = Hashes.hashKey(grant.name().getBytes(UTF_8)) | 1;
+    return request.toBuilder()
+        .setGroupRequest(request.getGroupRequest().toBuilder().setOwnerId(ownerId))
+        .build();
+  }
+
+  private ControlResponse addSharedTokens(ControlResponse response) {
+    if (!response.hasClusterStatus() || !grant.clusterAdmin()) {
+      return response;
+    }
+    ControlResponse.Builder builder = response.toBuilder();
+    allGrants.get().stream()
+        .filter(RequestGuard::lacksIsolation)
+        .map(Grant::name)
+        .distinct()
+        .forEach(builder.getClusterStatusBuilder()::addTokensWithoutIsolation);
+    return builder.build();
+  }
+
+  private static boolean lacksIsolation(Grant other) {
+    return (other.canProduce() && other.isolation().namespace() == null)
+        || (!other.getPatterns(Right.CONSUME).isEmpty()
+            && other.isolation().equals(Isolation.NONE));
   }
 
   private void checkKeyHashes(

@@ -213,7 +213,11 @@ class RequestGuardTest {
   private boolean isForwarded(Grant grant, ControlRequest.Builder request) {
     int previousCount = forwardedResponders.size();
     new RequestGuard(
-            grant, names, pendingBytes, (_, responder) -> forwardedResponders.add(responder))
+            grant,
+            List::of,
+            names,
+            pendingBytes,
+            (_, responder) -> forwardedResponders.add(responder))
         .routeRequest(request.build(), responses::add);
     return forwardedResponders.size() > previousCount;
   }

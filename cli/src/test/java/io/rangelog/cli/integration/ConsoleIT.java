@@ -4,6 +4,7 @@ import static io.rangelog.cli.integration.NumberedRecords.createInput;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,12 @@ import org.junit.jupiter.api.io.TempDir;
 class ConsoleIT {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
 
+  private static List<String> httpUrls;
+
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     CLUSTER.startCluster(directory, 3, "--set=warm-up=0s", "--set=cluster.shardCount=2");
+    httpUrls = Files.readAllLines(directory.resolve("http-urls"));
   }
 
   @AfterAll
@@ -92,7 +96,9 @@ class ConsoleIT {
       CLUSTER.getBroker(0).pause();
       browser.waitForText("#cluster-error", "broker of this page does not answer .last update at");
       assertThat(browser.findElement("#health").getCssValue("opacity")).isEqualTo("0.35");
-      browser.waitForText("#other-consoles", "http-urls");
+      browser.waitForText("#other-consoles", "Broker 1");
+      assertThat(browser.findElement("#other-consoles a").getDomAttribute("href"))
+          .startsWith(httpUrls.get(1) + "/");
       CLUSTER.getBroker(0).resume();
       TestCluster.waitUntil(
           "the figures are current",

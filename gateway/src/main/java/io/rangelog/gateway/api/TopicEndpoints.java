@@ -11,6 +11,7 @@ import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.gateway.json.HotKeyReport;
 import io.rangelog.gateway.json.Reports;
+import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.SealList.Seal;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -88,7 +89,15 @@ final class TopicEndpoints {
   }
 
   private Response describeCluster(Request request, Session session) {
-    return Response.createJson(Reports.describeCluster(getAdmin(session).getClusterStatus()));
+    ClusterStatus status = getAdmin(session).getClusterStatus();
+    ObjectNode report = Reports.describeCluster(status);
+    for (int index = 0; index < status.getBrokersCount(); index++) {
+      int port = status.getBrokers(index).getHttpPort();
+      if (port != 0) {
+        report.withObject("/brokers/" + index).put("httpPort", port);
+      }
+    }
+    return Response.createJson(report);
   }
 
   private Response describeHealth(Request request, Session session) {

@@ -42,6 +42,11 @@ public final class Reports {
         "aliveBrokerCount",
         status.getBrokersList().stream().filter(ClusterStatus.Broker::getAlive).count());
     report.put("electionCount", status.getElectionCount());
+    if (status.getTokensWithoutIsolationCount() > 0) {
+      status
+          .getTokensWithoutIsolationList()
+          .forEach(report.putArray("tokensWithoutIsolation")::add);
+    }
     ArrayNode brokers = report.putArray("brokers");
     for (ClusterStatus.Broker broker : status.getBrokersList()) {
       brokers

@@ -3,7 +3,7 @@
 
 /**
  * @typedef {{id: number, rack: string, address: string, alive: boolean, mode: string,
- *   recordsPerSecond: number, release: string}} Broker
+ *   recordsPerSecond: number, release: string, httpPort?: number}} Broker
  * @typedef {{broker: number, mainCause: "pause" | "cpu" | "disk" | "network", pauseMillis: number,
  *   cpuMillis: number, diskMillis: number, networkMillis: number, slowPeers: number[]}} Delays
  * @typedef {{brokerCount: number, aliveBrokerCount: number, brokers: Broker[],

@@ -29,7 +29,7 @@ import { addRequestTimeout, formatError, startPolling } from "./polling.js";
 const ZOOM_BITS = 3;
 const MAX_DEPTH = 30;
 const UNKNOWN_CONSOLES_NOTE =
-  "This page does not know the other brokers' HTTP ports. A cluster of 'rangelog cluster up' lists them in its file http-urls.";
+  "This page does not know the other brokers' URLs. A cluster of 'rangelog cluster up' lists them in its file http-urls.";
 
 const canvas = getElement("chart", HTMLCanvasElement);
 const tooltip = getElement("tooltip", HTMLElement);

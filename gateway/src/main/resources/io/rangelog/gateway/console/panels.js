@@ -111,15 +111,15 @@ function formatCause({ missingBrokers, commandsIfLost, error }) {
 }
 
 /**
- * Brokers do not know each other's HTTP ports. If this page is on its broker's default port, the
- * others are assumed to be on theirs. Otherwise, there are no links.
+ * A broker of release 0.3 publishes no HTTP port, and is assumed to have the default one. There are
+ * no links unless this page has its broker's own address, which it lacks behind a proxy.
  * @param {Cluster} cluster
  * @param {string} pageUrl
  */
 export function createConsoleLinks({ brokers }, pageUrl) {
   const { protocol, origin, hash } = new URL(pageUrl);
-  const links = brokers.map(({ id, address }) => {
-    const host = address.replace(/\d+$/, (port) => String(Number(port) + HTTP_PORT_OFFSET));
+  const links = brokers.map(({ id, address, httpPort }) => {
+    const host = address.replace(/\d+$/, (port) => String(httpPort ?? Number(port) + HTTP_PORT_OFFSET));
     const href = `${protocol}//${host}/${hash}`;
     return Object.assign(createElement("a", `Broker ${id}`), { href });
   });

@@ -7,6 +7,8 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
@@ -52,7 +54,7 @@ class QuotaTest {
         TokenTable.parse(
             """
             %s
-            unlimited %s admin=* produce=*
+            unlimited %s admin=* produce=* consume=* cluster-admin
             limited %s produce=* consume=* produce-rate=%d consume-rate=%4$d
             """
                 .formatted(
@@ -86,6 +88,56 @@ class QuotaTest {
     }
 
     assertRateIsReached(recordCount);
+  }
+
+  @Test
+  void newProduceConnectionsShareTheRate() {
+    createTopic("parcels");
+    long endNanos = scheduler.getNowNanos() + Duration.ofSeconds(DURATION_SECONDS).toNanos();
+    int recordCount = 0;
+
+    for (; scheduler.getNowNanos() < endNanos && recordCount < 100; recordCount++) {
+      RangelogClient client = createClient("limited", "job-" + recordCount);
+      waitForResult(waitForResult(client.createProducerAsync("parcels")).trySend(KEY, value));
+    }
+
+    assertRateIsReached(recordCount);
+  }
+
+  @Test
+  void tokenThatFillsAShardWithGroupsLeavesRoomForAnother() {
+    createTopic("parcels");
+    int groupCount = 0;
+    while (!joinGroup(limited, "run-" + groupCount).isCompletedExceptionally()) {
+      groupCount++;
+    }
+
+    assertThat(joinGroup(limited, "run-" + groupCount).exceptionNow())
+        .hasMessageContaining("GROUP_LIMIT_EXCEEDED");
+    for (int index = 0; index < 20; index++) {
+      assertThat(joinGroup(unlimited, "billing-" + index)).isCompleted();
+    }
+  }
+
+  private CompletableFuture<?> joinGroup(RangelogClient client, String group) {
+    CompletableFuture<?> result =
+        client
+            .joinGroupAsync("parcels", group, GroupOptions.createDefault())
+            .thenCompose(GroupConsumer::closeAsync);
+    assertThat(scheduler.runUntil(result::isDone, Duration.ofSeconds(90).toNanos())).isTrue();
+    return result;
+  }
+
+  @Test
+  void onlyAClusterAdminLearnsWhichTokensLackIsolation() {
+    assertThat(
+            waitForResult(unlimited.getAdmin().getClusterStatusAsync())
+                .getTokensWithoutIsolationList())
+        .containsExactly("unlimited", "limited");
+    assertThat(
+            waitForResult(limited.getAdmin().getClusterStatusAsync())
+                .getTokensWithoutIsolationList())
+        .isEmpty();
   }
 
   @Test
@@ -138,10 +190,14 @@ class QuotaTest {
   }
 
   private RangelogClient createClient(String token) {
+    return createClient(token, token);
+  }
+
+  private RangelogClient createClient(String token, String hostName) {
     return new ClientHost(
             scheduler,
             network,
-            token,
+            hostName,
             ClientConfig.createBuilder(scenario.getSeedAddresses())
                 .setSecurity(ClientSecurity.createTls(null).withToken(token)))
         .getSession()

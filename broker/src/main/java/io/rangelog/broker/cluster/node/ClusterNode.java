@@ -120,6 +120,12 @@ public final class ClusterNode {
     return currentState == null ? ClusterIds.NONE : currentState.getClusterId();
   }
 
+  /** Any thread may call this. */
+  public boolean hasRestoredAnonymousProducers() {
+    MembershipBootstrap currentState = state;
+    return currentState != null && currentState.hasRestoredAnonymousProducers();
+  }
+
   /**
    * Prepares a graceful stop: hands each Raft leadership to another broker, and gossips that this
    * one is draining. {@code onDone} runs on the control loop when no leadership that another broker

@@ -91,6 +91,11 @@ final class MembershipBootstrap implements ControlLinks.Listener {
     return store.getDurableClusterId();
   }
 
+  /** Any thread may call this. */
+  boolean hasRestoredAnonymousProducers() {
+    return store.hasRestoredAnonymousProducers();
+  }
+
   void requestFormation() {
     discovery.requestFormation();
   }

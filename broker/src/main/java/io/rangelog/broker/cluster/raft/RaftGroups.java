@@ -282,6 +282,6 @@ public final class RaftGroups {
   private GroupService<?> createService(int group) {
     return group == ClusterView.ROOT_GROUP
         ? new RootService(environment, leaders)
-        : new ShardService<>(group, environment, shardFactory.apply(group));
+        : new ShardService<>(group, environment, leaders, shardFactory.apply(group));
   }
 }

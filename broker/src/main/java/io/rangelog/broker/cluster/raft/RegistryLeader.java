@@ -123,6 +123,8 @@ final class RegistryLeader implements GroupService.Role {
     } else if (message.hasHistoryRequest()) {
       commitCallbacks.add(() -> sendHistoryResponse(sender, message.getHistoryRequest()));
       proposeChanges(state.toBuilder());
+    } else if (message.getRestoredAnonymousProducers()) {
+      proposeChanges(state.toBuilder().setRestoredAnonymousProducers(true));
     } else if (message.hasPreparedStateVersion()) {
       finalizer.onConfirmation(sender.getIdentity().getDiskId(), message.getPreparedStateVersion());
     } else if (message.getRequest().hasSetBrokerMode()

@@ -5,11 +5,14 @@ import io.rangelog.broker.cluster.MachineWatermarks;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
+import io.rangelog.broker.cluster.proto.GroupLeader;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.IdempotencyTickets;
+import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.MemberId;
@@ -32,12 +35,18 @@ final class ShardService<R> implements GroupService<R> {
 
   private final int shard;
   private final GroupEnvironment environment;
+  private final LeaderTable leaders;
   private final ShardStateMachine<R> stateMachine;
   private final MachineWatermarks machineWatermarks;
 
-  ShardService(int shard, GroupEnvironment environment, ShardStateMachine<R> stateMachine) {
+  ShardService(
+      int shard,
+      GroupEnvironment environment,
+      LeaderTable leaders,
+      ShardStateMachine<R> stateMachine) {
     this.shard = shard;
     this.environment = environment;
+    this.leaders = leaders;
     this.stateMachine = stateMachine;
     this.machineWatermarks = new MachineWatermarks(environment.local().getStorage());
   }
@@ -115,6 +124,24 @@ final class ShardService<R> implements GroupService<R> {
     @Override
     public long getRestoreId() {
       return environment.store().getView().getRestoreId();
+    }
+
+    @Override
+    public boolean recordAnonymousProducers() {
+      if (environment.store().hasRestoredAnonymousProducers()
+          || !getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
+        return true;
+      }
+      GroupLeader leader = leaders.findOrRequestLeader(ClusterView.ROOT_GROUP);
+      if (leader != null) {
+        leaders.send(
+            leader,
+            LeaderMessage.newBuilder()
+                .setGroup(ClusterView.ROOT_GROUP)
+                .setRestoredAnonymousProducers(true)
+                .build());
+      }
+      return false;
     }
 
     @Override

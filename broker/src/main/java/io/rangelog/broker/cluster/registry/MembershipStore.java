@@ -34,6 +34,7 @@ public final class MembershipStore {
   private ClusterView view = ClusterView.EMPTY;
   private ClusterView durableView = ClusterView.EMPTY;
   private volatile boolean durable;
+  private volatile boolean hasRestoredAnonymousProducers;
   private boolean writable;
   private boolean writing;
 
@@ -138,6 +139,11 @@ public final class MembershipStore {
     return durable ? initialView.getClusterId() : ClusterIds.NONE;
   }
 
+  /** Any thread may call this. */
+  public boolean hasRestoredAnonymousProducers() {
+    return hasRestoredAnonymousProducers;
+  }
+
   public FormedCluster getCluster() {
     return FormedCluster.newBuilder()
         .setInitialState(initialView.getState())
@@ -198,6 +204,7 @@ public final class MembershipStore {
 
   private void setState(ClusterState state) {
     view = new ClusterView(state);
+    hasRestoredAnonymousProducers = state.getRestoredAnonymousProducers();
     local.setCluster(state.getClusterId(), view.getRestoreId(), state.getVersion());
     raiseFeatureVersion(view.getFeatureVersion());
   }

@@ -348,6 +348,7 @@ public final class RequestRouter {
                     .orElse(""))
             .setLedRecordsPerSecond(broker.alive() ? broker.load().ledRecordsPerSecond() : 0)
             .setDelays(broker.load().delays())
+            .setHttpPort(broker.load().checks().getHttpPort())
             .setUtilizationPercent(broker.alive() ? broker.load().utilization().percent() : 0)
             .setLeaderWeightPercent(broker.load().utilization().leaderWeightPercent())
             .setImpaired(

@@ -318,6 +318,7 @@ public final class BackupDriver {
         .setShardCount(context.getShardCount())
         .setPinNanos(backups.getPinNanos())
         .setGroups(context.exportGroups())
+        .setHadAnonymousProducers(backups.hadAnonymousProducers())
         .addAllNamespaces(backups.listNamespaces());
   }
 

@@ -216,6 +216,8 @@ public final class RestoreSteps {
     RestoreProgress.Builder progress = createProgress(source);
     if (metadata.getArchiveLedger().findRunningRestore().isEmpty()) {
       runStep(source.getRequest(), step, responder);
+    } else if (hasAnonymousProducers(plan) && !context.recordAnonymousProducers()) {
+      responder.accept(createResponse(progress.setPending(true)));
     } else if (step == RestoreFromArchive.Step.LOCK) {
       // The brokers of a new cluster may not have marked their store yet.
       ArchiveStore.deliverOutcome(
@@ -306,6 +308,14 @@ public final class RestoreSteps {
                         expected.getTokenName().isEmpty()
                             ? "first create each producer's token with --no-isolation"
                             : "install the source's tokens file"));
+  }
+
+  /** Brokers must then refuse later tokens with a namespace, as after a switch to tokens. */
+  private static boolean hasAnonymousProducers(RestorePlan plan) {
+    RestorePoint point = plan.loaded().point();
+    return !plan.source().getRequest().getIgnoreNamespaces()
+        && (point.getHadAnonymousProducers()
+            || point.getNamespacesList().contains(RestorePoint.Namespace.getDefaultInstance()));
   }
 
   /** A source without tokens has one entry without a name. */

@@ -60,6 +60,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private final Hello hello;
   private final Connection connection;
   private final TopicAccess access;
+  private final ProduceQuota quota;
   private final ClientHeartbeat heartbeat;
   private final CoalescedTask acknowledgementTask;
   private final Map<ProduceOutcome, SpanSet> unsentSerials = new EnumMap<>(ProduceOutcome.class);
@@ -99,6 +100,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     this.hello = hello;
     this.connection = connection;
     this.access = access;
+    this.quota = new ProduceQuota(connection);
     this.heartbeat = new ClientHeartbeat(connection, this::encodeReceipt);
     this.acknowledgementTask = new CoalescedTask(loop, this::sendAcknowledgements);
   }
@@ -106,7 +108,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   @Override
   public void onFrame(FrameType type, byte[] payload) {
     switch (type) {
-      case PRODUCE -> onProduce(payload);
+      case PRODUCE -> holdOrAdmitRequest(payload);
       case BARRIER_REQUEST, LEADER_PROBE ->
           onBarrier(type, Messages.parse(BarrierRequest.parser(), payload));
       case HEARTBEAT -> {}
@@ -228,6 +230,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     if (quotaPauseNanos > 0) {
       setQuotaPause(quotaPauseNanos - DataPlaneConfig.TICK_NANOS);
     }
+    if (quotaPauseNanos <= 0 && !admitHeldRequests()) {
+      return;
+    }
     heartbeat.onTick();
     connection.setStateBytes(
         (long) (minAttemptsByTopicId.size() + refusals.getProducerCount())
@@ -242,6 +247,32 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     confirmAttempt();
   }
 
+  private void holdOrAdmitRequest(byte[] payload) {
+    if (!quota.mustHoldRequest()) {
+      onProduce(payload);
+      return;
+    }
+    long pauseNanos = quota.holdRequest(payload);
+    if (pauseNanos > 0) {
+      startQuotaPause(pauseNanos);
+    }
+  }
+
+  /** Returns whether the connection is still open. */
+  private boolean admitHeldRequests() {
+    try {
+      for (byte[] payload : quota.takeHeldRequests()) {
+        if (!closed) {
+          onProduce(payload);
+        }
+      }
+    } catch (MalformedDataException e) {
+      // In a timer task, unlike in onFrame, the exception would stop the broker.
+      close();
+    }
+    return !closed;
+  }
+
   private void onProduce(byte[] payload) {
     PendingRequest request = new PendingRequest(this, payload, nextSerial);
     startRequest(request.getAttempt());
@@ -253,7 +284,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
         request.isFinished()
             && appendedEndSerial <= nextSerial
             && precedesCorrection(request.getTopicId(), request.getAttempt());
-    long pauseNanos = isDropped ? 0 : connection.chargeQuota(payload.length);
+    long pauseNanos = isDropped ? 0 : quota.chargeRequest(payload.length);
     if (pauseNanos > 0) {
       startQuotaPause(pauseNanos);
     }
