@@ -119,7 +119,9 @@ function formatCause({ missingBrokers, commandsIfLost, error }) {
 export function createConsoleLinks({ brokers }, pageUrl) {
   const { protocol, origin, hash } = new URL(pageUrl);
   const links = brokers.map(({ id, address, httpPort }) => {
-    const host = address.replace(/\d+$/, (port) => String(httpPort ?? Number(port) + HTTP_PORT_OFFSET));
+    const host = address.replace(/\d+$/, (port) =>
+      String(httpPort ?? Number(port) + HTTP_PORT_OFFSET),
+    );
     const href = `${protocol}//${host}/${hash}`;
     return Object.assign(createElement("a", `Broker ${id}`), { href });
   });
