@@ -1,5 +1,6 @@
 package io.rangelog.archive;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -53,6 +54,16 @@ class DuckDbQueryTest {
     fixture.uploadBlocks("source/0/topics/parcels/01/06-a", blocks, SIZES);
 
     assertThat(runQuery(1, directory)).isEqualTo(formatRecords(blocks.subList(0, 10)));
+  }
+
+  /** The second upload replaces the first, whose objects a restore point keeps for a day. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/duckdb-query-returns-foreign-records.md", withExceptions = AssertionError.class)
+  void omitsTheRecordsThatAnAcceptedLossHasGivenUp(@TempDir Path directory) throws Exception {
+    fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", blocks, SIZES);
+    fixture.uploadBlocks("cluster/0/topics/parcels/01/07-b", blocks.subList(0, 5), SIZES);
+
+    assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks.subList(0, 5)));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.rangelog.broker.archive;
 
+import java.util.Comparator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveStore {
   private static final String TOMBSTONE_NAME = "expired";
   private static final int MAX_ATTEMPT_COUNT = 4;
+ private static final int MAX_READ_MARKER_COUNT = 3;
   private static final long RETRY_DELAY_NANOS = 100_000_000;
   private static final Pattern MANIFEST_NAME = Pattern.compile(".*/([0-9a-f]{16})-([0-9a-f]{8})");
 
@@ -442,11 +444,22 @@ public final class ArchiveStore {
     return store.listKeys(getClusterPrefix() + "brokers/");
   }
 
-  /** Blocks, and throws if no broker of the cluster has used {@code store}. */
+  /**
+   * Blocks, and throws unless {@code store} returns a marker of the cluster. A store can list its
+   * objects while it refuses all reads.
+   */
   void requireAnyMarker(ObjectStore store) throws IOException {
-    if (listMarkerKeys(store).isEmpty()) {
-      throw new IOException(describeMissingMarker(0));
+    String error = describeMissingMarker(0);
+    // The permanent markers have the shortest keys.
+    for (String key : listMarkerKeys(store).stream().sorted(Comparator.comparingInt(String::length)).limit(MAX_READ_MARKER_COUNT).toList()) {
+      try {
+        store.getObject(key);
+        return;
+      } catch (MissingObjectException | UnreadableObjectException e) {
+        error = "the archive refuses all reads: " + e.getMessage();
+      }
     }
+    throw new IOException(error);
   }
 
   String describeMissingMarker(int brokerId) {

@@ -57,7 +57,7 @@ public record FinalRestore(
     long lossNanos = scheduler.getNowNanos();
     Map<HistoryTopic, List<SentRecord>> recordsByTopic =
         storedRecords.stream()
-            .filter(record -> record.getAcknowledgedNanos() < age.getCoveredNanos())
+            .filter(record -> getLastAcknowledgementNanos(record) < age.getCoveredNanos())
             .filter(record -> !record.mayBeExpired(lossNanos))
             .collect(
                 Collectors.groupingBy(
@@ -65,6 +65,15 @@ public record FinalRestore(
     ClientSession restored = replaceSite();
     recordsByTopic.forEach((topic, records) -> checkTopic(restored, topic, records));
     return recordsByTopic.values().stream().mapToInt(List::size).sum();
+  }
+
+  /** An earlier incident may have dropped the record, whose resend has then stored it again. */
+  private static long getLastAcknowledgementNanos(SentRecord record) {
+    return record.getSends().stream()
+        .filter(send -> send.outcome().isAcknowledgement())
+        .mapToLong(SentRecord.Send::endNanos)
+        .max()
+        .orElse(History.NEVER);
   }
 
   /** Returns a client of the restored cluster. */

@@ -1,5 +1,7 @@
 package io.rangelog.simulator.scripted;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
 import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
 import static io.rangelog.simulator.scripted.BackupSteps.listOfferedBranches;
@@ -376,6 +378,30 @@ class BackupChainTest {
     backUpRecord(cluster, 1);
 
     assertThat(StoreSteps.restoreAndRead(cluster)).containsExactly("0", "1");
+  }
+
+  /** The drill continues its original's series with the same numbers, and outlives it. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/restore-misjudges-copies-of-cluster.md", withExceptions = AssertionError.class)
+  void drillWithMemoryIsNotTakenForItsOriginal() throws IOException {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    String snapshotKey = listKeys(cluster, "/points/").getFirst();
+    backUpRecord(cluster, 1);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    String prefix = snapshotKey.substring(0, snapshotKey.lastIndexOf('/') + 1);
+    int snapshotNumber = HexFormat.fromHexDigits(snapshotKey, prefix.length(), prefix.length() + 8);
+    for (int count = 1; count < 10; count++) {
+      store.putObject("%s%08x-%016x".formatted(prefix, snapshotNumber + count, cluster.getWallClockNanos() + count), store.getObject(snapshotKey));
+    }
+
+    Throwable refusal = catchThrowable(() -> restoreCluster(cluster, request));
+    if (refusal != null) {
+      restoreCluster(cluster, request.setBranch(listOfferedBranches(refusal).getFirst()));
+    }
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
   }
 
   /** Writes what release 0.3.0 writes in place of a header. */

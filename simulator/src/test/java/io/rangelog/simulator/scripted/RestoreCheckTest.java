@@ -1,5 +1,8 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.Consumer;
 import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
 import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
 import static io.rangelog.simulator.scripted.BackupSteps.releaseStreams;
@@ -420,6 +423,54 @@ class RestoreCheckTest {
     assertThat(listKeys(cluster, "/points/"))
         .isNotEmpty()
         .allMatch(key -> BackupSteps.readPoint(cluster, key).getFormatVersion() == expectedFormat);
+  }
+
+  /** The earlier points are removed, as if the archive had been turned on during the outage. */
+  @SeededTest
+  void topicThatIsIncompleteInAllPointsIsOmitted(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    List<Integer> stoppedIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, stoppedIds);
+    long sendNanos = cluster.getWallClockNanos();
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    cluster.handOff(Keys.LOWER, stoppedIds);
+    cluster.getBrokers(stoppedIds).forEach(BrokerHost::crash);
+    cluster.runForSeconds(10);
+    List<String> earlierKeys = listKeys(cluster, "/points/");
+    String otherTopic = createTopicInSameShard(cluster);
+    sendRecord(cluster, otherTopic, 0);
+    cluster.runForSeconds(10);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setTakeOwnership(true);
+    earlierKeys.forEach(cluster.getArchive().getStore()::deleteObject);
+    List<String> archivedKeys = listKeys(cluster, "/topics/topic/");
+
+    RestoreProgress result = runRestore(cluster, request);
+    cluster.runForSeconds(70);
+
+    assertThat(readTopic(cluster, otherTopic)).containsExactly("0", DATA_LOST);
+    assertThat(result.getEarlierTopicsList()).singleElement().matches(topic -> topic.getIsOmitted() && topic.getName().equals(TOPIC));
+    assertThat(result.getPointTimeNanos()).isBetween(SimulatedProcess.EPOCH_NANOS - 1_000_000_000, sendNanos);
+    assertThat(listKeys(cluster, "/topics/topic/")).isNotEmpty().isEqualTo(archivedKeys);
+  }
+
+  @SeededTest
+  void sourceThatRefusesAllReadsIsNotDamaged(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    SimulatedObjectStore source = copyArchive(cluster);
+    restoreCluster(cluster, cluster.replaceCluster(3).setUri(COPY_URI));
+    cluster.runForSeconds(10);
+    source.listKeys("").forEach(key -> source.setUnreadable(key, true));
+    Consumer consumer = cluster.await(cluster.createClient().createConsumerAsync(TOPIC, StartPosition.earliest(), ConsumerOptions.createDefault()));
+    cluster.runForSeconds(25);
+
+    assertThat(cluster.getHealth().getFindingsList()).noneMatch(finding -> finding.getWait().getNeedsDataLoss());
+    assertThat(StoreSteps.listProblems(cluster)).anyMatch(finding -> finding.getError().contains("refuses all reads"));
+    source.listKeys("").forEach(key -> source.setUnreadable(key, false));
+    cluster.runForSeconds(20);
+    assertThat(consumer.pollNow()).hasSize(1);
   }
 
   /** Returns a cluster whose record 0 is archived in every pinned point. */

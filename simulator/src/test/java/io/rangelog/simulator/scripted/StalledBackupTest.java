@@ -1,5 +1,8 @@
 package io.rangelog.simulator.scripted;
 
+import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.client.SequencedProducer;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
 import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
 import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
@@ -131,5 +134,26 @@ class StalledBackupTest {
       long minAgeMillis = (cluster.getWallClockNanos() - copyNanos) / 1_000_000;
       assertThat(StoreSteps.getPointAgeMillis(cluster)).isGreaterThan(minAgeMillis - 500);
     }
+  }
+
+  /** The streams take records while their shard has no coordinator to measure that time. */
+  @Test
+  @ExpectedToFail(value = "journal/bugs/backup-age-omits-outage.md", withExceptions = AssertionError.class)
+  void ageIncludesAnOutageOfTheShardDuringWhichTheClocksGoBack() {
+    UncheckedCluster cluster = StoreSteps.startCluster(1, 8);
+    List<BrokerHost> members = cluster.getBrokers(cluster.listShardMemberIds());
+    cluster.handOff(Keys.LOWER, cluster.selectNonMemberIds());
+    SequencedProducer producer = cluster.createProducer(cluster.createHost());
+    cluster.await(UncheckedCluster.startSend(producer, 0, Keys.LOWER));
+    cluster.runForSeconds(8);
+    cluster.getArchive().getStore().setFailureProbability(1);
+    members.forEach(BrokerHost::crash);
+    cluster.await(UncheckedCluster.startSend(producer, 1, Keys.LOWER));
+    cluster.runForSeconds(40);
+    cluster.getBrokers().forEach(broker -> broker.stepClock(-3_600_000_000_000L));
+    members.forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+
+    assertThat(StoreSteps.getPointAgeMillis(cluster)).isGreaterThan(50_000);
   }
 }

@@ -94,8 +94,7 @@ record PointLoader(BackupStore store) {
       result =
           result.thenCompose(
               loaded ->
-                  loadStreams(entry.getKey())
-                      .thenApply(
+                  (entry.getKey().isEmpty() ? completedFuture(createWithoutBase("", RestorePoint.getDefaultInstance())) : loadStreams(entry.getKey())).thenApply(
                           earlier ->
                               loaded.replaceTopics(
                                   new HashSet<>(entry.getTopicIdsList()), earlier)));
@@ -147,7 +146,7 @@ record PointLoader(BackupStore store) {
 
   private CompletableFuture<LoadedPoint> loadIndexes(String key, RestorePoint point) {
     LoadedPoint loaded =
-        new LoadedPoint(key, point, new TailIndex(), new ArrayList<>(), new HashMap<>());
+        createWithoutBase(key, point);
     return AsyncSteps.runForEach(
             point.getBaseIndexesList(),
             1,
@@ -166,6 +165,11 @@ record PointLoader(BackupStore store) {
               loaded.tails().removeTails(tail -> !streamIds.contains(tail.getStreamId()));
               return loaded;
             });
+  }
+
+  /** Returns {@code point} without its base. */
+  private static LoadedPoint createWithoutBase(String key, RestorePoint point) {
+    return new LoadedPoint(key, point, new TailIndex(), new ArrayList<>(), new HashMap<>());
   }
 
   private static void addIndex(LoadedPoint loaded, BackupIndex index) {

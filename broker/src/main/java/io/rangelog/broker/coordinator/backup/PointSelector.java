@@ -190,11 +190,17 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
 
     Optional<RestoreSource.Builder> createSource() {
       PointKey key = mainKey;
-      if (key == null || !pointsByTopicId.keySet().containsAll(pendingIds)) {
+      if (key == null) {
         return Optional.empty();
       }
-      RestoreSource.Builder source =
-          RestoreSource.newBuilder()
+      for (RestorePoint.Topic topic : mainPoint.getTopicsList()) {
+        // Such a topic is unusable in all points, and older than the first. None of its records returns.
+        PointKey creation = new PointKey(/* key= */ "", topic.getHeader().getSealLog().getStartWallClockNanos());
+        if (pointsByTopicId.putIfAbsent(topic.getHeader().getTopicId(), creation) == null) {
+          omittedIds.add(topic.getHeader().getTopicId());
+        }
+      }
+      RestoreSource.Builder source = RestoreSource.newBuilder()
               .setRequest(request)
               .setPointKey(key.key())
               .setPointTimeNanos(key.timeNanos());

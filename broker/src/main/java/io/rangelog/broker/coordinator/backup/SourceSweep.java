@@ -31,6 +31,10 @@ record SourceSweep(BackupStore store, RestoreSource source, Set<ArchiveRef> reta
 
   /** Deletes nothing without the point, which alone tells what the restore has imported. */
   CompletableFuture<?> deleteLaterArchives() {
+    if (source.getEarlierPointsList().stream().anyMatch(point -> point.getKey().isEmpty())) {
+      // The archives of an omitted topic may hold a long history, which DuckDB can still read.
+      return completedFuture(null);
+    }
     return new PointLoader(store)
         .loadSourcePoint(source)
         .thenCompose(this::deleteUnnamedArchives)
