@@ -20,5 +20,12 @@ An independent model tester found all three (`operator-01`, `operator-05`, `oper
 | No `--branch` selected an original that had stopped before the `cluster restore` of a drill with memory. | `--branch` includes superseded series that compete with no other. | `#branchSelectsAnOriginalThatHadStoppedBeforeTheRestoreOfItsDrill` |
 | The second copy of a rolling move brought back a deleted series, which became a branch after a reboot. | A header names every earlier series of its own disk generations. | `#deletedSeriesThatReturnsIsNoBranch` |
 
-**What remains.** A drill on snapshots with memory is still taken for its original until it runs `cluster restore`, and both write to the same series meanwhile.
+**A drill on snapshots with memory** continued its original's series, and a restore took whichever had written last. Such a cluster now finds the number of its next point taken, or `RollbackDetector` finds a later point or series of its own disk generations.
+It then writes no point until `cluster restore`, and its health says so. The IDs of backup objects include the time, because both copies draw the same random numbers.
+`CompetingClusterTest#drillWithMemoryWritesNoPointUntilItsRestore` shows it. It costs one listing per point. If the drill runs ahead of a paused original, the original stops its backup instead.
+
+**Still open.** Two copies that write the same point number at once do not notice each other, which `BackupChainTest#drillWithMemoryInStepWithItsOriginalIsNotTakenForIt` shows, and is expected to fail.
+A drill also resumes its backup if it changes its coordinator after it has run for longer than its original did since the snapshot. No object can record the detection, because the original would read it too.
 Series of 0.3.0 on both sides of a reboot of most brokers are still ordered by time.
+
+**The limit.** A drill that runs `cluster restore` after its original has stopped leaves the same archive as a real restore of those snapshots. A restore from the archive therefore takes it, unless `--branch` names the original.

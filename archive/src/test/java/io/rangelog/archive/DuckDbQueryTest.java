@@ -1,6 +1,5 @@
 package io.rangelog.archive;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the query of the manual. */
 class DuckDbQueryTest {
@@ -58,7 +58,9 @@ class DuckDbQueryTest {
 
   /** The second upload replaces the first, whose objects a restore point keeps for a day. */
   @Test
-  @ExpectedToFail(value = "journal/bugs/duckdb-query-returns-foreign-records.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/duckdb-query-returns-foreign-records.md",
+      withExceptions = AssertionError.class)
   void omitsTheRecordsThatAnAcceptedLossHasGivenUp(@TempDir Path directory) throws Exception {
     fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", blocks, SIZES);
     fixture.uploadBlocks("cluster/0/topics/parcels/01/07-b", blocks.subList(0, 5), SIZES);

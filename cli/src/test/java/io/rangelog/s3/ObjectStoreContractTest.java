@@ -102,6 +102,18 @@ class ObjectStoreContractTest {
     assertThat(store.listKeys("unknown/")).isEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource("createStores")
+  void prefixMayEndWithinAName(ObjectStore store) throws IOException {
+    for (String key : List.of("p/01-a", "p/01-b/object", "p/02-a", "p/other/01-a")) {
+      store.putObject(key, CONTENT);
+    }
+
+    assertThat(store.listKeys("p/01-")).containsExactlyInAnyOrder("p/01-a", "p/01-b/object");
+    assertThat(store.listKeys("p/03-")).isEmpty();
+    assertThat(store.listKeys("unknown/01-")).isEmpty();
+  }
+
   @Test
   void missingBucketOrDirectoryIsNotAMissingObject() {
     for (ObjectStore store :

@@ -28,7 +28,7 @@ public interface ObjectStore {
    */
   byte[] getRange(String key, long offsetBytes, int sizeBytes) throws IOException;
 
-  /** Returns the keys below {@code prefix}, which ends with {@code /}, in any order. */
+  /** Returns the keys that start with {@code prefix}, in any order. */
   List<String> listKeys(String prefix) throws IOException;
 
   /** Deletes the object if it exists. */

@@ -1,6 +1,5 @@
 package io.rangelog.broker.archive;
 
-import java.util.Comparator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -23,6 +22,7 @@ import io.rangelog.runtime.ObjectStoreQueue;
 import io.rangelog.runtime.UnreadableObjectException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveStore {
   private static final String TOMBSTONE_NAME = "expired";
   private static final int MAX_ATTEMPT_COUNT = 4;
- private static final int MAX_READ_MARKER_COUNT = 3;
+  private static final int MAX_READ_MARKER_COUNT = 3;
   private static final long RETRY_DELAY_NANOS = 100_000_000;
   private static final Pattern MANIFEST_NAME = Pattern.compile(".*/([0-9a-f]{16})-([0-9a-f]{8})");
 
@@ -451,7 +451,11 @@ public final class ArchiveStore {
   void requireAnyMarker(ObjectStore store) throws IOException {
     String error = describeMissingMarker(0);
     // The permanent markers have the shortest keys.
-    for (String key : listMarkerKeys(store).stream().sorted(Comparator.comparingInt(String::length)).limit(MAX_READ_MARKER_COUNT).toList()) {
+    for (String key :
+        listMarkerKeys(store).stream()
+            .sorted(Comparator.comparingInt(String::length))
+            .limit(MAX_READ_MARKER_COUNT)
+            .toList()) {
       try {
         store.getObject(key);
         return;

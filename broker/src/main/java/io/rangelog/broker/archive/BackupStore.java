@@ -179,13 +179,18 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
         key -> new PointKey(key.group(), HexFormat.fromHexDigitsToLong(key.group(1))));
   }
 
+  public CompletableFuture<Boolean> hasPoint(long series, int number) {
+    return listKeys(getPointPrefix(series, number), POINT_KEY, Matcher::group)
+        .thenApply(keys -> !keys.isEmpty());
+  }
+
   public static boolean isPointOfSeries(String pointKey, long series) {
     return pointKey.contains("/%014x/points/".formatted(series));
   }
 
   /** Returns the point's key. {@code number} rises with each call for one series. */
   public CompletableFuture<String> writePoint(long series, int number, RestorePoint point) {
-    String key = "%spoints/%08x-%016x".formatted(getPrefix(series), number, point.getTimeNanos());
+    String key = "%s%016x".formatted(getPointPrefix(series, number), point.getTimeNanos());
     return writeObject(key, PackedObject.encodeSingleFrame(point.toByteArray()))
         .thenApply(_ -> key);
   }
@@ -372,6 +377,10 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
 
   private String getPrefix(long series) {
     return "%s%014x/".formatted(getPrefix(), series);
+  }
+
+  private String getPointPrefix(long series, int number) {
+    return "%spoints/%08x-".formatted(getPrefix(series), number);
   }
 
   private String getIndexPrefix(long series) {

@@ -20,7 +20,8 @@ public final class ExtentWriter {
   /** The extent is stored only once a later {@link #flushObject} has succeeded. */
   public CompletableFuture<BackupExtent> addExtent(byte[] content) {
     if (object.getSizeBytes() == 0) {
-      location.setObjectId(store.loop().getRandom().nextLong());
+      // A snapshot with memory repeats the random numbers of its original.
+      location.setObjectId(store.loop().getRandom().nextLong() ^ store.loop().getWallClockNanos());
     }
     BackupExtent extent = location.setExtent(object.addExtent(content, content.length)).build();
     return object.getSizeBytes() < store.objectBytes()

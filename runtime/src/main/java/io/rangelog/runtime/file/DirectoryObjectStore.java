@@ -8,7 +8,9 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -75,9 +77,31 @@ public final class DirectoryObjectStore implements ObjectStore {
 
   @Override
   public List<String> listKeys(String prefix) throws IOException {
+    int nameOffset = prefix.lastIndexOf('/') + 1;
+    Path directory = resolveKey(prefix.substring(0, nameOffset));
+    String namePrefix = prefix.substring(nameOffset);
     List<String> keys = new ArrayList<>();
+    if (namePrefix.isEmpty()) {
+      addKeys(directory, keys);
+      return keys;
+    }
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(
+            directory, path -> path.getFileName().toString().startsWith(namePrefix))) {
+      for (Path path : paths) {
+        addKeys(path, keys);
+      }
+    } catch (NoSuchFileException e) {
+      // The directory holds no object.
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
+    }
+    return keys;
+  }
+
+  private void addKeys(Path start, List<String> keys) throws IOException {
     Files.walkFileTree(
-        resolveKey(prefix),
+        start,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
@@ -94,7 +118,6 @@ public final class DirectoryObjectStore implements ObjectStore {
             throw failure;
           }
         });
-    return keys;
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
 import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
 import static io.rangelog.simulator.scripted.BackupSteps.listOfferedBranches;
@@ -27,6 +25,8 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which series a restore from the archive follows. */
 class BackupChainTest {
@@ -380,10 +380,12 @@ class BackupChainTest {
     assertThat(StoreSteps.restoreAndRead(cluster)).containsExactly("0", "1");
   }
 
-  /** The drill continues its original's series with the same numbers, and outlives it. */
+  /** Both have written the same point number at once, so neither has noticed the other. */
   @Test
-  @ExpectedToFail(value = "journal/bugs/restore-misjudges-copies-of-cluster.md", withExceptions = AssertionError.class)
-  void drillWithMemoryIsNotTakenForItsOriginal() throws IOException {
+  @ExpectedToFail(
+      value = "journal/bugs/restore-misjudges-copies-of-cluster.md",
+      withExceptions = AssertionError.class)
+  void drillWithMemoryInStepWithItsOriginalIsNotTakenForIt() throws IOException {
     UncheckedCluster cluster = startCluster(1, 3);
     backUpRecord(cluster, 0);
     SimulatedObjectStore store = cluster.getArchive().getStore();
@@ -393,7 +395,10 @@ class BackupChainTest {
     String prefix = snapshotKey.substring(0, snapshotKey.lastIndexOf('/') + 1);
     int snapshotNumber = HexFormat.fromHexDigits(snapshotKey, prefix.length(), prefix.length() + 8);
     for (int count = 1; count < 10; count++) {
-      store.putObject("%s%08x-%016x".formatted(prefix, snapshotNumber + count, cluster.getWallClockNanos() + count), store.getObject(snapshotKey));
+      store.putObject(
+          "%s%08x-%016x"
+              .formatted(prefix, snapshotNumber + count, cluster.getWallClockNanos() + count),
+          store.getObject(snapshotKey));
     }
 
     Throwable refusal = catchThrowable(() -> restoreCluster(cluster, request));

@@ -8,11 +8,16 @@ import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.archive.PackedObject;
+import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.simulated.SimulatedObjectStore;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * No cluster deletes what a running copy of it, or a second owner, may need. One simulated cluster
@@ -55,6 +60,46 @@ class CompetingClusterTest {
     }
 
     assertThat(cluster.getArchive().listStreamKeys()).containsAll(archivedKeys);
+  }
+
+  /** The cluster is the drill. Its original has written one more point, and is lost. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void drillWithMemoryWritesNoPointUntilItsRestore(
+      boolean changesCoordinator, boolean declaresRestore) {
+    UncheckedCluster cluster = StoreSteps.startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    String key = findLastKey(cluster, "/backup/00/", "/points/");
+    int offset = key.lastIndexOf('/') + 1;
+    RestorePoint.Builder point = BackupSteps.readPoint(cluster, key).toBuilder();
+    point.setCommittedElapsedNanos(point.getCommittedElapsedNanos() + 20_000_000_000L);
+    cluster
+        .getArchive()
+        .getStore()
+        .putObject(
+            "%s%08x-%016x"
+                .formatted(
+                    key.substring(0, offset),
+                    HexFormat.fromHexDigits(key, offset, offset + 8) + 1,
+                    cluster.getWallClockNanos()),
+            PackedObject.encodeSingleFrame(point.build().toByteArray()));
+    if (changesCoordinator) {
+      cluster.getBrokers().forEach(StoreSteps::restartBroker);
+    }
+    backUpRecord(cluster, 1);
+    cluster.runForSeconds(40);
+    boolean isReported =
+        StoreSteps.listProblems(cluster).stream()
+            .anyMatch(row -> row.getError().contains("run on snapshots"));
+    if (declaresRestore) {
+      cluster.declareRestore();
+      cluster.runForSeconds(10);
+      assertThat(StoreSteps.getPointAgeMillis(cluster)).isLessThan(10_000);
+    }
+
+    assertThat(StoreSteps.restoreAndRead(cluster, cluster.replaceCluster(3).setBranch(0)))
+        .containsExactly("0");
+    assertThat(isReported).isTrue();
   }
 
   @SeededTest

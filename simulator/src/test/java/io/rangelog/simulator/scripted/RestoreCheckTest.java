@@ -1,8 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulated.SimulatedProcess;
-import io.rangelog.client.ConsumerOptions;
-import io.rangelog.client.Consumer;
 import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
 import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
 import static io.rangelog.simulator.scripted.BackupSteps.releaseStreams;
@@ -12,6 +9,8 @@ import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
@@ -27,6 +26,7 @@ import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
 import java.io.IOException;
@@ -449,8 +449,11 @@ class RestoreCheckTest {
     cluster.runForSeconds(70);
 
     assertThat(readTopic(cluster, otherTopic)).containsExactly("0", DATA_LOST);
-    assertThat(result.getEarlierTopicsList()).singleElement().matches(topic -> topic.getIsOmitted() && topic.getName().equals(TOPIC));
-    assertThat(result.getPointTimeNanos()).isBetween(SimulatedProcess.EPOCH_NANOS - 1_000_000_000, sendNanos);
+    assertThat(result.getEarlierTopicsList())
+        .singleElement()
+        .matches(topic -> topic.getIsOmitted() && topic.getName().equals(TOPIC));
+    assertThat(result.getPointTimeNanos())
+        .isBetween(SimulatedProcess.EPOCH_NANOS - 1_000_000_000, sendNanos);
     assertThat(listKeys(cluster, "/topics/topic/")).isNotEmpty().isEqualTo(archivedKeys);
   }
 
@@ -463,11 +466,18 @@ class RestoreCheckTest {
     restoreCluster(cluster, cluster.replaceCluster(3).setUri(COPY_URI));
     cluster.runForSeconds(10);
     source.listKeys("").forEach(key -> source.setUnreadable(key, true));
-    Consumer consumer = cluster.await(cluster.createClient().createConsumerAsync(TOPIC, StartPosition.earliest(), ConsumerOptions.createDefault()));
+    Consumer consumer =
+        cluster.await(
+            cluster
+                .createClient()
+                .createConsumerAsync(
+                    TOPIC, StartPosition.earliest(), ConsumerOptions.createDefault()));
     cluster.runForSeconds(25);
 
-    assertThat(cluster.getHealth().getFindingsList()).noneMatch(finding -> finding.getWait().getNeedsDataLoss());
-    assertThat(StoreSteps.listProblems(cluster)).anyMatch(finding -> finding.getError().contains("refuses all reads"));
+    assertThat(cluster.getHealth().getFindingsList())
+        .noneMatch(finding -> finding.getWait().getNeedsDataLoss());
+    assertThat(StoreSteps.listProblems(cluster))
+        .anyMatch(finding -> finding.getError().contains("refuses all reads"));
     source.listKeys("").forEach(key -> source.setUnreadable(key, false));
     cluster.runForSeconds(20);
     assertThat(consumer.pollNow()).hasSize(1);

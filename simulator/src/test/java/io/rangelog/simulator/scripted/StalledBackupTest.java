@@ -1,8 +1,5 @@
 package io.rangelog.simulator.scripted;
 
-import io.rangelog.simulator.cluster.BrokerHost;
-import io.rangelog.client.SequencedProducer;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.rangelog.simulator.scripted.BackupSteps.backUpRecord;
 import static io.rangelog.simulator.scripted.BackupSteps.listKeys;
 import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
@@ -11,14 +8,17 @@ import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedObjectStore;
+import io.rangelog.simulator.cluster.BrokerHost;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What stalls a backup, and what a restore gets from a stalled one. */
 class StalledBackupTest {
@@ -138,7 +138,9 @@ class StalledBackupTest {
 
   /** The streams take records while their shard has no coordinator to measure that time. */
   @Test
-  @ExpectedToFail(value = "journal/bugs/backup-age-omits-outage.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/backup-age-omits-outage.md",
+      withExceptions = AssertionError.class)
   void ageIncludesAnOutageOfTheShardDuringWhichTheClocksGoBack() {
     UncheckedCluster cluster = StoreSteps.startCluster(1, 8);
     List<BrokerHost> members = cluster.getBrokers(cluster.listShardMemberIds());

@@ -181,6 +181,7 @@ public final class ArchiveDriver {
     }
     ArchiveFindings findings = new ArchiveFindings(services, response.getHealth().toBuilder());
     findings.addBrokerErrors();
+    backup.flatMap(BackupDriver::findError).ifPresent(findings::addJobError);
     uploads.findError().ifPresent(findings::addJobError);
     deleter.flatMap(ObjectDeleter::findError).ifPresent(findings::addJobError);
     sourceProbe.flatMap(SourceProbe::findError).ifPresent(findings::addJobError);

@@ -106,7 +106,9 @@ final class ArchiveChecks {
         source,
         _ ->
             store
-                .selectSource(source).requireAnyMarker().thenApply(_ -> true)
+                .selectSource(source)
+                .requireAnyMarker()
+                .thenApply(_ -> true)
                 .exceptionallyCompose(
                     // A failure of the restore's own source fails the command, which is repeated.
                     _ -> store.requireAnyMarker().thenApply(_ -> false)));

@@ -25,12 +25,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,9 @@ public final class BackupDriver {
 
   /** With the coordinator's interval of a second, a round starts every 3 s. */
   private static final long MIN_ROUND_INTERVAL_NANOS = 2_500_000_000L;
+
+  private static final String ROLLBACK_ERROR =
+      "the archive has later restore points of these brokers, so they run on snapshots of their machines; run 'rangelog cluster restore'";
 
   private record ResumedTails(long series, TailIndex tails) {}
 
@@ -66,6 +72,7 @@ public final class BackupDriver {
   private int pointNumber;
   private boolean running;
   private boolean hasStartedSeries;
+  private OptionalLong rolledBackBranch = OptionalLong.empty();
 
   // Elapsed times.
   private final long termStartNanos;
@@ -102,10 +109,19 @@ public final class BackupDriver {
     return lastWriteNanos - backups.getPinNanos();
   }
 
+  /** Returns why the shard writes no point although its store works. */
+  public Optional<String> findError() {
+    return Optional.of(ROLLBACK_ERROR)
+        .filter(_ -> rolledBackBranch.equals(OptionalLong.of(context.getRestoreId())));
+  }
+
   public void onInterval(boolean isStoreWorking) {
     jobs.onInterval();
     confirmation.onInterval();
-    if (running || !isStoreWorking || services.getElapsedNanos() < nextRoundNanos) {
+    if (running
+        || !isStoreWorking
+        || findError().isPresent()
+        || services.getElapsedNanos() < nextRoundNanos) {
       return;
     }
     running = true;
@@ -200,16 +216,43 @@ public final class BackupDriver {
             /* number= */ 0,
             context.getRestoreId(),
             ledger.getGenerations().getDirectoryRestoreId());
-    Set<Long> liveNumbers = Set.copyOf(ledger.getLiveSeries().keySet());
+    NavigableSet<Long> liveNumbers = new TreeSet<>(ledger.getLiveSeries().keySet());
+    RollbackDetector detector =
+        new RollbackDetector(
+            liveNumbers,
+            hasStartedSeries ? Long.MAX_VALUE : termStartNanos,
+            SeriesHeaders.listIncarnations(context.getBrokers()));
     awaitResult(
         backups.runTask(
             services.metadata().getShard(),
             store -> SeriesHeaders.loadHeaders(store, history, liveNumbers)),
         published ->
-            proposeChange(
-                BackupChange.newBuilder()
-                    .setStartSeries(BackupChange.StartSeries.getDefaultInstance()),
-                () -> onSeriesStarted(published)));
+            runUnlessRolledBack(
+                store ->
+                    detector.isRolledBack(
+                        store, SeriesHeaders.selectSameHistory(published.published(), history)),
+                () ->
+                    proposeChange(
+                        BackupChange.newBuilder()
+                            .setStartSeries(BackupChange.StartSeries.getDefaultInstance()),
+                        () -> onSeriesStarted(published))));
+  }
+
+  /** A shard that {@code check} finds rolled back writes no point until {@code cluster restore}. */
+  private void runUnlessRolledBack(
+      Function<BackupStore, CompletableFuture<Boolean>> check, Runnable action) {
+    long restoreId = context.getRestoreId();
+    awaitResult(
+        backups.runTask(services.metadata().getShard(), check),
+        isRolledBack -> {
+          if (!isRolledBack) {
+            action.run();
+            return;
+          }
+          LOG.warn("Shard {} stops its backup: {}", services.metadata().getShard(), ROLLBACK_ERROR);
+          rolledBackBranch = OptionalLong.of(restoreId);
+          running = false;
+        });
   }
 
   private void onSeriesStarted(SeriesHeaders published) {
@@ -262,7 +305,13 @@ public final class BackupDriver {
                       if (countIncompleteTopics(point) == 0
                           || (!mayRepeat && isIncompletePointDue(point))) {
                         base.completePoint(point, tails);
-                        runUnlessStoreReplaced(() -> writePointIfIntact(point.build(), startTime));
+                        long pointSeries = series;
+                        int number = pointNumber + 1;
+                        runUnlessRolledBack(
+                            store -> store.hasPoint(pointSeries, number),
+                            () ->
+                                runUnlessStoreReplaced(
+                                    () -> writePointIfIntact(point.build(), startTime)));
                       } else if (mayRepeat) {
                         startRound(/* mayRepeat= */ false);
                       } else {

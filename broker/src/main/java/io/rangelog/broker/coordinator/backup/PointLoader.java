@@ -94,7 +94,11 @@ record PointLoader(BackupStore store) {
       result =
           result.thenCompose(
               loaded ->
-                  (entry.getKey().isEmpty() ? completedFuture(createWithoutBase("", RestorePoint.getDefaultInstance())) : loadStreams(entry.getKey())).thenApply(
+                  (entry.getKey().isEmpty()
+                          ? completedFuture(
+                              createWithoutBase("", RestorePoint.getDefaultInstance()))
+                          : loadStreams(entry.getKey()))
+                      .thenApply(
                           earlier ->
                               loaded.replaceTopics(
                                   new HashSet<>(entry.getTopicIdsList()), earlier)));
@@ -145,8 +149,7 @@ record PointLoader(BackupStore store) {
   }
 
   private CompletableFuture<LoadedPoint> loadIndexes(String key, RestorePoint point) {
-    LoadedPoint loaded =
-        createWithoutBase(key, point);
+    LoadedPoint loaded = createWithoutBase(key, point);
     return AsyncSteps.runForEach(
             point.getBaseIndexesList(),
             1,

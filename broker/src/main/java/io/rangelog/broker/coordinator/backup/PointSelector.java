@@ -194,13 +194,16 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
         return Optional.empty();
       }
       for (RestorePoint.Topic topic : mainPoint.getTopicsList()) {
-        // Such a topic is unusable in all points, and older than the first. None of its records returns.
-        PointKey creation = new PointKey(/* key= */ "", topic.getHeader().getSealLog().getStartWallClockNanos());
+        // Such a topic is unusable in all points, and older than the first. None of its records
+        // returns.
+        PointKey creation =
+            new PointKey(/* key= */ "", topic.getHeader().getSealLog().getStartWallClockNanos());
         if (pointsByTopicId.putIfAbsent(topic.getHeader().getTopicId(), creation) == null) {
           omittedIds.add(topic.getHeader().getTopicId());
         }
       }
-      RestoreSource.Builder source = RestoreSource.newBuilder()
+      RestoreSource.Builder source =
+          RestoreSource.newBuilder()
               .setRequest(request)
               .setPointKey(key.key())
               .setPointTimeNanos(key.timeNanos());

@@ -26,7 +26,7 @@ final class SeriesGraph {
   private static final long CLOCK_SKEW_NANOS = 2_000_000_000L;
 
   /** Series numbers rise by less within an epoch, and skip by far more between two. */
-  private static final long MAX_EPOCH_DISTANCE = 1 << 24;
+  static final long MAX_EPOCH_DISTANCE = 1 << 24;
 
   /**
    * A series that no other continues, and the series from which it descends.

@@ -132,8 +132,7 @@ record SeriesHeaders(List<SeriesNode> published, Map<Long, Long> unloggedLimitsB
                             number -> nanosBySeries.getOrDefault(number, Long.MAX_VALUE))));
   }
 
-  private static List<SeriesNode> selectSameHistory(
-      List<SeriesNode> nodes, BackupStore.Series series) {
+  static List<SeriesNode> selectSameHistory(List<SeriesNode> nodes, BackupStore.Series series) {
     return nodes.stream().filter(node -> isSameHistory(node.series(), series)).toList();
   }
 

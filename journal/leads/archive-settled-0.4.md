@@ -1,0 +1,19 @@
+# Settled leads about the backup and site restores
+
+A model fixer worked through these [leads of the second testers](second-testers-of-0.4.md).
+
+| Lead | Result |
+|---|---|
+| SeaweedFS instances share Unix sockets. | Each gets a private `/tmp`. |
+| A rolling move of the archive shows `unavailable`. | The report is true, because the new store lacks the only copy. The manual now has a further copy after the first restart, from which no stream is released. |
+| A drill deletes its original's objects, and two owners do not see each other. | [Fixed](../bugs/competing-clusters-delete-objects.md). |
+| A late drill is taken for a continuation, and a rolling move creates a fork. | [Fixed](../bugs/restore-misjudges-copies-of-cluster.md). |
+| After a rebuild of the original, a drill's series becomes its ancestor. | Not tested. A shard without its log names all series of its branch. |
+| `--at` during a backward step selects its end. | [Fixed](../bugs/time-selects-point-after-clock-step.md). |
+| A rebuild adopts expired streams. | [Fixed](../bugs/rebuild-adopts-expired-streams.md). |
+| A loss of log entries lets the last point be deleted. | It was fixed already, except for [one case](../bugs/stalled-backup-deletes-last-point.md). |
+| Restore points keep format version 1. | [Fixed](../bugs/old-release-imports-new-points.md). |
+| A stream that expired by size counts as damaged. | [Fixed](../bugs/stalled-backup-reports-expiry-as-damage.md). |
+| A topic that stays unavailable across an accepted loss takes its shard back. | [Refuted](../bugs/lost-response-stalls-backup.md) by a test, which showed another bug. |
+| A damaged stream that the producer import must replay keeps its keys from opening. | By reading, that is intended: the restore fails with `ARCHIVE_DAMAGED`, and resends wait until the objects return or the loss is accepted. Not tested. |
+| Each served archived stream sends a status per second. | It is a cost, and was not measured. |
