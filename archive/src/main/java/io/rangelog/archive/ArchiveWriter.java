@@ -101,13 +101,19 @@ public final class ArchiveWriter {
     manifest.addRowGroups(
         RowGroupEncoder.encodeBlocks(rowGroupBlocks, sizes.pageBytes(), file)
             .setObjectIndex(objectIndex));
-    keyFilter.addRowGroup(rowGroupBlocks);
+    while (!keyFilter.tryAddRowGroup(rowGroupBlocks)) {
+      writeKeyFilter(objectIndex);
+    }
     rowGroupBlocks.clear();
     rowGroupBytes = 0;
     if (keyFilter.getSizeBytes() >= sizes.objectBytes() / 2 || position >= endPosition) {
-      manifest.addKeyFilters(keyFilter.writeFilters(file).setObjectIndex(objectIndex));
-      keyFilter = new KeyFilter();
+      writeKeyFilter(objectIndex);
     }
+  }
+
+  private void writeKeyFilter(int objectIndex) {
+    manifest.addKeyFilters(keyFilter.writeFilters(file).setObjectIndex(objectIndex));
+    keyFilter = new KeyFilter();
   }
 
   private CompletableFuture<Void> uploadObject() {

@@ -21,6 +21,9 @@ final class KeyFilter {
   private static final int PROBE_COUNT = 10;
   private static final int KEYS_PER_SECTION = 128;
 
+  /** Bounds a partition, which each of many concurrent key lookups reads whole. */
+  private static final int MAX_KEYS_PER_SECTION = 8 * KEYS_PER_SECTION;
+
   // The constants of the linear congruential generator that derives the probes from a hash.
   private static final long PROBE_MULTIPLIER = 6364136223846793005L;
   private static final long PROBE_INCREMENT = 1442695040888963407L;
@@ -35,10 +38,13 @@ final class KeyFilter {
     return sizeBytes;
   }
 
-  void addRowGroup(List<Block> blocks) {
+  /** Returns false if {@code blocks} has too many keys for the partitions of the earlier ones. */
+  boolean tryAddRowGroup(List<Block> blocks) {
     long[] hashes = listDistinctHashes(blocks);
     if (filters.isEmpty()) {
       partitionCount = Math.max(1, hashes.length / KEYS_PER_SECTION);
+    } else if (hashes.length / partitionCount > MAX_KEYS_PER_SECTION) {
+      return false;
     }
     int sectionBytes = Math.ceilDiv(hashes.length * BITS_PER_KEY, partitionCount * Byte.SIZE);
     byte[] filter = new byte[partitionCount * sectionBytes];
@@ -53,6 +59,7 @@ final class KeyFilter {
     }
     filters.add(filter);
     sizeBytes += filter.length;
+    return true;
   }
 
   /** Appends the filters to {@code file}, and returns their entry without an object index. */

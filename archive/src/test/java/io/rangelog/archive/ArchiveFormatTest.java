@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.archive.proto.ArchiveManifest;
+import io.rangelog.archive.proto.KeyFilterEntry;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.Delivery;
@@ -86,6 +87,34 @@ class ArchiveFormatTest {
       long hash = Hashes.hashKey(ParcelBlocks.createKey(parcelIndex));
       assertThat(listRecords(fixture.readKey(reader, hash), IntervalSet.ALL, 0))
           .isEqualTo(listRecords(blocks, IntervalSet.of(new HashInterval(hash, hash)), 0));
+    }
+  }
+
+  @Test
+  void keyLookupReadsLittleOfAStreamThatStartsWithOneKey() {
+    int rowGroupBytes = 1 << 20;
+    BlockBuilder builder = new BlockBuilder(ParcelBlocks.STREAM_ID);
+    List<Block> blocks = new ArrayList<>();
+    for (int blockIndex = 0; blockIndex < 100; blockIndex++) {
+      boolean hasOneKey = blockIndex < 4;
+      for (int index = 0; index < 1000; index++) {
+        byte[] key = ParcelBlocks.createKey(hasOneKey ? 0 : blockIndex * 1000 + index);
+        ParcelBlocks.addRecord(builder, key, new byte[hasOneKey ? 300 : 0], new byte[0]);
+      }
+      blocks.add(builder.buildRecordBlock(1000L * (blockIndex + 1), List.of()));
+    }
+
+    ArchiveReader reader =
+        fixture.uploadBlocks("stream", blocks, ArchiveSizes.createForRowGroups(rowGroupBytes));
+
+    assertThat(reader.getManifest().getKeyFiltersList())
+        .flatExtracting(KeyFilterEntry::getSectionBytesList)
+        .allMatch(sectionBytes -> sectionBytes < 2048);
+    for (int parcelIndex : new int[] {0, 4000, 50_000, 99_999}) {
+      long hash = Hashes.hashKey(ParcelBlocks.createKey(parcelIndex));
+      assertThat(listRecords(fixture.readKey(reader, hash), IntervalSet.ALL, 0))
+          .isEqualTo(listRecords(blocks, IntervalSet.of(new HashInterval(hash, hash)), 0))
+          .isNotEmpty();
     }
   }
 

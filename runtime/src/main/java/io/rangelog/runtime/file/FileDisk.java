@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -124,6 +125,10 @@ public final class FileDisk implements Disk, Closeable {
       throw new IOException("data directory " + directory + " is in use by another broker");
     }
     reclaimer.deleteLeftoverFiles();
+    if (Arrays.equals(directOptions, CREATE_OPTIONS)) {
+      // Recovery must not take the pages of a failed fsync for durable.
+      PageCache.dropCleanPages(listFiles().stream().map(directory::resolve).toList());
+    }
   }
 
   /** Changes the delay of later fsyncs. Any thread may call this. */

@@ -28,11 +28,14 @@ import io.rangelog.simulator.scenario.ArchivePlan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -303,6 +306,35 @@ class ArchiveCheckTest {
 
     assertThat(listKeys(cluster, ".parquet")).containsExactlyInAnyOrderElementsOf(lockedKeys);
     assertThat(listProblems(cluster)).anyMatch(row -> row.getError().contains("cannot be deleted"));
+  }
+
+  /** Each failed upload stays in the shard's ledger for the retention of the backup. */
+  @Test
+  void manyFailingUploadsRetryRarelyAndAllResumeAfterOneSuccess() {
+    UncheckedCluster cluster = startCluster(/* seed= */ 1, 3);
+    Set<String> refusedKeys = new HashSet<>();
+    failCalls(
+        cluster,
+        RoutedObjectStore.Call.PUT,
+        key -> {
+          if (key.endsWith(".parquet")) {
+            refusedKeys.add(key);
+          }
+          return refusedKeys.contains(key);
+        });
+    for (int sequence = 0; sequence < 60; sequence++) {
+      closeRecord(cluster, sequence);
+    }
+    cluster.runForSeconds(120);
+    int earlierCount = refusedKeys.size();
+
+    cluster.runForSeconds(300);
+    assertThat(refusedKeys.size() - earlierCount).isBetween(1, 100);
+
+    failCalls(cluster, RoutedObjectStore.Call.PUT, _ -> false);
+    cluster.runForSeconds(150);
+    TopicState topic = describeTopic(cluster);
+    assertThat(topic.getArchivedSizeBytes()).isEqualTo(topic.getSizeBytes());
   }
 
   /** The broker keeps answering that its job runs, until the request's own timeout of 40 s. */

@@ -81,6 +81,23 @@ class DiskSpaceTest {
   }
 
   @SeededTest
+  void forcedHandoffDoesNotHoldKeysOnFullDisks(long seed) {
+    ScriptedRun run = startRun(new RunBuilder(seed), 5);
+    TestProducer producer = startProducer(run);
+    // The brokers add their reserve files meanwhile.
+    run.runFor(Duration.ofSeconds(10));
+    run.handOff(Keys.UPPER, List.of(0, 1, 2));
+    producer.sendAndWait(Keys.UPPER);
+
+    fillDisk(run, 1);
+    fillDisk(run, 2);
+    run.runFor(Duration.ofSeconds(15));
+
+    assertThat(run.getReplicaIds(Keys.UPPER)).containsExactlyInAnyOrder(0, 3, 4);
+    assertThat(producer.sendAndWait(Keys.UPPER).isAcknowledged()).isTrue();
+  }
+
+  @SeededTest
   void repairAfterRackLossLeavesSpaceForRecords(long seed) {
     ScriptedRun run = startRun(new RunBuilder(seed).setRepairDelay(Duration.ofSeconds(5)), 6);
     TestProducer producer = startProducer(run);

@@ -13,6 +13,10 @@ record Backoff(int failureCount, int brokerId, String error, long retryNanos) {
 
   private static final int MAX_DELAY_EXPONENT = 4;
 
+  Backoff withRetryNanos(long newRetryNanos) {
+    return new Backoff(failureCount, brokerId, error, newRetryNanos);
+  }
+
   /** The first failure delays nothing, and later ones from 2 s to 16 s. */
   Backoff addFailure(int failedBrokerId, String newError, long nowNanos) {
     long delaySeconds = failureCount == 0 ? 0 : 1L << Math.min(failureCount, MAX_DELAY_EXPONENT);

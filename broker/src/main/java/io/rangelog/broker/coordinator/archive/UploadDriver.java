@@ -14,7 +14,6 @@ import io.rangelog.protocol.version.FeatureVersion;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,8 +51,7 @@ final class UploadDriver {
   private final SequencedSet<Long> candidateIds = new LinkedHashSet<>();
   private final Map<Long, Long> replyNanosByStreamId = new HashMap<>();
 
-  /** The streams whose latest upload has failed. */
-  private final Map<Long, Backoff> backoffsByStreamId = new LinkedHashMap<>();
+  private final UploadBackoffs backoffs = new UploadBackoffs();
 
   /** The uploads whose checks have ended without a result. */
   private final Map<ArchiveRef, Integer> failedCheckCounts = new HashMap<>();
@@ -84,16 +82,13 @@ final class UploadDriver {
 
   /** Returns why some stream's uploads fail repeatedly. */
   Optional<String> findError() {
-    return backoffsByStreamId.values().stream()
-        .filter(Backoff::isRepeated)
-        .map(Backoff::error)
-        .findFirst();
+    return backoffs.findError();
   }
 
   void onInterval() {
     replyNanosByStreamId.keySet().removeIf(streamId -> ledger.findUpload(streamId) == null);
     failedCheckCounts.keySet().removeIf(archive -> ledger.findUpload(archive.streamId()) == null);
-    backoffsByStreamId.keySet().retainAll(candidateIds);
+    backoffs.retainStreams(candidateIds);
     long nowNanos = services.getElapsedNanos();
     for (ArchiveUpload upload : ledger.getUploads()) {
       long replyNanos = replyNanosByStreamId.computeIfAbsent(upload.getStreamId(), _ -> nowNanos);
@@ -181,7 +176,7 @@ final class UploadDriver {
       return;
     }
     if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
-      backoffsByStreamId.remove(upload.getStreamId());
+      backoffs.addSuccess(upload.getStreamId(), services.getElapsedNanos());
       endUpload(upload, /* isVerified= */ true);
     } else if (status.getState() == ArchiveStatus.State.DAMAGED
         || ((status.getUnreadable() || canRepeatUpload(upload))
@@ -203,15 +198,13 @@ final class UploadDriver {
         "broker %d cannot upload stream %016x: %s"
             .formatted(upload.getBrokerId(), upload.getStreamId(), reason);
     LOG.warn("Repeating an upload, because {}", error);
-    backoffsByStreamId.put(
+    backoffs.addFailure(
         upload.getStreamId(),
-        getBackoff(upload.getStreamId())
-            .addFailure(upload.getBrokerId(), error, services.getElapsedNanos()));
+        upload.getBrokerId(),
+        error,
+        services.getElapsedNanos(),
+        services.loop().getRandom());
     endUpload(upload, /* isVerified= */ false);
-  }
-
-  private Backoff getBackoff(long streamId) {
-    return backoffsByStreamId.getOrDefault(streamId, Backoff.NONE);
   }
 
   private static ArchiveRef getArchive(ArchiveUpload upload) {
@@ -245,7 +238,7 @@ final class UploadDriver {
         continue;
       }
       candidateIds.add(stream.streamId());
-      Backoff backoff = getBackoff(stream.streamId());
+      Backoff backoff = backoffs.getBackoff(stream.streamId());
       if (ledger.findUpload(stream.streamId()) == null
           && services.getElapsedNanos() >= backoff.retryNanos()) {
         listUploaderIds(stream).stream()
