@@ -20,4 +20,21 @@ The JSON body of a running HTTP request, with the cursors of a reset or a claim,
 **Cost.** Gossip has about 12 more bytes per broker, which release 0.3.0 ignores. The smallest broker sets the cluster's limits, and a raised `stored-state-bytes` counts only once all brokers have it.
 A broker of the smallest container queues up to 6 MiB for a follower instead of 8. Requests with large JSON bodies can get `OVERLOADED`.
 
-**The limit.** A broker must hold the state that exists already. If it joins or restarts with a heap that is smaller than that state, no admission can help.
+## The smallest container
+
+With `-XX:MaxRAM=720m`, the same load took 763 and 780 MiB of anonymous and shared memory. The heap of 432 MiB was fully committed, and the JVM took about 265 MiB beside it and its buffers, where 210 were budgeted.
+The default heap is now half of the memory instead of 60%, and the buffers leave 80 MiB more. The minimum of 700 MiB no longer follows from that sum, so it is checked by itself. A broker then peaked at 689 MiB of 700, in one run (`cases/limits/all-budgets-fill-smallest-container`, and
+`MemoryBudgetsTest#busyJvmFitsIntoTheContainerBesideTheDefaultHeapAndAllBuffers`). It ran without a cgroup, which would also count the kernel's socket buffers.
+
+**Cost.** Below 8 GiB of memory, the default heap is up to a sixth smaller. Below 1 GiB, so are the limits on stored state.
+
+## The smallest heap (open)
+
+A heap of 256 MiB survives the case, but one of 128 MiB is exhausted seconds after the buffers start to fill. `cases/limits/all-budgets-fill-smallest-heap` shows that, and is expected to fail.
+
+A heap dump had only 65 MiB of live objects. In so small a heap, ZGC gives each array above 512 KiB pages of 2 MiB. Moreover, about a dozen budgets each keep a floor of 4 to 8 MiB, so that their largest valid request succeeds.
+Lowering the floors would refuse such requests for good, and refusing the heap would stop brokers that run with it now. One admission queue for the large requests of all listeners would be needed, and was not built.
+
+## A limit
+
+A broker must hold the state that exists already. If it joins or restarts with a heap that is smaller than that state, no admission can help.

@@ -4,8 +4,8 @@ The limits that grow with the heap are fractions of the *base size*. It is an ei
 The limits on stored state, which are those on topics, ranges, seals, producer IDs and their sequences, are fractions of the setting `stored-state-bytes`. Its default is the base size.
 With `-Xmx` and without that setting, the limit on gaps in sequences follows the whole heap instead, and reserves 27% of it.
 
-The JVM itself needs 192 MiB and a 24th of the heap. The caches and the clients' buffers are sized for the memory that is then left, and a broker refuses to start
-if that is below 64 MiB. With the default heap, a container therefore needs at least 700 MiB.
+The JVM itself needs 192 MiB and a 24th of the heap, and 80 MiB more at its peak. The caches and the clients' buffers are sized for the memory that is then left, but for at least 64 MiB.
+A broker refuses to start if those do not fit beside the lower figure. With the default heap, a container needs at least 700 MiB.
 
 The JVM options are in `packaging/broker-jvm.options`.
 Unless `-XX:SoftMaxHeapSize` is given, a broker sets its soft heap limit to twice its live data. That limit is at least 80% of `-Xms` and of the

@@ -3,6 +3,7 @@ package io.rangelog.cli.broker;
 import static io.rangelog.cli.broker.BrokerOptionsTest.parseOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import io.rangelog.broker.BrokerConfig;
 import io.rangelog.broker.cluster.ClusterConfig;
@@ -11,8 +12,11 @@ import io.rangelog.consensus.raft.RaftConfig;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.MemoryBudgets.Row;
 import io.rangelog.server.process.ProcessLimits;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,10 +112,22 @@ class MemoryBudgetsTest {
         .isBetween(10L * memory.getRowGroupBytes(), memory.heapBytes() / 8);
   }
 
+  /** The JVM of cases/limits/all-budgets-fill-together takes up to 270 MiB beside its heap. */
+  @ParameterizedTest
+  @ValueSource(longs = {700, 768, 1024, 2048})
+  void busyJvmFitsIntoTheContainerBesideTheDefaultHeapAndAllBuffers(long memoryMebibytes) {
+    MemoryBudgets memory = createContainerLimits(memoryMebibytes).createMemoryBudgets();
+
+    assertThat(memory.heapBytes() + memory.directBytes())
+        .isLessThanOrEqualTo((memoryMebibytes - 270) << 20);
+  }
+
   @Test
   void containerWithoutRoomForTheJvmIsRefused() {
     assertThatThrownBy(() -> createContainerLimits(512).createMemoryBudgets())
         .hasMessageContaining("exceed the 512 MiB of this machine or container");
+    assertThatThrownBy(() -> createContainerLimits(650).createMemoryBudgets())
+        .hasMessageContaining("needs at least 700 MiB of memory");
   }
 
   private static void assertStoredStateLimits(
@@ -140,13 +156,19 @@ class MemoryBudgetsTest {
         SHARD_COUNT, raft.maxPendingBytes() + SHARD_COUNT * raft.snapshotThresholdBytes());
   }
 
+  private static int readHeapPercent() {
+    String options = contentOf(new File("../packaging/broker-jvm.options"));
+    Matcher matcher = Pattern.compile("MaxRAMPercentage=(\\d+)").matcher(options);
+    assertThat(matcher.find()).isTrue();
+    return Integer.parseInt(matcher.group(1));
+  }
+
   private static ProcessLimits createLimits(long heapMebibytes) {
     return new ProcessLimits(heapMebibytes << 20, heapMebibytes << 20, Long.MAX_VALUE, 1024, false);
   }
 
-  /** The default heap is 60% of the memory. */
   private static ProcessLimits createContainerLimits(long memoryMebibytes) {
-    long heapBytes = (memoryMebibytes << 20) / 100 * 60;
+    long heapBytes = (memoryMebibytes << 20) / 100 * readHeapPercent();
     return new ProcessLimits(heapBytes, heapBytes, memoryMebibytes << 20, 1024, false);
   }
 }

@@ -23,9 +23,13 @@ public record ProcessLimits(
   // The lowest limits with which a broker has withstood a producer at full speed.
   private static final long MIN_HEAP_BYTES = 128 << 20;
   private static final long MIN_DIRECT_BYTES = 64 << 20;
+  private static final long MIN_DEFAULT_MEMORY_BYTES = 700 << 20;
 
   /** Classes, compiled code, the compilers' arenas and thread stacks. */
   private static final long FIXED_JVM_BYTES = 192 << 20;
+
+  /** What they add while hundreds of threads run, and malloc keeps the memory of a burst. */
+  private static final long PEAK_JVM_BYTES = 80 << 20;
 
   /** The tables of the garbage collector grow with the heap. */
   private static final int HEAP_BYTES_PER_JVM_BYTE = 24;
@@ -95,7 +99,13 @@ public record ProcessLimits(
               .formatted(
                   heapBytes >> 20, jvmBytes >> 20, MIN_DIRECT_BYTES >> 20, memoryBytes >> 20));
     }
-    return MemoryBudgets.createForSizes(heapBytes, Math.min(directBytes, remainingBytes));
+    if (!isHeapSizeExplicit && memoryBytes < MIN_DEFAULT_MEMORY_BYTES) {
+      throw new IllegalArgumentException(
+          "a broker with the default heap needs at least %d MiB of memory, but this machine or container has %d MiB"
+              .formatted(MIN_DEFAULT_MEMORY_BYTES >> 20, memoryBytes >> 20));
+    }
+    long bufferBytes = Math.max(MIN_DIRECT_BYTES, remainingBytes - PEAK_JVM_BYTES);
+    return MemoryBudgets.createForSizes(heapBytes, Math.min(directBytes, bufferBytes));
   }
 
   /** Returns the descriptors that neither the JVM, storage nor the object store needs. */
