@@ -14,8 +14,11 @@ A reservation in the registry was rejected, because it would need an expiry and 
 
 **Cost.** A large creation takes one more round trip, and waits while one of those shards is unavailable.
 
-**What remains.** Small creations and splits still consult only their own broker. Concurrent ones can exceed the limit on topics slightly (2,350 of 2,340 in `topic-budgets.md`).
-`HeapBudgetTest#concurrentCreationsOfTwoCoordinatorsStayWithinTheLimitOnTopics` is expected to fail. In a cluster of more than five brokers,
+**Small topics.** Concurrent small creations still exceeded the limit on topics slightly (2,350 of 2,340 in `topic-budgets.md`; Q40). A broker's unapplied creations now take at most a sixteenth of the free topics, and further ones get `UNAVAILABLE`.
+For the last 16, a creation reserves its topic and asks the other shards, like a large one, but ignores those that are unavailable. The tests are `HeapBudgetTest#concurrentCreationsOfTwoCoordinatorsStayWithinTheLimitOnTopics`
+and `#unavailableShardDoesNotBlockASmallCreationNearTheLimitOnTopics`. Coordinators of release 0.3.0 report no reserved topics. Near the limit, bursts of creations take longer.
+
+**What remains.** In a cluster of more than five brokers,
 a broker can hold more than the limit if it is in a set of shards that no coordinator's broker is in. That follows from reading, and was not run.
 
 ## Forced operations on a full budget

@@ -10,6 +10,7 @@ import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicList;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.SharedHeapBudget;
 import java.util.Collection;
@@ -62,6 +63,9 @@ public final class RangeBudget {
    * one broker therefore take at most this fraction of the free ranges.
    */
   private static final int UNAPPLIED_RANGE_DIVISOR = 8;
+
+  /** The same for topics. By default, at most this many brokers are coordinators. */
+  private static final int UNAPPLIED_TOPIC_DIVISOR = 16;
 
   /**
    * The totals over the topics of one shard.
@@ -258,6 +262,53 @@ public final class RangeBudget {
           "no further topic fits: stored state and buffers fill a broker's heap;"
               + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx and stored-state-bytes");
     }
+    long usedCount = countUsedTopicSlots(brokerCount);
+    long maxStreamCount = getMaxTopicCount();
+    return usedCount < maxStreamCount
+        ? Optional.empty()
+        : Optional.of(
+            ("no further topic fits: a broker's heap allows %d topics or open streams with their history, and %d are in use;"
+                    + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx and stored-state-bytes")
+                .formatted(maxStreamCount, usedCount));
+  }
+
+  /** Returns how many topics fit beside the applied and reserved ones. It may be negative. */
+  public long countFreeTopics(int brokerCount) {
+    return getMaxTopicCount() - countUsedTopicSlots(brokerCount);
+  }
+
+  /** Returns whether this broker's unapplied creations have taken its share of the free topics. */
+  public boolean hasMaxUnappliedTopics(int brokerCount) {
+    long reservedCount = countReservedTopics();
+    return reservedCount > 0
+        && reservedCount
+            >= (countFreeTopics(brokerCount) + reservedCount) / UNAPPLIED_TOPIC_DIVISOR;
+  }
+
+  /** Returns whether that share is less than one topic, so that a creation must ask the others. */
+  public boolean isNearTopicLimit(int brokerCount) {
+    return countFreeTopics(brokerCount) < UNAPPLIED_TOPIC_DIVISOR;
+  }
+
+  public long getReservedTopicCount(int shard) {
+    return reservedTopicCountsByShard.getOrDefault(shard, 0L);
+  }
+
+  /** Returns the topics of a local shard that its coordinator lists, and this budget lacks. */
+  public long countUnseenTopics(int shard, TopicList list) {
+    Supplier<Usage> usage = usagesByShard.get(shard);
+    if (usage == null) {
+      return 0;
+    }
+    long seenCount = usage.get().topicCount() + getReservedTopicCount(shard);
+    return Math.max(0, list.getNamesCount() + list.getReservedTopicCount() - seenCount);
+  }
+
+  private long getMaxTopicCount() {
+    return getMaxRangeCount() * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM;
+  }
+
+  private long countUsedTopicSlots(int brokerCount) {
     long streamCount =
         Math.max(
             sumUsage(Usage::openStreamCount),
@@ -265,19 +316,15 @@ public final class RangeBudget {
     long sharedRangeCount =
         Math.max(0, sumUsage(Usage::rangeCount) - getMaxRangeCount() / UNSHARED_RANGE_DIVISOR);
     int replicaCount = PlacementView.MAX_REPLICATION_FACTOR;
-    long usedCount =
-        Math.max(
-                countMetadataStreams(),
-                streamCount * replicaCount / Math.max(replicaCount, brokerCount))
-            + sharedRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM
-            + reservedTopicCountsByShard.values().stream().mapToLong(Long::longValue).sum();
-    long maxStreamCount = getMaxRangeCount() * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM;
-    return usedCount < maxStreamCount
-        ? Optional.empty()
-        : Optional.of(
-            ("no further topic fits: a broker's heap allows %d topics or open streams with their history, and %d are in use;"
-                    + " delete topics, merge ranges, shorten the retention or raise the brokers' -Xmx and stored-state-bytes")
-                .formatted(maxStreamCount, usedCount));
+    return Math.max(
+            countMetadataStreams(),
+            streamCount * replicaCount / Math.max(replicaCount, brokerCount))
+        + sharedRangeCount * HEAP_BYTES_PER_RANGE / HEAP_BYTES_PER_STREAM
+        + countReservedTopics();
+  }
+
+  private long countReservedTopics() {
+    return reservedTopicCountsByShard.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private long countUnusedRanges() {

@@ -89,7 +89,8 @@ public final class AdminRequests {
         .setTopicList(
             TopicDescriber.listTopics(services.metadata().getTopics())
                 .setRangeCount(services.rangeBudget().countRanges(shard))
-                .setReservedRangeCount(services.rangeBudget().getReservedRangeCount(shard)))
+                .setReservedRangeCount(services.rangeBudget().getReservedRangeCount(shard))
+                .setReservedTopicCount(services.rangeBudget().getReservedTopicCount(shard)))
         .build();
   }
 
@@ -163,6 +164,13 @@ public final class AdminRequests {
         && (refuseIfOverBudget(rangeCount, responder) || refuseIfOverTopicBudget(responder))) {
       return;
     }
+    if (!isPending
+        && !isReserved
+        && services.rangeBudget().hasMaxUnappliedTopics(RangeReservation.countBrokers(services))) {
+      responder.accept(
+          createFailure(StatusCode.UNAVAILABLE, "too many topics are being created at once"));
+      return;
+    }
     if (!isPending && !isReserved && RangeReservation.isRequired(services, rangeCount)) {
       // The name may have been created and deleted by the time that the other shards answer.
       RangeReservation.reserveRanges(
@@ -223,9 +231,7 @@ public final class AdminRequests {
 
   private boolean refuseIfOverTopicBudget(Consumer<ControlResponse> responder) {
     Optional<String> shortage =
-        services
-            .rangeBudget()
-            .findTopicShortage(services.brokers().getView().getLeaderCandidateIds().size());
+        services.rangeBudget().findTopicShortage(RangeReservation.countBrokers(services));
     shortage.ifPresent(
         message -> responder.accept(createFailure(StatusCode.RESOURCE_EXHAUSTED, message)));
     return shortage.isPresent();

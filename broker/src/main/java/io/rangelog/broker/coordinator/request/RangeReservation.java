@@ -24,6 +24,9 @@ import java.util.function.ToLongFunction;
  * coordinators create at the same time. It reserves the ranges first, and then reads the
  * reservations of the other shards, so of two concurrent creations at least one sees the other. If
  * both give up, their clients retry after different delays.
+ *
+ * <p>Near the limit on topics, a small topic reserves its slot in the same way. It ignores the
+ * shards that are unavailable, because those create no topics.
  */
 final class RangeReservation {
   /** A topic of this size is created without asking, also while another shard is unavailable. */
@@ -33,6 +36,7 @@ final class RangeReservation {
   private final RangeBudget budget;
   private final int shard;
   private final int rangeCount;
+  private final boolean isLarge;
   private final Runnable onReserved;
   private final Consumer<ControlResponse> onRefused;
   private final Map<Integer, ControlResponse> responsesByShard = new HashMap<>();
@@ -50,11 +54,21 @@ final class RangeReservation {
     this.budget = services.rangeBudget();
     this.shard = services.metadata().getShard();
     this.rangeCount = rangeCount;
+    this.isLarge = isLarge(services, rangeCount);
     this.onReserved = onReserved;
     this.onRefused = onRefused;
   }
 
   static boolean isRequired(CoordinatorContext services, int rangeCount) {
+    return isLarge(services, rangeCount)
+        || services.rangeBudget().isNearTopicLimit(countBrokers(services));
+  }
+
+  static int countBrokers(CoordinatorContext services) {
+    return services.brokers().getView().getLeaderCandidateIds().size();
+  }
+
+  private static boolean isLarge(CoordinatorContext services, int rangeCount) {
     return rangeCount > MAX_UNCHECKED_RANGE_COUNT
         || rangeCount > services.rangeBudget().getPlannableRangeCount(/* isForced= */ false);
   }
@@ -70,7 +84,7 @@ final class RangeReservation {
       Consumer<ControlResponse> onRefused) {
     RangeReservation reservation =
         new RangeReservation(services, rangeCount, onReserved, onRefused);
-    reservation.budget.reserveRanges(reservation.shard, rangeCount);
+    reservation.addReservation(1);
     reservation.sendRequest(
         ControlRequest.newBuilder().setGetClusterStatus(GetClusterStatus.getDefaultInstance()),
         reservation::onClusterStatus);
@@ -84,7 +98,7 @@ final class RangeReservation {
   }
 
   private void onClusterStatus(ControlResponse response) {
-    if (response.hasFailure()) {
+    if (isLarge && response.hasFailure()) {
       refuse(StatusCode.UNAVAILABLE, response.getFailure().getMessage());
       return;
     }
@@ -117,7 +131,7 @@ final class RangeReservation {
       return;
     }
     for (ControlResponse response : responsesByShard.values()) {
-      if (response.hasFailure()) {
+      if (isLarge && response.hasFailure()) {
         refuse(
             StatusCode.UNAVAILABLE,
             "cannot check that %d more ranges fit: %s"
@@ -130,17 +144,31 @@ final class RangeReservation {
     long unreservedCount =
         freeCount
             - sumForFullestMember(list -> list.getRangeCount() + list.getReservedRangeCount());
-    if (rangeCount > unusedCount) {
+    if (isLarge && rangeCount > unusedCount) {
       refuse(StatusCode.INVALID_ARGUMENT, budget.describeShortage(rangeCount, unusedCount));
-    } else if (budget.getReservedRangeCount(shard) > unreservedCount) {
+    } else if (isLarge && budget.getReservedRangeCount(shard) > unreservedCount) {
       refuse(
           StatusCode.UNAVAILABLE,
           "%d more ranges do not fit beside the topics that are being created"
               .formatted(rangeCount));
+    } else if (countUnseenTopics() > Math.max(0, budget.countFreeTopics(countBrokers(services)))) {
+      refuse(StatusCode.UNAVAILABLE, "no further topic fits beside those that are being created");
     } else {
-      budget.reserveRanges(shard, -rangeCount);
+      addReservation(-1);
       onReserved.run();
     }
+  }
+
+  private void addReservation(int sign) {
+    budget.reserveRanges(shard, (long) sign * rangeCount);
+    budget.reserveTopics(shard, sign);
+  }
+
+  private long countUnseenTopics() {
+    return responsesByShard.entrySet().stream()
+        .mapToLong(
+            entry -> budget.countUnseenTopics(entry.getKey(), entry.getValue().getTopicList()))
+        .sum();
   }
 
   private long sumForFullestMember(ToLongFunction<TopicList> getCount) {
@@ -158,7 +186,7 @@ final class RangeReservation {
   }
 
   private void refuse(StatusCode code, String message) {
-    budget.reserveRanges(shard, -rangeCount);
+    addReservation(-1);
     onRefused.accept(createFailure(code, message));
   }
 }

@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.Responses;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The metadata of all topics together stays within one broker's {@link RangeBudget}. */
 class HeapBudgetTest {
@@ -232,11 +232,19 @@ class HeapBudgetTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/concurrent-large-creations.md",
-      withExceptions = AssertionError.class)
   void concurrentCreationsOfTwoCoordinatorsStayWithinTheLimitOnTopics() {
     assertThat(createTopicsOnTwoCoordinators(/* intervalSeconds= */ 0)).isOne();
+  }
+
+  @Test
+  void unavailableShardDoesNotBlockASmallCreationNearTheLimitOnTopics() {
+    addOtherShard(1, MAX_TOPIC_COUNT - 1, 0);
+    addRemoteShard(
+        responder -> responder.accept(Failures.createResponse(StatusCode.UNAVAILABLE, "")));
+
+    cluster.createTopic(1);
+
+    assertThat(cluster.getMetadata().getTopics()).hasSize(1);
   }
 
   /**
@@ -250,16 +258,32 @@ class HeapBudgetTest {
       shard.rangeBudget.addShard(
           4, () -> RangeBudget.Usage.countUsage(other.getMetadata().getTopics()));
       shard.rangeBudget.addShard(5, () -> new RangeBudget.Usage(1, MAX_TOPIC_COUNT - 1, 0, 0));
+      addRemoteShard(
+          shard,
+          responder ->
+              other.sendRequest(
+                  ControlRequest.newBuilder().setListTopics(ListTopics.getDefaultInstance()),
+                  responder));
     }
     for (FakeCluster shard : shards) {
-      shard.sendRequest(
-          shard.createRequest().setCreateTopic(CreateTopic.getDefaultInstance()), _ -> {});
+      sendCreation(shard, /* retryDelayNanos= */ 50_000_000L * (1 + shards.indexOf(shard)));
       shard.runForSeconds(intervalSeconds);
     }
     for (int millis = 0; millis < 1000; millis++) {
       shards.forEach(shard -> shard.runForSeconds(0.001));
     }
     return shards.stream().mapToInt(shard -> shard.getMetadata().getTopics().size()).sum();
+  }
+
+  /** Repeats the request after UNAVAILABLE, as a client does. */
+  private static void sendCreation(FakeCluster shard, long retryDelayNanos) {
+    shard.sendRequest(
+        shard.createRequest().setCreateTopic(CreateTopic.getDefaultInstance()),
+        response -> {
+          if (response.getFailure().getCode() == StatusCode.UNAVAILABLE) {
+            shard.scheduler.schedule(retryDelayNanos, () -> sendCreation(shard, retryDelayNanos));
+          }
+        });
   }
 
   private ControlResponse createLargeTopic() {
@@ -275,13 +299,18 @@ class HeapBudgetTest {
         responder -> responder.accept(ControlResponse.newBuilder().setTopicList(list).build()));
   }
 
-  /** Shard 4 shares one member with the tested shard 3. Shard 5 shares none, and never answers. */
   private void addRemoteShard(Consumer<Consumer<ControlResponse>> listHandler) {
+    addRemoteShard(cluster, listHandler);
+  }
+
+  /** Shard 4 shares one member with the tested shard 3. Shard 5 shares none, and never answers. */
+  private static void addRemoteShard(
+      FakeCluster shard, Consumer<Consumer<ControlResponse>> listHandler) {
     ClusterStatus.Builder status = ClusterStatus.newBuilder();
     status.addShardsBuilder().setShard(3).addAllMemberBrokerIds(List.of(0, 1, 2));
     status.addShardsBuilder().setShard(4).addAllMemberBrokerIds(List.of(2, 3, 4));
     status.addShardsBuilder().setShard(5).addAllMemberBrokerIds(List.of(3, 4, 5));
-    cluster.rangeBudget.setRequestSender(
+    shard.rangeBudget.setRequestSender(
         (request, responder) -> {
           if (request.hasGetClusterStatus()) {
             responder.accept(ControlResponse.newBuilder().setClusterStatus(status).build());
