@@ -42,7 +42,7 @@ final class UploadBackoffs {
       long streamId, int brokerId, String error, long nowNanos, RandomGenerator random) {
     Backoff backoff = getBackoff(streamId).addFailure(brokerId, error, nowNanos);
     if (isPaced(backoff)) {
-      long excessCount = backoffsByStreamId.size() - MAX_UNPACED_STREAM_COUNT;
+      int excessCount = backoffsByStreamId.size() - MAX_UNPACED_STREAM_COUNT;
       long addedNanos = random.nextLong(excessCount * MAX_DELAY_NANOS_PER_STREAM);
       backoff = backoff.withRetryNanos(backoff.retryNanos() + addedNanos);
     }

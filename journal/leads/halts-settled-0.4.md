@@ -1,0 +1,45 @@
+# Leads on memory, disk space and exceptions
+
+A model fixer settled these leads of independent model testers. "By reading" means that nothing ran.
+
+## Limits
+
+| Lead | Result |
+|---|---|
+| The backup's index grows with the age of open streams. | [Fixed](../bugs/tail-index-grows-with-age.md) |
+| A client keeps each deleted topic. | [Fixed](../bugs/deleted-topics-stay-in-clients.md) |
+| A heap of 128 MiB with an archive refuses a second topic after a load. | By reading, it ends: a measurement of the heap expires after 30 s (`HeapMonitorTest`). The reserves leave that heap about 10 MiB for topics. |
+| The resident size reaches a container's limit. | [Fixed](../bugs/small-brokers-run-out-of-memory.md#the-smallest-container), but not run in a cgroup |
+| Health stays `ok` while the store hangs, and a slow body has no deadline. | [Fixed](../bugs/archive-jobs-without-deadline.md) earlier |
+| The ledger of deletions is in no budget. | [Fixed](../bugs/failed-uploads-fill-ledger.md) for failed uploads. The entries of expired streams are measured state, like the streams themselves. |
+| Eight hung reads take all remote reads of a loop. | By reading, each ends at its deadline, and reads with a local copy have their own queue. Other reads of the archive on that loop still wait meanwhile. |
+| A key filter can have one huge partition. | [Fixed](../bugs/key-filter-partition-is-unbounded.md) |
+| The Kafka listener's producers share the budget of its requests. | [Fixed](../bugs/kafka-requests-exhaust-heap.md) earlier: they have a pool of their own. |
+| Empty records of a row group each become a block. | Not run. It needs row groups of a large broker that a small one reads. |
+
+## Commits
+
+| Lead | Result |
+|---|---|
+| 1. A stopped producer fails its earlier sends. | [Fixed](../bugs/stopped-producer-fails-earlier-sends.md) |
+| 5. A forced handoff keeps keys on full disks. | Refuted by `DiskSpaceTest#forcedHandoffDoesNotHoldKeysOnFullDisks`: they move within 15 s. |
+| 6. ENOSPC from an fsync or an unlink halts the broker. | [An unlink now waits](../bugs/full-btrfs-halts-brokers.md). No retry of an fsync is safe. |
+| 7. Buffered recovery reads the page cache. | [Fixed](../bugs/buffered-recovery-trusts-page-cache.md) |
+
+Leads 2 to 4 concern the Kafka listener's order and the quotas, and are not settled here.
+
+## Runtime
+
+| Lead | Result |
+|---|---|
+| 4 and 5. The archive's descriptors and its zstd library | [Fixed](../bugs/archive-uses-unreserved-resources.md) |
+| 8 to 11. Hidden exceptions, and tasks that they end | [Fixed](../bugs/hidden-exceptions.md) |
+
+## The [second testers](second-testers-of-0.4.md)
+
+| Lead | Result |
+|---|---|
+| Core 6. A committed sequence stays pending. | [Fixed](../bugs/committed-sequence-stays-pending.md) |
+| Core 7. A stopped producer's probe | [Fixed](../bugs/stopped-producer-fails-earlier-sends.md) |
+| Core 8. A cursor of more than 65,536 steps | [Open](../bugs/cursor-of-many-steps-is-refused.md) |
+| Each served archived stream sends a status per second. | By reading, no bug. `ReportSender` sends one message per shard, with about 30 bytes per stream, and a stream is dropped 10 s after its last read. |
