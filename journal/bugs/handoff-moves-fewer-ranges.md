@@ -6,7 +6,8 @@
 
 **Cause.** Each round took half of the longest run, wherever that was. A move from the target to the target counted as done.
 
-**Fix.** A round prefers the ranges that no recent handoff has placed, and then those that are not on the target. Only if all are there does it move them to a new stream of the same brokers, as before.
+**Fix.** A round omits the ranges that are on the target, and then those of recent handoffs, the latest first, as long as any range is left.
+A first version treated all recent handoffs alike. The tester's case still failed with it, because its set-up had placed the source by a handoff too.
 
 **Test.** `ForcedHandoffTest` failed in both tests without the fix.
 

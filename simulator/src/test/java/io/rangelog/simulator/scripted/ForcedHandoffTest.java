@@ -27,6 +27,7 @@ class ForcedHandoffTest {
 
   @Test
   void laterHandoffLeavesTheRangesOfAnEarlierOne() {
+    run.handOff(Keys.LOWER, sourceIds);
     splitTopic();
 
     for (int offset = 0; offset < 3; offset++) {

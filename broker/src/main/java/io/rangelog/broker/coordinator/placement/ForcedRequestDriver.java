@@ -177,32 +177,32 @@ public final class ForcedRequestDriver {
   }
 
   /**
-   * Prefers the ranges that no recent handoff has placed, and then those that are not on {@code
-   * targetIds} yet.
+   * Omits the ranges that are on {@code targetIds}, and then those that recent handoffs have placed,
+   * the latest first, as long as any range is left.
    */
   private List<RangeLoad> selectSourceRanges(
       Topic topic, List<RangeLoad> ranges, List<Integer> targetIds) {
     if (targetIds.isEmpty()) {
       return ranges;
     }
-    List<List<Integer>> heldTargets =
-        findHeldOperations(services, topic).map(ForceOperations::getTargetBrokerIdsList).toList();
-    List<RangeLoad> movable = excludeRanges(topic, ranges, List.of(targetIds));
-    return Stream.of(excludeRanges(topic, movable, heldTargets), movable)
-        .filter(candidates -> !candidates.isEmpty())
-        .findFirst()
-        .orElse(ranges);
+    List<RangeLoad> candidates = excludeRanges(topic, ranges, targetIds);
+    for (ForceOperations held : findHeldOperations(services, topic).toList().reversed()) {
+      candidates = excludeRanges(topic, candidates, held.getTargetBrokerIdsList());
+    }
+    return candidates;
   }
 
-  /** Omits the ranges whose stream has the leader and the brokers of one of {@code targets}. */
+  /** Returns the ranges that are not on {@code targetIds}, or all if there are none. */
   private static List<RangeLoad> excludeRanges(
-      Topic topic, List<RangeLoad> ranges, List<List<Integer>> targets) {
+      Topic topic, List<RangeLoad> ranges, List<Integer> targetIds) {
     Set<Long> excludedIds =
         topic.getOpenStreams().stream()
-            .filter(stream -> targets.stream().anyMatch(target -> isOnTarget(stream, target)))
+            .filter(stream -> isOnTarget(stream, targetIds))
             .map(OpenStream::getStreamId)
             .collect(Collectors.toSet());
-    return ranges.stream().filter(range -> !excludedIds.contains(range.streamId())).toList();
+    List<RangeLoad> others =
+        ranges.stream().filter(range -> !excludedIds.contains(range.streamId())).toList();
+    return others.isEmpty() ? ranges : others;
   }
 
   private static boolean isOnTarget(OpenStream stream, List<Integer> targetIds) {
