@@ -9,8 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Hashes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,7 +33,9 @@ class RecoveredKeyTest {
     simulation.topic.stalledIntervals.put(LOWER_HALF, true);
     sendUnavailableRecords(600);
     simulation.topic.stalledIntervals.put(keyInterval, true);
-    CompletableFuture<SendResult> firstSend = sendRecords(UPPER_KEY, 1).get(0);
+    // This record is too large to remain as a probe.
+    CompletableFuture<SendResult> firstSend =
+        producer.trySend(toBytes(UPPER_KEY), new byte[40 * VALUE_BYTES]);
     simulation.runForMillis(5000);
     // The buffer fills up, and only its oldest half remains, which has no record of this key.
     sendRecords(UPPER_KEY, 50);
@@ -42,6 +47,35 @@ class RecoveredKeyTest {
     assertThat(sendRecords(UPPER_KEY, 10))
         .allSatisfy(
             send -> assertThat(simulation.awaitResult(send)).isEqualTo(SendResult.APPENDED));
+  }
+
+  @Test
+  void secondUnavailableKeyDoesNotFillTheBufferAgain() {
+    long keyHash = Hashes.hashKey(toBytes(UPPER_KEY));
+    simulation.topic.stalledIntervals.put(LOWER_HALF, true);
+    sendWithoutPause(10_000);
+    simulation.topic.stalledIntervals.put(new HashInterval(keyHash, keyHash), true);
+    sendWithoutPause(5000);
+
+    assertThat(sendWithoutPause(15_000)).doesNotContain(ErrorCode.BUFFER_FULL).isNotEmpty();
+  }
+
+  /** Sends 500 KB/s to each of both keys, and returns the codes of the failed sends. */
+  private Set<ErrorCode> sendWithoutPause(int durationMillis) {
+    Set<ErrorCode> codes = new HashSet<>();
+    for (int millis = 0; millis < durationMillis; millis += 10) {
+      var unused =
+          producer
+              .trySend(
+                  toBytes(millis % 20 == 0 ? LOWER_KEY : UPPER_KEY), new byte[10 * VALUE_BYTES])
+              .exceptionally(
+                  error -> {
+                    codes.add(((SendException) error).getCode());
+                    return null;
+                  });
+      simulation.runForMillis(10);
+    }
+    return codes;
   }
 
   private void sendUnavailableRecords(int recordCount) {

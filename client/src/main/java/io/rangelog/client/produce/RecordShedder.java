@@ -15,6 +15,9 @@ import java.util.List;
 final class RecordShedder {
   private static final int MIN_FREE_DIVISOR = 8;
 
+  /** The records that probe unavailable routes keep at most this part of the buffer. */
+  private static final int PROBE_DIVISOR = 32;
+
   private static final int PRESSURE_LIMIT_DIVISOR = 64;
 
   /** The pressure ends once no key has been unavailable for this long. */
@@ -117,7 +120,9 @@ final class RecordShedder {
         sumWaitingBytes(sheddableTopics)
             - capacityBytes / (hasPressure ? PRESSURE_LIMIT_DIVISOR : 2);
     for (TopicSender topic : sheddableTopics) {
-      excessBytes -= topic.shedUnavailableRecords(excessBytes, nowNanos);
+      excessBytes -=
+          topic.shedUnavailableRecords(
+              excessBytes, capacityBytes / PROBE_DIVISOR / sheddableTopics.size(), nowNanos);
     }
   }
 

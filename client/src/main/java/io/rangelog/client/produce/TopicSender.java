@@ -347,7 +347,7 @@ final class TopicSender {
   }
 
   /** Fails the newest waiting records of unavailable intervals, and returns the bytes freed. */
-  long shedUnavailableRecords(long targetBytes, long nowNanos) {
+  long shedUnavailableRecords(long targetBytes, long maxProbeBytes, long nowNanos) {
     if (targetBytes <= 0) {
       return 0;
     }
@@ -359,6 +359,7 @@ final class TopicSender {
                 + "', and other keys need the memory of its waiting records");
     return waitingRecords.shedRecords(
         targetBytes,
+        maxProbeBytes,
         record -> routes.getRoute(record.keyHash).isUnavailable(nowNanos),
         record -> unresolvedRecords.failRecord(record, failure));
   }

@@ -2,6 +2,7 @@ package io.rangelog.client.produce;
 
 import io.rangelog.protocol.HashInterval;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,22 +53,36 @@ final class WaitingRecords {
 
   /**
    * Passes the newest matching records to {@code fail} until {@code targetBytes} are freed, and
-   * returns the bytes freed.
+   * returns the bytes freed. Each interval keeps its oldest record, within a total of {@code
+   * maxProbeBytes}: without a record to probe it, a route would count as available again.
    */
   long shedRecords(
-      long targetBytes, Predicate<PendingRecord> filter, Consumer<PendingRecord> fail) {
+      long targetBytes,
+      long maxProbeBytes,
+      Predicate<PendingRecord> filter,
+      Consumer<PendingRecord> fail) {
     long initialBytes = sizeBytes;
+    long probeBytes = 0;
     List<PendingRecord> candidates = new ArrayList<>();
     List<List<PendingRecord>> tails = new ArrayList<>();
     for (List<PendingRecord> records : recordsByInterval.values()) {
+      List<PendingRecord> tail = new ArrayList<>();
       int index = records.size();
       for (long tailBytes = 0; index > 0 && tailBytes < targetBytes; ) {
         PendingRecord record = records.get(--index);
         if (filter.test(record)) {
           tailBytes += record.getBufferBytes();
-          candidates.add(record);
+          tail.add(record);
         }
       }
+      if (tail.size() == records.size()) {
+        PendingRecord oldest = Collections.min(tail, PendingRecord.SEND_ORDER);
+        if (probeBytes + oldest.getBufferBytes() <= maxProbeBytes) {
+          probeBytes += oldest.getBufferBytes();
+          tail.remove(oldest);
+        }
+      }
+      candidates.addAll(tail);
       tails.add(records.subList(index, records.size()));
     }
     candidates.sort(PendingRecord.SEND_ORDER.reversed());
