@@ -177,8 +177,8 @@ public final class ForcedRequestDriver {
   }
 
   /**
-   * Omits the ranges that are on {@code targetIds}, and then those that recent handoffs have placed,
-   * the latest first, as long as any range is left.
+   * Omits the ranges that are on {@code targetIds}, and then those that recent handoffs have
+   * placed, the latest first, as long as any range is left.
    */
   private List<RangeLoad> selectSourceRanges(
       Topic topic, List<RangeLoad> ranges, List<Integer> targetIds) {
