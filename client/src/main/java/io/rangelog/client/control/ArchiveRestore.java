@@ -19,7 +19,8 @@ record ArchiveRestore(
     CompletableFuture<RestoreProgress> future) {
   /** The first shard selects the source cluster for all. */
   void startRestore(RestoreFromArchive request) {
-    RestoreFromArchive check = request.toBuilder().setStep(RestoreFromArchive.Step.CHECK).build();
+    RestoreFromArchive check =
+        request.toBuilder().setStep(RestoreFromArchive.Step.CHECK).setReportsDamage(true).build();
     pollShard(
         0,
         check,

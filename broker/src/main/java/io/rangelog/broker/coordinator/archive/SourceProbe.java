@@ -110,15 +110,15 @@ final class SourceProbe {
                         + ArchiveStore.describeFailure(failure))));
   }
 
-  /** Returns the sources of the restored tails, and of each topic's oldest archived stream. */
+  /** Returns the sources of the restored tails, and of all archived streams. */
   private Set<RestoreSource> listNeededSources(ArchiveGenerations generations) {
     Set<RestoreSource> sources = new LinkedHashSet<>();
     for (Topic topic : services.metadata().getTopics()) {
       topic.getClosedStreams().stream()
           .filter(ClosedStream::isArchived)
-          .findFirst()
-          .flatMap(stream -> generations.findWriter(stream.getArchive().getGeneration()))
-          .ifPresent(sources::add);
+          .map(stream -> stream.getArchive().getGeneration())
+          .distinct()
+          .forEach(generation -> generations.findWriter(generation).ifPresent(sources::add));
       for (ClosedStream tail : topic.listRestoredTails()) {
         generations.findSource(tail.getArchive().getGeneration()).ifPresent(sources::add);
       }

@@ -65,7 +65,10 @@ public final class RestoreSteps {
 
   public void onRequest(RestoreFromArchive request, Consumer<ControlResponse> responder) {
     if (request.getSourceClusterId() != ClusterIds.NONE) {
-      runStep(request.toBuilder().clearStep().build(), request.getStep(), responder);
+      runStep(
+          request.toBuilder().clearStep().clearReportsDamage().build(),
+          request.getStep(),
+          request.getReportsDamage() ? responder : response -> refuseDamage(response, responder));
       return;
     }
     awaitResult(
@@ -75,6 +78,17 @@ public final class RestoreSteps {
         responder,
         clusterId ->
             onRequest(request.toBuilder().setSourceClusterId(clusterId).build(), responder));
+  }
+
+  /** A client of release 0.3.0 would report a restore with damaged records as complete. */
+  private static void refuseDamage(ControlResponse response, Consumer<ControlResponse> responder) {
+    if (response.getRestoreProgress().getHasDamagedRecords()) {
+      refuseRequest(
+          "some archived records are damaged or unreadable; use a client of release 0.4.0 to restore the others",
+          responder);
+    } else {
+      responder.accept(response);
+    }
   }
 
   private long selectClusterId(List<Long> clusterIds) {

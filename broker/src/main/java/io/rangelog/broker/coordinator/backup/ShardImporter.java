@@ -223,9 +223,18 @@ final class ShardImporter {
   private CompletableFuture<?> importStreams(
       RestorePoint.Topic topic, List<Snapshot.ClosedStream> streams) {
     IntervalMap<Long> cut = PositionMaps.decodePositions(topic.getCutList());
+    // Each stream keeps its age, although this shard may have run for longer than its source.
+    long leadNanos = Math.max(0, services.getElapsedNanos() - point.getShard().getElapsedNanos());
     return importParts(
         topic,
-        streams.stream().map(stream -> convertStream(point, stream, cut, generation)).toList(),
+        streams.stream()
+            .map(stream -> convertStream(point, stream, cut, generation))
+            .map(
+                stream ->
+                    stream.toBuilder()
+                        .setCloseElapsedNanos(stream.getCloseElapsedNanos() + leadNanos)
+                        .build())
+            .toList(),
         Snapshot.Topic.Builder::addAllClosedStreams);
   }
 
