@@ -17,3 +17,14 @@ A client without exact retries still waits for all leaders on a new connection, 
 With slow commits, a producer's first attempt at each listener fails.
 
 A model fixer found by reading that many stalled topics of one token could take the whole memory for records. They now share their token's limit (`ProduceHandlerTest.stalledTopicsOfOneTokenLeaveMemoryForAnother`).
+
+## A new connection during an outage of some keys (no fix is possible)
+
+Take a KafkaJS batch with sequence N on a new connection, while one leader is missing. In one run, no earlier batch had that sequence. In another, a batch whose keys all belong to the missing leader was stored with it, and its response was lost.
+The other leaders and the request are the same in both. If the listener accepts the batch, KafkaJS repeats the earlier one under a later sequence in the second run, and it is stored twice.
+A record of each attempt in one further place would only make that place necessary instead. `IdempotenceTest.incompleteLookupAdmitsOnlyAClientWithExactRetries` shows the limit.
+
+## Topic requests
+
+Independent model testers read that two concurrent `CreatePartitions` requests could lower the count, and that `retention.bytes=0` meant no limit, where it is the smallest one in Kafka.
+From feature version 0.4, the shard keeps the higher count, and a limit of 0 is one byte. The tests are `GatewayCallTest.conditionalAlterationKeepsAHigherPartitionCount` and `KafkaIT.retentionOfZeroIsTheSmallestSizeLimitAndNoValidTime`.

@@ -14,4 +14,5 @@ A retryable failure now leaves such a ticket valid. The gateway thus retries for
 
 **Cost.** Two optional fields in control messages. A coordinator of release 0.3.0 ignores them, and behaves as before. A restore that erases the anchor also expires the change.
 
-**Not fixable.** A request without a ticket, whose key is forgotten, equals the first request of a new change. A split or merge without a key equals a second split or merge, which release 0.3.0 documents as valid. No broker can tell either from a repeat.
+**Not fixable.** A request without a ticket, whose key is forgotten, equals the first request of a new change. A split or merge without a key equals a second split or merge, which release 0.3.0 documents as valid. No broker can tell either from a repeat. A shard that remembered every key would grow without bound.
+`GatewayCallTest.changeWithoutItsTicketCountsAsNewOnlyAfterItsKeyIsForgotten` and `completedSplitIsRepeatedOnlyWithoutAKey` show both limits.

@@ -316,7 +316,7 @@ final class KafkaConnection {
               client,
               new ProduceHandler(context, client.client(), sasl.getToken()),
               new MetadataHandler(context, client.metadata()),
-              new TopicHandler(client.client().getAdmin()));
+              new TopicHandler(client.client().getAdmin(), context.config().isFeatureEnabled()));
     }
     return session;
   }

@@ -4,9 +4,11 @@ import io.rangelog.client.Admin;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -31,7 +33,7 @@ import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** Answers CreateTopics, CreatePartitions and DescribeConfigs requests. */
-record TopicHandler(Admin admin) {
+record TopicHandler(Admin admin, Predicate<FeatureVersion> isFeatureEnabled) {
   CreateTopicsResponseData createTopics(CreateTopicsRequestData request) {
     CreateTopicsResponseData response = new CreateTopicsResponseData();
     for (CreatableTopic topic : request.topics()) {
@@ -72,8 +74,13 @@ record TopicHandler(Admin admin) {
         if (request.validateOnly()) {
           throw new InvalidRequestException("validateOnly is not supported");
         }
+        // A concurrent request may have raised the count further.
         admin.alterTopic(
-            topic.name(), TopicSettings.newBuilder().setKafkaPartitionCount(topic.count()).build());
+            topic.name(),
+            TopicSettings.newBuilder()
+                .setKafkaPartitionCount(topic.count())
+                .setKeepsHigherPartitionCount(isFeatureEnabled.test(FeatureVersion.V0_4))
+                .build());
       } catch (RuntimeException e) {
         error = KafkaErrors.convertFailure(e);
       }

@@ -21,6 +21,9 @@ public interface ConnectionHandler {
    */
   default void onPartialFrame() {}
 
+  /** A check of the client's rights has answered a frame, which this handler does not get. */
+  default void onRefusedFrame() {}
+
   /**
    * The connection failed, was refused, or was closed by the peer. Called at most once, and never
    * after {@link Connection#close}. Network errors have the code UNAVAILABLE.

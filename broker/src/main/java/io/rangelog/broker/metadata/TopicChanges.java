@@ -8,6 +8,7 @@ import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.metadata.proto.TopicRecord;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.proto.TopicSettings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -86,7 +87,15 @@ final class TopicChanges {
     Topic topic = metadata.findTopic(change.getTopicId());
     if (topic != null) {
       recordAppliedCall(change.getIdempotencyKey());
-      topic.settings = topic.settings.toBuilder().mergeFrom(change.getSettings()).build();
+      TopicSettings.Builder altered = change.getSettings().toBuilder();
+      if (altered.getKeepsHigherPartitionCount()
+          && altered.getKafkaPartitionCount() < topic.settings.getKafkaPartitionCount()) {
+        altered.clearKafkaPartitionCount();
+      }
+      topic.settings =
+          topic.settings.toBuilder()
+              .mergeFrom(altered.clearKeepsHigherPartitionCount().build())
+              .build();
       // A member with a snapshot of an earlier release has not counted the earlier changes.
       topic.settingsVersion = Math.max(topic.settingsVersion + 1, metadata.elapsedNanos);
       topic.earlierExpiredPosition = ExpiryBounds.computeHighestExpiredPosition(topic);

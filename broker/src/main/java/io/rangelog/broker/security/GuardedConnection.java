@@ -167,6 +167,7 @@ final class GuardedConnection implements Connection, ConnectionHandler {
         && control.getPendingBytes().reserveBytes(grant.name(), payload.length)) {
       loop.schedule(recheckDelayNanos, () -> recheckSubscription(payload, 2 * recheckDelayNanos));
     } else {
+      Objects.requireNonNull(handler).onRefusedFrame();
       // The client then locates the intervals again, and that request's failure names the cause.
       connection.send(
           FrameType.REDIRECT,

@@ -192,12 +192,29 @@ final class HttpWorker {
   }
 
   private HttpException recordLoss(DataLostException loss) {
-    // The next batch is empty, and its commit passes the loss. With a store, any later one does.
-    lastBatch = store == null ? consumer.pollNow() : null;
+    // With a store, the commit of any later batch passes the loss.
+    lastBatch = store == null ? pollBatchAfterLoss() : null;
     lastRecordCount = 0;
     uncommittedLoss =
         ApiErrors.convertException(loss).withField("batchId", Long.toString(++lastBatchId));
     return uncommittedLoss;
+  }
+
+  /**
+   * The batch after a loss is empty, and its commit passes the loss. After a new assignment, the
+   * poll may return what the caller has not seen, so the worker then reads that again.
+   */
+  private @Nullable GroupBatch pollBatchAfterLoss() {
+    try {
+      GroupBatch batch = consumer.pollNow();
+      if (batch.isEmpty()) {
+        return batch;
+      }
+    } catch (DataLostException laterLoss) {
+      // The rewind repeats it.
+    }
+    consumer.rewind();
+    return null;
   }
 
   private @Nullable GroupBatch selectRecords(String batchId, @Nullable Integer recordCount) {

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.api;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.rangelog.gateway.http.Request;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -23,11 +25,13 @@ import tools.jackson.databind.type.LogicalType;
 
 /** Binds the JSON object in a request body to a record. An empty body is an empty object. */
 final class JsonBody {
-  /** Holds the checkpoints of the largest group. */
-  static final int MAX_BYTES = 1 << 20;
+  /** Holds the largest cursor of a consumer. {@link ClientPool} reserves each body's heap. */
+  static final int MAX_BYTES = 4 << 20;
 
   /** A tree of short tokens takes many times the memory of its text. */
-  private static final int MAX_TOKEN_COUNT = 1 << 15;
+  private static final int MIN_BYTES_PER_TOKEN = 8;
+
+  private static final int EXEMPT_TOKEN_COUNT = 1 << 15;
 
   private static final int MAX_DEPTH = 8;
 
@@ -48,10 +52,7 @@ final class JsonBody {
       JsonMapper.builder(
               JsonFactory.builder()
                   .streamReadConstraints(
-                      StreamReadConstraints.builder()
-                          .maxTokenCount(MAX_TOKEN_COUNT)
-                          .maxNestingDepth(MAX_DEPTH)
-                          .build())
+                      StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
                   .build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -70,13 +71,14 @@ final class JsonBody {
 
   /** Absent fields are null. Unknown fields, nulls and values of another type are refused. */
   static <T extends Record> T readBody(Request request, Class<T> type) throws IOException {
-    InputStream input = new ByteBufInputStream(request.takeBody());
-    if (input.available() > MAX_BYTES) {
+    ByteBuf body = request.takeBody();
+    if (body.readableBytes() > MAX_BYTES) {
       throw new IllegalArgumentException("the body exceeds the limit of " + MAX_BYTES + " bytes");
     }
     JsonNode object;
     try {
-      object = MAPPER.readTree(input);
+      checkTokenCount(body);
+      object = MAPPER.readTree((InputStream) new ByteBufInputStream(body));
     } catch (JacksonException e) {
       throw new IllegalArgumentException("the body is not JSON: " + e.getOriginalMessage(), e);
     }
@@ -87,6 +89,19 @@ final class JsonBody {
       return MAPPER.treeToValue(object.isObject() ? object : MAPPER.createObjectNode(), type);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(describeFailure(e), e);
+    }
+  }
+
+  private static void checkTokenCount(ByteBuf body) {
+    int maxCount = Math.max(EXEMPT_TOKEN_COUNT, body.readableBytes() / MIN_BYTES_PER_TOKEN);
+    InputStream input = new ByteBufInputStream(body.duplicate());
+    try (JsonParser parser = MAPPER.createParser(input)) {
+      for (int count = 1; parser.nextToken() != null; count++) {
+        if (count > maxCount) {
+          throw new IllegalArgumentException(
+              "the body has more than %d JSON tokens, the limit for its size".formatted(maxCount));
+        }
+      }
     }
   }
 

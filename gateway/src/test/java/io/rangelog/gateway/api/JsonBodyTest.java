@@ -1,6 +1,7 @@
 package io.rangelog.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.gateway.http.TestRequests;
 import java.io.IOException;
@@ -20,19 +21,29 @@ class JsonBodyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/http-bodies-limit-cursors.md",
-      withExceptions = IllegalArgumentException.class)
   void readsTheMarkersOfManyResets() throws IOException {
     assertThat(readRows(6000, 60)).hasSize(6000);
+  }
+
+  @Test
+  void readsTheLargestCursorOfAConsumer() throws IOException {
+    assertThat(readRows(1, 65_536 * 27)).hasSize(1);
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/http-bodies-limit-cursors.md",
       withExceptions = IllegalArgumentException.class)
-  void readsTheLargestCursorOfAConsumer() throws IOException {
-    assertThat(readRows(1, 65_536 * 27)).hasSize(1);
+  void readsTheMarkersOfAnyCountOfResets() throws IOException {
+    assertThat(readRows(50_000, 60)).hasSize(50_000);
+  }
+
+  @Test
+  void refusesManyShortTokens() {
+    String body = "{\"checkpoints\": %s}".formatted(Collections.nCopies(20_000, "{}"));
+
+    assertThatThrownBy(() -> JsonBody.readBody(TestRequests.createWithBody(body), Claim.class))
+        .hasMessageContaining("more than 32768 JSON tokens");
   }
 
   private static List<Row> readRows(int rowCount, int cursorLength) throws IOException {

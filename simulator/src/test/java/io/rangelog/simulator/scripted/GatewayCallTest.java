@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,61 @@ class GatewayCallTest {
                 otherGateway
                     .getGroupAdmin()
                     .resetGroupAsync(topic, GROUP, StartPosition.earliest())));
+  }
+
+  /** Without its ticket, the request equals the first one of a new change with that key. */
+  @Test
+  void changeWithoutItsTicketCountsAsNewOnlyAfterItsKeyIsForgotten() {
+    TopicSettings first = TopicSettings.newBuilder().setRetentionMillis(3_600_000).build();
+    TopicSettings second = TopicSettings.newBuilder().setRetentionMillis(7_200_000).build();
+    LongSupplier sendFirst =
+        () ->
+            run.await(gateway.createAdmin(new KeyedGuard(1)).alterTopicAsync(topic, first))
+                .getSettings()
+                .getRetentionMillis();
+    assertThat(sendFirst.getAsLong()).isEqualTo(3_600_000);
+
+    for (int count = 1; count <= 4096; count++) {
+      run.await(otherGateway.getAdmin().alterTopicAsync(topic, second));
+      if (count == 2900) {
+        assertThat(sendFirst.getAsLong()).isEqualTo(7_200_000);
+      }
+    }
+
+    assertThat(sendFirst.getAsLong()).isEqualTo(3_600_000);
+  }
+
+  /** Without a key, the repeat of a completed split equals a second split. */
+  @Test
+  void completedSplitIsRepeatedOnlyWithoutAKey() {
+    long splitCount = describeTopic().getSplitCount();
+
+    for (CallGuard guard :
+        List.of(
+            new KeyedGuard(1),
+            new KeyedGuard(1),
+            new PausingGuard(Integer.MAX_VALUE),
+            new PausingGuard(Integer.MAX_VALUE))) {
+      run.await(
+          gateway.createAdmin(guard).forceOperationsAsync(topic, ForceOperations.Kind.SPLIT, 1));
+    }
+
+    assertThat(describeTopic().getSplitCount()).isEqualTo(splitCount + 3);
+  }
+
+  @Test
+  void conditionalAlterationKeepsAHigherPartitionCount() {
+    for (int count : new int[] {4, 8, 6}) {
+      TopicSettings settings =
+          TopicSettings.newBuilder()
+              .setKafkaPartitionCount(count)
+              .setKeepsHigherPartitionCount(true)
+              .build();
+      run.await(gateway.getAdmin().alterTopicAsync(topic, settings));
+    }
+
+    assertThat(describeTopic().getSettings().getKafkaPartitionCount()).isEqualTo(8);
+    assertThat(describeTopic().getSettings().getKeepsHigherPartitionCount()).isFalse();
   }
 
   /** A prompt repeat succeeds, and one after {@code changeCount} other changes does not. */

@@ -95,6 +95,12 @@ final class ConsumeConnection implements ConnectionHandler {
     }
   }
 
+  /** A receipt without it would make the client close its socket. */
+  @Override
+  public void onRefusedFrame() {
+    requestCount++;
+  }
+
   @Override
   public void onClose(Failure failure) {
     worker.removeConnection(this);
