@@ -1,12 +1,18 @@
-# Saturated links of a few Mbit/s cause impairments, failovers and long handoffs
+# Saturated links of a few Mbit/s caused impairments, failovers and long handoffs (Q26)
 
-**Found by** a model, in the simulator. These are open remainders of the fixes for [saturated links](saturated-link-counts-as-impaired.md) and the
-[replication backlog](replication-backlog-fails-sends.md), which describe the likely causes. No further fix was tried. Each test is expected to fail.
+**Found by** a model, in the simulator, as the remainders of the fixes for [saturated links](saturated-link-counts-as-impaired.md) and the [replication backlog](replication-backlog-fails-sends.md).
 
-| Trigger | Effect | Test |
+| How it showed | Cause | Fix |
 |---|---|---|
-| Consumers saturate three outbound links of 5 Mbit/s. | Healthy brokers count as impaired. | `LowBandwidthTest` |
-| Bursts saturate a leader's outbound link of 4 Mbit/s. | Its stream is recovered. | `ReplicationBacklogTest#leaderWithFourMegabitsPerSecondIsNotRecovered` |
-| The same at 6 to 9 Mbit/s, during a handoff. | The handoff exceeds the 3 s after which a client with a full buffer fails sends. | `ReplicationBacklogTest#handoffBelowTenMegabitsPerSecondEndsBeforeItsKeysCountAsUnavailable` |
+| With outbound links of 5 Mbit/s, healthy brokers counted as impaired. | A broker's two large checks shared its link with each other and with the data. Neither they nor the data alone reached the required rate. | A check sends its padding as 16 frames, and the acknowledged ones count toward the rate that excuses a slow check. |
+| At 6 to 9 Mbit/s, a handoff exceeded the 3 s after which a client with a full buffer fails sends. | Its marker waited behind the 2 MiB that any leader could have uncommitted. | That window starts at 256 KiB, and grows with each commit. |
+| At 4 Mbit/s, a burst made the followers suspect their leader. | Full blocks took a second each, and the leader's own large checks took half of its link. | One round admits a quarter of the window. A broker whose own link fails its bandwidth checks starts no large check for a small one that was only slow. |
 
-The last test measures four rates, because a recovery before the handoff discards the backlog, and so hides the delay. An uplink that several brokers share was not tested: the simulated network limits each host separately.
+**Tests.** `LowBandwidthTest`, `ReplicationBacklogTest#handoffBelowTenMegabitsPerSecondEndsBeforeItsKeysCountAsUnavailable` and `#leaderWithFourMegabitsPerSecondIsNotRecovered`. All three were expected to fail, and are otherwise unchanged.
+
+**Failed attempt.** With only the smaller window, the leader of 4 Mbit/s was still recovered after 7 s, as soon as its large checks began.
+
+**Cost.** A burst of 2 MiB on an idle broker takes three more commits. A broker whose commits take over a second admits 256 KiB per commit instead of 2 MiB.
+A stream that loses its quorum now fills the window of a quiet broker too, which delays that broker's other streams until it counts as stalled, usually after a second.
+
+**What remains.** A single record that takes [about 2 s](large-block-causes-recovery.md) still causes a recovery. An uplink that several brokers share was not tested, because the simulated network limits each host separately.

@@ -1,14 +1,19 @@
-# A producer does not find a leader that is two hops away
+# A producer did not find a leader that is two hops away
 
-**Found by** a model that read the code and [partial-partitions.md](../partial-partitions.md) (known bug K33). **Open** for two hops. The slow search for a single hop is fixed.
+**Found by** a model that read the code and [partial-partitions.md](../partial-partitions.md) (known bug K33). It is Q28 in the list of 0.3.0.
 
 **How it shows.** A producer is cut from all three replicas of a stream, and its leader is cut from every broker but its followers, one of which is the coordinator. The stream is healthy, so
-nothing moves it, and the sends wait until the partition heals. `SparsePathTest` shows that, and is expected to fail.
+nothing moves it, and the sends wait until the partition heals. `SparsePathTest` shows that, and was expected to fail.
 With the coordinator on another broker, the send succeeded within the test's 30 s.
 
-**Cause.** A forwarder connects only directly to the leader.
+**Cause.** A forwarder connected only directly to the leader.
 
-**Not attempted.** A second hop needs a routing decision in the forwarder. A12 promises a path through one other broker, and W24 excludes two.
+**Fix.** If a forwarder's handshake with a live leader has been silent for 750 ms, it sends new channels through a random other broker, the *relay* (`RelaySelector`). The relay connects directly, so a channel has at most two forwarders.
+The forwarder keeps a relay whose channel has opened for 2 s, so that a client's connection follows its probe. A broker of 0.3.0 is never a relay.
+
+**Cost.** A forwarder opens links to random brokers while a live leader does not answer it. A relayed channel stays on its path until the client closes it.
+
+**What remains.** The relay is a guess, so the search takes longer if few of many brokers reach the leader. A link that is refused instead of silent gets no relay, and no path with three forwarders is found.
 
 ## The only useful forwarder
 

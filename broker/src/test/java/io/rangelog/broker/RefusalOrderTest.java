@@ -5,6 +5,7 @@ import static io.rangelog.protocol.ProduceOutcome.TOO_MANY_PRODUCERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.proto.Operation;
+import io.rangelog.protocol.ProduceOutcome;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,26 @@ class RefusalOrderTest extends DataPlaneFixture {
     producer.acknowledgedSequences.add(0);
 
     assertThat(producer.sendAndWait(LOWER_KEY, 2)).isEqualTo(APPENDED);
+    assertThat(producer.rejections).allMatch(rejection -> rejection.getIntervalsCount() == 0);
+  }
+
+  @Test
+  void unconfirmedRefusalDoesNotDelayDuplicates() {
+    producer.producerName = "known-0";
+    for (long sequence = 2; sequence <= 22; sequence += 2) {
+      producer.lowestUnresolvedSequence = sequence;
+      producer.sendAndWait(LOWER_KEY, sequence);
+    }
+    List.of(a, b, c).forEach(node -> node.setBrokers(List.of(a, b, c)));
+    runForMillis(2000);
+
+    long refusedSerial = producer.send(LOWER_KEY, 1);
+    long duplicateSerial = producer.send(LOWER_KEY, 22);
+    runForMillis(100);
+
+    assertThat(producer.outcomesBySerial)
+        .containsEntry(refusedSerial, ProduceOutcome.STALE_SEQUENCE)
+        .containsEntry(duplicateSerial, ProduceOutcome.DUPLICATE);
     assertThat(producer.rejections).allMatch(rejection -> rejection.getIntervalsCount() == 0);
   }
 

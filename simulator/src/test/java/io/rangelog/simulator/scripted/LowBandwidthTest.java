@@ -7,7 +7,6 @@ import io.rangelog.simulator.observation.Hosts;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * All brokers have equal links, which are only slightly faster than a connection check requires.
@@ -16,9 +15,6 @@ class LowBandwidthTest {
   private static final int BROKER_COUNT = 3;
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/low-bandwidth-links.md",
-      withExceptions = AssertionError.class)
   void consumersThatSaturateLinksOfFiveMegabitsPerSecondImpairNoBroker() {
     ScriptedRun run = new RunBuilder(1).setBrokerCount(BROKER_COUNT).useDefaultStorage().start();
     TestProducer producer = run.startProducer("producer");

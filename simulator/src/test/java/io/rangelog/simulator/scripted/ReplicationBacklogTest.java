@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader that receives records faster than its outbound link can replicate them. */
 class ReplicationBacklogTest {
@@ -36,9 +35,6 @@ class ReplicationBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/low-bandwidth-links.md",
-      withExceptions = AssertionError.class)
   void handoffBelowTenMegabitsPerSecondEndsBeforeItsKeysCountAsUnavailable() {
     List<Duration> durations = new ArrayList<>();
     for (int kibibytesPerSecond : List.of(768, 896, 1024, 1152)) {
@@ -51,9 +47,6 @@ class ReplicationBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/low-bandwidth-links.md",
-      withExceptions = AssertionError.class)
   void leaderWithFourMegabitsPerSecondIsNotRecovered() {
     ScriptedRun run = startCluster(512 << 10);
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only stream of a topic without autoscaling saturates its leader's link or CPU. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -61,6 +62,22 @@ class SaturatedLeaderTest {
     IntStream.range(0, 6).forEach(brokerId -> slowDownBroker(run, resource, brokerId));
 
     assertThat(collectLeaderIds(run, 30)).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/saturated-leader-moves-keys-once.md",
+      withExceptions = AssertionError.class)
+  void keysLeaveASecondSlowLeaderIfOtherBrokersAreFast() {
+    ScriptedRun run = startRun(6);
+    int firstId = run.getReplicaIds(Keys.UPPER).getFirst();
+    slowDownBroker(run, Resource.CPU, firstId);
+    run.pollUntil("the first move", () -> run.getReplicaIds(Keys.UPPER).getFirst() != firstId);
+    int secondId = run.getReplicaIds(Keys.UPPER).getFirst();
+
+    slowDownBroker(run, Resource.CPU, secondId);
+
+    assertThat(collectLeaderIds(run, 30).getLast()).isNotIn(firstId, secondId);
   }
 
   @Test

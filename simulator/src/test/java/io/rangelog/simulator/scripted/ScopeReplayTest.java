@@ -16,14 +16,17 @@ import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore keeps record 0 and drops record 1, and the replay of the history makes no progress. */
 class ScopeReplayTest {
@@ -153,6 +156,32 @@ class ScopeReplayTest {
     // In virtual time. Each request to a destroyed broker takes two seconds.
     assertThat(Duration.ofNanos(cluster.getWallClockNanos() - startNanos))
         .isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/resend-waits-for-whole-history.md",
+      withExceptions = AssertionError.class)
+  void waitOfAResendDoesNotGrowWithTheBytesOfHistory() {
+    assertThat(countReplayRequests(/* recordCount= */ 80))
+        .isLessThan(2 * countReplayRequests(/* recordCount= */ 10));
+  }
+
+  /** The requests are sequential, so their count measures the wait. */
+  private int countReplayRequests(int recordCount) {
+    cluster = new UncheckedCluster(1, REPLICA_IDS.size());
+    SequencedProducer producer = cluster.createProducer(cluster.createHost());
+    byte[] key = Keys.LOWER.getBytes(StandardCharsets.UTF_8);
+    for (int sequence = 0; sequence < recordCount; sequence++) {
+      cluster.await(producer.trySend(sequence, key, new byte[64 << 10]));
+    }
+    cluster.runForSeconds(3);
+    var backups = UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    replay = new FrameRules(cluster.getNetwork()).record(isBlockRequest(_ -> true));
+    UncheckedCluster.startOnNewMachines(backups);
+    cluster.declareRestore();
+    cluster.sendRecord(recordCount - 1, Keys.LOWER);
+    return replay.getMatches().size();
   }
 
   private int getLeaderId() {

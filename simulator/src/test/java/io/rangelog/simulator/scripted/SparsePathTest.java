@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A producer whose leader is healthy, but reachable through few other brokers. */
 class SparsePathTest {
   private static final int BROKER_COUNT = 6;
 
-  @Test
-  @ExpectedToFail(value = "journal/bugs/two-hop-path.md", withExceptions = AssertionError.class)
-  void producerReachesALeaderThatIsTwoHopsAway() {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(BROKER_COUNT).start();
+  @SeededTest
+  void producerReachesALeaderThatIsTwoHopsAway(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).start();
     // The coordinator is a follower, so it hears the leader and starts no recovery.
     List<Integer> replicaIds = run.selectReplicas(BROKER_COUNT - 1);
     run.handOff(Keys.UPPER, replicaIds);

@@ -19,6 +19,9 @@ public final class ConnectionCheck implements ConnectionHandler {
   /** Within the timeout of a check, this takes about 4 Mbit/s. */
   private static final int LARGE_PADDING_BYTES = 1 << 20;
 
+  /** The peer acknowledges each frame, so a slow check still shows what the link has carried. */
+  private static final int LARGE_FRAME_COUNT = 16;
+
   private static final long HANDSHAKE_TIMEOUT_NANOS = 3_000_000_000L;
   private static final long MIN_TRANSFER_TIMEOUT_NANOS = 2_000_000_000L;
 
@@ -37,7 +40,7 @@ public final class ConnectionCheck implements ConnectionHandler {
     CONNECTING,
     SENDING,
     PASSED,
-    /** The small frame of a large check has arrived, but the large one has timed out. */
+    /** The small frame of a large check has arrived, but the others have timed out. */
     SLOW,
     FAILED
   }
@@ -51,6 +54,7 @@ public final class ConnectionCheck implements ConnectionHandler {
   private long deadlineNanos;
   private long durationNanos;
   private boolean hasSmallFrameArrived;
+  private int arrivedFrameCount;
   private boolean isFastTransfer;
   private State state = State.CONNECTING;
 
@@ -104,11 +108,13 @@ public final class ConnectionCheck implements ConnectionHandler {
               + MIN_TRANSFER_TIMEOUT_NANOS
               + HANDSHAKES_PER_TRANSFER * minHandshakeNanos;
       sendPadding(SMALL_PADDING_BYTES);
-      if (isLarge) {
-        sendPadding(LARGE_PADDING_BYTES);
+      for (int index = 0; isLarge && index < LARGE_FRAME_COUNT; index++) {
+        sendPadding(LARGE_PADDING_BYTES / LARGE_FRAME_COUNT);
       }
     } else if (isLarge && !hasSmallFrameArrived) {
       hasSmallFrameArrived = true;
+    } else if (isLarge && ++arrivedFrameCount < LARGE_FRAME_COUNT) {
+      local.getTrafficMeter().addCheckedBytes(LARGE_PADDING_BYTES / LARGE_FRAME_COUNT);
     } else {
       long remainingNanos = deadlineNanos - local.getUptimeNanos();
       isFastTransfer =

@@ -28,6 +28,7 @@ public final class PeerTrafficMeter {
   private final LongAdder transferBytes = new LongAdder();
   private final LongAdder clientBytes = new LongAdder();
   private final LongAdder receivedDataBytes = new LongAdder();
+  private final LongAdder checkedBytes = new LongAdder();
   private final LongAdder partialFrameNanos = new LongAdder();
 
   /** Returns a view of {@code network} whose connections count toward this meter. */
@@ -72,6 +73,15 @@ public final class PeerTrafficMeter {
 
   public long getReceivedDataBytes() {
     return receivedDataBytes.sum();
+  }
+
+  /** Returns the padding of this broker's large connection checks that its peers have received. */
+  public long getCheckedBytes() {
+    return checkedBytes.sum();
+  }
+
+  void addCheckedBytes(long sizeBytes) {
+    checkedBytes.add(sizeBytes);
   }
 
   /** Returns the sum of the times for which data connections have awaited the rest of a frame. */

@@ -26,7 +26,9 @@ final class DataRates {
   void onTick() {
     if (local.isIntervalDue(1_000_000_000)) {
       PeerTrafficMeter meter = local.getTrafficMeter();
-      Sample newest = new Sample(meter.getSentDataBytes(), meter.getReceivedDataBytes());
+      Sample newest =
+          new Sample(
+              meter.getSentDataBytes() + meter.getCheckedBytes(), meter.getReceivedDataBytes());
       samples.add(newest);
       Sample oldest = samples.size() > WINDOW_SECONDS ? samples.remove() : samples.element();
       sentBytes = newest.sentBytes() - oldest.sentBytes();
@@ -38,7 +40,10 @@ final class DataRates {
     return receivedBytes / WINDOW_SECONDS;
   }
 
-  /** Received data counts too, because the HTTP gateway sends it on without a meter. */
+  /**
+   * Received data counts too, because the HTTP gateway sends it on without a meter. So does the
+   * padding of checks, which share the link with each other and with the data.
+   */
   boolean isBusy() {
     return sentBytes + receivedBytes >= REQUIRED_BYTES;
   }

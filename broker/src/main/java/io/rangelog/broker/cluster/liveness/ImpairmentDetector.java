@@ -78,7 +78,12 @@ public final class ImpairmentDetector {
       PeerChecker checker =
           checkers.computeIfAbsent(
               target.incarnation(),
-              incarnation -> new PeerChecker(local, links, () -> isSlownessExplained(incarnation)));
+              incarnation ->
+                  new PeerChecker(
+                      local,
+                      links,
+                      () -> isSlownessExplained(incarnation),
+                      () -> linkMonitor.getFailedCount() > 0));
       // A check that ends here must get the request before the next one starts.
       if (!checker.pollCheck() && needsComparison) {
         checker.requestLargeCheck();

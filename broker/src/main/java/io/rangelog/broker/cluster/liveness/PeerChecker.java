@@ -25,6 +25,9 @@ final class PeerChecker {
   private final ControlLinks links;
   private final BooleanSupplier isSlownessExplained;
 
+  /** A large check would then say nothing about the peer, and take bandwidth from replication. */
+  private final BooleanSupplier isOwnLinkFull;
+
   private @Nullable ConnectionCheck check;
   private boolean usesLargePadding;
   private boolean wasLastCheckLarge;
@@ -40,7 +43,12 @@ final class PeerChecker {
   private long nextCheckNanos;
   private long nextLargeCheckNanos;
 
-  PeerChecker(LocalBroker local, ControlLinks links, BooleanSupplier isSlownessExplained) {
+  PeerChecker(
+      LocalBroker local,
+      ControlLinks links,
+      BooleanSupplier isSlownessExplained,
+      BooleanSupplier isOwnLinkFull) {
+    this.isOwnLinkFull = isOwnLinkFull;
 
     this.isSlownessExplained = isSlownessExplained;
     this.local = local;
@@ -115,7 +123,9 @@ final class PeerChecker {
     }
     usesLargePadding =
         result != ConnectionCheck.State.PASSED
-            || (durationNanos >= SLOW_CHECK_NANOS && nowNanos >= nextLargeCheckNanos);
+            || (durationNanos >= SLOW_CHECK_NANOS
+                && nowNanos >= nextLargeCheckNanos
+                && !isOwnLinkFull.getAsBoolean());
     if (hasFailed() || (passed && wasLastCheckSlow)) {
       nextCheckNanos = nowNanos + INTERVAL_NANOS;
     } else {

@@ -40,6 +40,12 @@ final class ChunkReader {
       return view.remoteSource() != null && view.remoteSource().servesIntervals(intervals);
     }
 
+    /** Reads start by ascending position, which would put a live consumer's last. */
+    boolean isLive() {
+      return !view.complete()
+          && view.readablePosition() - afterPosition < Subscription.MAX_URGENT_LAG_NANOS;
+    }
+
     ChunkCache.Key createKey() {
       return new ChunkCache.Key(streamId, isRemote() ? intervals : IntervalSet.ALL);
     }
@@ -249,6 +255,7 @@ final class ChunkReader {
         first.afterPosition(),
         () ->
             demand.isFirstRead()
+                || first.isLive()
                 || demand.isCancelled().getAsBoolean()
                 || cache.hasChunk(first.createKey(), first.afterPosition()),
         read ->

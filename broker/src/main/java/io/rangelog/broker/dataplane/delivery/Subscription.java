@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The intervals that one consumer reads from one stream at one position. */
 final class Subscription {
   /** A live consumer that has missed some flushes is no further behind the readable position. */
-  private static final long MAX_URGENT_LAG_NANOS = 1_000_000_000;
+  static final long MAX_URGENT_LAG_NANOS = 1_000_000_000;
 
   final StreamSubscribers stream;
   final ConsumeConnection consumer;

@@ -51,10 +51,6 @@ final class ClientLink extends Link {
     return forwardedChannels.size();
   }
 
-  void removeForwardedChannel(ForwardedChannel channel) {
-    forwardedChannels.remove(channel);
-  }
-
   @Override
   protected void scheduleFlush() {
     service.getClientPacer().requestFlush(this);
@@ -101,10 +97,24 @@ final class ClientLink extends Link {
       service.admitChannel(this, channelId, channelHello);
     } else {
       ForwardingPeerLink peerLink = service.getOrConnectPeer(leaderId, address);
-      ForwardedChannel channel = new ForwardedChannel(service, this, channelId, peerLink);
+      ForwardingPeerLink relayLink = service.findRelayLink(leaderId, peerLink);
+      ForwardedChannel channel =
+          new ForwardedChannel(
+              service,
+              this,
+              channelId,
+              relayLink == null ? peerLink : relayLink,
+              forwardedChannels::remove);
+      if (relayLink != null) {
+        service.getRelays().addAttempt(leaderId, relayLink.getBrokerId(), channel::isGranted);
+      }
       forwardedChannels.add(channel);
       channel.start(
-          ChannelOpen.newBuilder().setLeaderAddress(address).setHello(channelHello).build());
+          ChannelOpen.newBuilder()
+              .setLeaderAddress(address)
+              .setHello(channelHello)
+              .setNeedsRelay(relayLink != null)
+              .build());
     }
   }
 

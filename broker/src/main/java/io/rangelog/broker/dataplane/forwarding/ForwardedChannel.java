@@ -9,10 +9,11 @@ import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.channel.ChannelCredit;
 import io.rangelog.runtime.channel.ChannelHandler;
 import io.rangelog.runtime.channel.Link;
+import java.util.function.Consumer;
 
 /**
- * Copies the frames of one channel between a client's link and a leader's. It keeps their order and
- * their numbers, and closes both hops together.
+ * Copies the frames of one channel between a link from its client's side and one toward its leader.
+ * It keeps their order and their numbers, and closes both hops together.
  */
 final class ForwardedChannel {
   /** Bounds the queue to a leader that does not read, however many channels share it. */
@@ -22,7 +23,8 @@ final class ForwardedChannel {
   private static final long TOLERATED_QUEUED_BYTES = 64 << 10;
 
   private final ForwardingService service;
-  private final ClientLink clientLink;
+  private final Link clientLink;
+  private final Consumer<ForwardedChannel> onClosed;
   private final long clientChannelId;
   private final ForwardingPeerLink peerLink;
   private final long peerChannelId;
@@ -33,9 +35,11 @@ final class ForwardedChannel {
 
   ForwardedChannel(
       ForwardingService service,
-      ClientLink clientLink,
+      Link clientLink,
       long clientChannelId,
-      ForwardingPeerLink peerLink) {
+      ForwardingPeerLink peerLink,
+      Consumer<ForwardedChannel> onClosed) {
+    this.onClosed = onClosed;
     this.service = service;
     this.clientLink = clientLink;
     this.clientChannelId = clientChannelId;
@@ -48,6 +52,11 @@ final class ForwardedChannel {
     if (!closeIfPeerQueueIsFull()) {
       peerLink.openChannel(peerChannelId, request, new ResponseHandler());
     }
+  }
+
+  /** Returns whether the leader has accepted the channel. */
+  boolean isGranted() {
+    return credit.isGranted();
   }
 
   /** Returns an upper bound on this channel's share of the peer link's queue. */
@@ -78,7 +87,7 @@ final class ForwardedChannel {
 
   private void close(Failure failure) {
     clientLink.closeChannel(clientChannelId, failure);
-    clientLink.removeForwardedChannel(this);
+    onClosed.accept(this);
     peerLink.closeChannel(peerChannelId, failure);
   }
 

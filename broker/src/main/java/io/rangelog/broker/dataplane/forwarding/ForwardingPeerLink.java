@@ -42,6 +42,17 @@ final class ForwardingPeerLink extends Link {
     this.brokerId = brokerId;
   }
 
+  int getBrokerId() {
+    return brokerId;
+  }
+
+  /** Returns whether the handshake has taken as long as a client waits for its channel. */
+  boolean isHandshakeOverdue() {
+    return !isOpen()
+        && silence.getSilentNanos()
+            >= MIN_TIMEOUT_NANOS + service.getLoop().getTimeoutExtensionNanos();
+  }
+
   void onTick() {
     periodDeadline.onTick();
     if (periodDeadline.hasExpired()) {
@@ -71,10 +82,20 @@ final class ForwardingPeerLink extends Link {
     service.getPeerPacer().requestFlush(this);
   }
 
-  /** A channel from a peer always ends here, so no channel has a second forwarder. */
+  /** A relayed channel ends at the next broker, so no channel has a third forwarder. */
   @Override
   protected void onChannelOpen(long channelId, ChannelOpen request) {
-    service.admitChannel(this, channelId, request.getHello());
+    Integer leaderId = service.findBrokerId(request.getLeaderAddress());
+    if (!request.getNeedsRelay()) {
+      service.admitChannel(this, channelId, request.getHello());
+    } else if (leaderId == null || leaderId == service.getBrokerId()) {
+      refuseChannel(channelId, createFailure("leader_address is not that of another broker"));
+    } else {
+      ForwardingPeerLink leaderLink =
+          service.getOrConnectPeer(leaderId, request.getLeaderAddress());
+      new ForwardedChannel(service, this, channelId, leaderLink, _ -> {})
+          .start(request.toBuilder().clearNeedsRelay().build());
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.rangelog.broker.dataplane.forwarding;
 
 import io.rangelog.broker.cluster.BrokerInfo;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,8 @@ public final class ForwardingService {
   /** The newest link to each broker, whichever side has connected. New channels use it. */
   private final Map<Integer, ForwardingPeerLink> peerLinksByBrokerId = new HashMap<>();
 
+  private final RelaySelector relays;
+  private final Map<Integer, String> liveAddressesByBrokerId = new TreeMap<>();
   private Map<String, Integer> brokerIdsByAddress = Map.of();
   private long processId;
   private boolean tickScheduled;
@@ -66,12 +70,17 @@ public final class ForwardingService {
     this.flushPolicy = flushPolicy;
     this.clientPacer = new LinkPacer(loop, flushPolicy);
     this.peerPacer = new LinkPacer(loop, flushPolicy);
+    this.relays = new RelaySelector(loop);
   }
 
   /** Sets the registered brokers, which are the only destinations that a client may name. */
   public void setBrokers(List<BrokerInfo> brokers) {
     brokerIdsByAddress = new HashMap<>();
+    liveAddressesByBrokerId.clear();
     for (BrokerInfo broker : brokers) {
+      if (broker.alive() && broker.getBrokerId() != getBrokerId()) {
+        liveAddressesByBrokerId.put(broker.getBrokerId(), broker.endpoint().getAddress());
+      }
       // A new broker may have the address of one that is gone.
       if (broker.alive() || !brokerIdsByAddress.containsKey(broker.endpoint().getAddress())) {
         brokerIdsByAddress.put(broker.endpoint().getAddress(), broker.getBrokerId());
@@ -142,6 +151,31 @@ public final class ForwardingService {
       link.connect(network, address, peerHello);
     }
     return link;
+  }
+
+  RelaySelector getRelays() {
+    return relays;
+  }
+
+  /**
+   * Returns the link through which a new channel goes instead of {@code leaderLink}, or null. A
+   * leader that the gossip knows to be alive is reachable from some broker.
+   */
+  @Nullable ForwardingPeerLink findRelayLink(int leaderId, ForwardingPeerLink leaderLink) {
+    if (leaderLink.isOpen() || !liveAddressesByBrokerId.containsKey(leaderId)) {
+      return null;
+    }
+    Integer relayId = relays.findWorkingRelay(leaderId);
+    if (relayId == null && leaderLink.isHandshakeOverdue()) {
+      relayId = relays.selectRelay(leaderId, liveAddressesByBrokerId.keySet());
+    }
+    String address = relayId == null ? null : liveAddressesByBrokerId.get(relayId);
+    if (relayId == null || address == null) {
+      return null;
+    }
+    ForwardingPeerLink link = getOrConnectPeer(relayId, address);
+    // Release 0.3 would admit the channel as its own. The next attempt finds a new link open.
+    return link.isOpen() && link.getWireVersion() >= WireVersion.V0_4 ? link : null;
   }
 
   /** Admits a channel that ends at this broker as a produce connection with {@code hello}. */

@@ -200,6 +200,13 @@ public final class StreamLeader implements ReplicaRole {
     return findRefusal(record, section, status) != null;
   }
 
+  /** Returns whether {@link #appendRecord} would answer {@code record} without storing it. */
+  public boolean omitsRecord(IncomingRecord record) {
+    ProducerSummary section = operations.getScopes().getSection(record);
+    SequenceStatus status = producerTable.getStatus(section.producerId(), record.sequence);
+    return status == SequenceStatus.STORED || findRefusal(record, section, status) != null;
+  }
+
   /**
    * Appends a record of an open interval unless it is a duplicate, and answers {@code sender}.
    * Returns false if that answer is a refusal.

@@ -8,8 +8,11 @@ import io.rangelog.broker.dataplane.leader.LeaderTotals;
  * behind them, so a longer backlog on a saturated network would make a handoff look like an outage.
  */
 final class ReplicationWindow {
-  /** Lets a burst start on an idle broker. */
-  private static final long MIN_SIZE_BYTES = 2 << 20;
+  /** A burst on an idle broker starts with this, and each commit then doubles the window. */
+  private static final long MIN_SIZE_BYTES = 256 << 10;
+
+  /** A block that took the whole window would leave a stream without a commit for a second. */
+  private static final int MIN_BLOCK_COUNT = 4;
 
   private static final int TICK_COUNT = (int) (1_000_000_000 / DataPlaneConfig.TICK_NANOS);
 
@@ -34,8 +37,9 @@ final class ReplicationWindow {
   /** Returns the bytes that may be admitted now, which may be negative. */
   long computeAllowedBytes() {
     observeCommits();
-    long sizeBytes = committedBytes - committedBytesByTick[oldestTickIndex];
-    return Math.max(MIN_SIZE_BYTES, sizeBytes) - uncommittedBytes;
+    long sizeBytes =
+        Math.max(MIN_SIZE_BYTES, committedBytes - committedBytesByTick[oldestTickIndex]);
+    return Math.min(sizeBytes - uncommittedBytes, sizeBytes / MIN_BLOCK_COUNT);
   }
 
   void onTick() {

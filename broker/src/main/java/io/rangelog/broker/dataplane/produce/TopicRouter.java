@@ -249,7 +249,7 @@ final class TopicRouter implements LeaderListener {
   private void appendRecord(
       StreamLeader leader, ProduceConnection connection, IncomingRecord record) {
     long keyHash = record.getKeyHash();
-    if (connection.followsUnconfirmedRefusal(topicId, record) && !leader.refusesRecord(record)) {
+    if (connection.followsUnconfirmedRefusal(topicId, record) && !leader.omitsRecord(record)) {
       rejectRoute(connection, keyHash, "");
       return;
     }

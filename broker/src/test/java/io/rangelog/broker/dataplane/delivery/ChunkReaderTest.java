@@ -69,6 +69,40 @@ class ChunkReaderTest {
     assertThat(maxBufferCount).isBetween(1L, (CACHED_CHUNK_COUNT + 2L) * BUFFERS_PER_CHUNK);
   }
 
+  @Test
+  void diskReadOfALiveConsumerDoesNotWaitForLaggingOnes() {
+    List<Long> startedPositions = new ArrayList<>();
+    ChunkReader reader =
+        new ChunkReader(
+            new HungStorage(startedPositions),
+            new ChunkCache((long) CACHED_CHUNK_COUNT * CHUNK_BYTES, scheduler::getNowNanos),
+            new DeliveryCounters(),
+            loop,
+            CHUNK_BYTES,
+            /* hasCachedWork= */ () -> false);
+    long endPosition = Duration.ofSeconds(100).toNanos();
+    StreamView view =
+        new StreamView(
+            Ownership.NONE,
+            endPosition,
+            /* complete= */ false,
+            /* advancing= */ true,
+            /* remoteSource= */ null);
+    long livePosition = endPosition - Duration.ofMillis(100).toNanos();
+
+    for (long position : List.of(1L, endPosition / 4, endPosition / 2, livePosition)) {
+      reader.readChunks(
+          List.of(new ChunkReader.Request(1, view, IntervalSet.ALL, position)),
+          endPosition,
+          new ChunkReader.Demand(CHUNK_BYTES, /* isFirstRead= */ false, () -> false),
+          _ -> {},
+          () -> {});
+    }
+    scheduler.runFor(Duration.ofMillis(10).toNanos());
+
+    assertThat(startedPositions).containsExactly(1L, livePosition);
+  }
+
   private Block buildBlock() {
     WireWriter writer = new WireWriter();
     RecordView.write(writer, new byte[1], new byte[CHUNK_BYTES], new byte[0]);
@@ -96,7 +130,28 @@ class ChunkReaderTest {
     }
   }
 
-  private static final class EmptyStorage implements StreamReader {
+  /** Notes the position of each read, and never finishes one. */
+  private static final class HungStorage extends EmptyStorage {
+    private final List<Long> startedPositions;
+
+    HungStorage(List<Long> startedPositions) {
+      this.startedPositions = startedPositions;
+    }
+
+    @Override
+    public <T> void readConverted(
+        long streamId,
+        long afterPosition,
+        long throughPosition,
+        int maxBytes,
+        Function<List<Block>, T> converter,
+        EventLoop resultLoop,
+        Consumer<T> callback) {
+      startedPositions.add(afterPosition);
+    }
+  }
+
+  private static class EmptyStorage implements StreamReader {
     @Override
     public @Nullable List<Block> readCached(
         long streamId, long afterPosition, long throughPosition, int maxBytes) {
