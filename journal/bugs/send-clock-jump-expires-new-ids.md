@@ -34,6 +34,8 @@ Both need a topic near the limit, or an outage of over an hour. They fail a send
 - The floor is one number per topic. If one replica set has restarted after an outage while another kept removing producers, a handoff between them imports a floor above the send times of
   outstanding retries. An import cannot ignore that floor, so a fix needs a floor per interval, or an exchange of clocks before a restarted leader serves.
   `SendClockJumpTest#newRecordIsNotBelowTheImportedFloorOfABrokerWhoseClockIsAhead` shows it on two tables. It was not run on real processes.
+  A floor per interval was designed for 0.4.0 (Q33), and not built. An import also advances the `ExpiryClock`, so the next sweep would remove the same rows, and each page would need the floors, so that followers keep them.
+  An error in either would store a retry twice, while the present fault is an explicit refusal. An exchange of clocks through the coordinator would only shorten the exposure, because a new coordinator knows no clock.
 - By reading: a client that learned the time before a jump, and sends minutes after it, keeps its old send time if the leader's correction is lost with the connection.
 
 A broker whose wall clock is over a timeout from the positions of new blocks takes them for a replay, and behaves as before the fix.

@@ -15,6 +15,11 @@ The forwarder keeps a relay whose channel has opened for 2 s, so that a client's
 
 **What remains.** The relay is a guess, so the search takes longer if few of many brokers reach the leader. A link that is refused instead of silent gets no relay, and no path with three forwarders is found.
 
+## A long round trip
+
+The connecting side had 10 s for TCP, TLS and HELLO together, so a round trip of 5 s, or of 3.3 s with TLS, failed every connection. Each step now has 10 s. The accepting side waits for at most one round trip, and is unchanged.
+`SlowHandshakeTest` shows it without TLS. Whether all other timeouts tolerate such a path was not tested on real processes.
+
 ## The only useful forwarder
 
 The producer tried forwarders one at a time, at 1.75 s each. From about 35 brokers, the one path that A12 promises could therefore take longer than the send timeout.

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
@@ -49,6 +50,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable PeerQueueBudget peerQueues;
 
   private EventLoop.@Nullable Timer handshakeTimer;
+  private long handshakeStepTimeoutNanos;
 
   /** For the incomplete frame, if that is large. Reading stops until it is granted. */
   private FramePacer.@Nullable Permit permit;
@@ -114,9 +116,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Starts the connecting side, which {@link #sendHello} continues. */
   void startConnecting(ConnectionHandler connectionHandler, long timeoutNanos) {
     handler = connectionHandler;
-    handshakeTimer =
-        loop.schedule(
-            timeoutNanos, () -> fail("no handshake within " + timeoutNanos / 1_000_000 + " ms"));
+    handshakeStepTimeoutNanos = timeoutNanos;
+    startHandshakeStep();
+  }
+
+  /** TCP, TLS and HELLO each take a round trip, and each have the whole timeout. */
+  private void startHandshakeStep() {
+    cancelHandshakeTimer();
+    if (!closed && !handshakeComplete) {
+      String reason = "no handshake within " + handshakeStepTimeoutNanos / 1_000_000 + " ms";
+      handshakeTimer = loop.schedule(handshakeStepTimeoutNanos, () -> fail(reason));
+    }
   }
 
   /** Makes {@link #close} abort the attempt of {@code newChannel} to connect. */
@@ -132,6 +142,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   void sendHello(Hello hello) {
     Channel connectedChannel = Objects.requireNonNull(channel);
     attachChannel(connectedChannel);
+    startHandshakeStep();
+    SslHandler tlsHandler = connectedChannel.pipeline().get(SslHandler.class);
+    if (tlsHandler != null) {
+      var unusedFuture = tlsHandler.handshakeFuture().addListener(result -> startHandshakeStep());
+    }
     var unused = connectedChannel.writeAndFlush(Handshake.encodeHello(hello));
   }
 

@@ -11,10 +11,8 @@ import io.rangelog.protocol.proto.HelloResponse;
 import io.rangelog.runtime.ConnectionHandler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** One client's connections upload large frames through the {@link FramePacer}, in virtual time. */
@@ -99,28 +97,6 @@ class PacedUploadTest {
       uploads.forEach(upload -> upload.sendBytes(bytesPerStep));
       loop.timers.advanceTimeBy(STEP_MILLIS, TimeUnit.MILLISECONDS);
       loop.timers.runPendingTasks();
-    }
-  }
-
-  /** Runs its tasks on the test's thread. */
-  private static final class VirtualLoop extends NettyLoop {
-    final EmbeddedChannel timers = new EmbeddedChannel();
-
-    VirtualLoop() {
-      super("unused", Transport.NIO, Assertions::fail);
-      timers.freezeTime();
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      schedule(0, task);
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-      Future<?> future =
-          timers.eventLoop().schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
-      return () -> future.cancel(false);
     }
   }
 
