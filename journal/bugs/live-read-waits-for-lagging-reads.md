@@ -5,9 +5,11 @@
 **Cause.** The reads of a stream start one at a time, by ascending position, so that lagging consumers join each other. A live consumer whose records had left the tail cache had the highest position, and came last.
 After a second it also lost its priority at the socket.
 
-**Fix.** A read within a second of the end of an open stream does not wait for its turn.
+**Fix.** The read of a subscription that has reached the end of its stream, and is less than a second behind it, does not wait for its turn.
 
-**Test.** `ChunkReaderTest#diskReadOfALiveConsumerDoesNotWaitForLaggingOnes`. The benchmarks were not repeated.
+**Failed attempt.** The distance alone is not enough. Consumers that started on a short burst then all skipped the queue, and `LaggingConsumersTest` read each byte 24 times.
+
+**Test.** `ChunkReaderTest#diskReadOfALiveConsumerDoesNotWaitForLaggingOnes`. It covers the queue, and not the choice of the live subscriptions. The benchmarks were not repeated.
 
 **Cost.** Such reads can take all eight of a delivery loop's concurrent reads. They cover at most a second of each stream, which the chunk cache then shares.
 

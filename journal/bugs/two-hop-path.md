@@ -8,10 +8,12 @@ With the coordinator on another broker, the send succeeded within the test's 30 
 
 **Cause.** A forwarder connected only directly to the leader.
 
-**Fix.** If a forwarder's handshake with a live leader has been silent for 750 ms, it sends new channels through a random other broker, the *relay* (`RelaySelector`). The relay connects directly, so a channel has at most two forwarders.
+**Fix.** If a forwarder's handshake with a live leader has been silent for 750 ms, it sends the channels of a client's search through a random other broker, the *relay* (`RelaySelector`). The relay connects directly, so a channel has at most two forwarders.
 The forwarder keeps a relay whose channel has opened for 2 s, so that a client's connection follows its probe. A broker of 0.3.0 is never a relay.
 
-**Cost.** A forwarder opens links to random brokers while a live leader does not answer it. A relayed channel stays on its path until the client closes it.
+**Cost.** A forwarder opens links to random brokers while clients search for a live leader that does not answer it.
+
+**Failed attempt.** At first any channel could be relayed. A client with a working direct connection then returned to its forwarder, and used three hops (`ForwarderFailureTest`).
 
 **What remains.** The relay is a guess, so the search takes longer if few of many brokers reach the leader. A link that is refused instead of silent gets no relay, and no path with three forwarders is found.
 

@@ -80,11 +80,16 @@ final class ForwarderLink extends Link {
     return forwarderClientCount;
   }
 
-  ClientChannel connectChannel(String leaderAddress, Hello hello, ConnectionHandler handler) {
+  ClientChannel connectChannel(
+      String leaderAddress, Hello hello, boolean allowsRelay, ConnectionHandler handler) {
     ClientChannel channel = new ClientChannel(this, handler);
     openChannel(
         channel.getChannelId(),
-        ChannelOpen.newBuilder().setLeaderAddress(leaderAddress).setHello(hello).build(),
+        ChannelOpen.newBuilder()
+            .setLeaderAddress(leaderAddress)
+            .setHello(hello)
+            .setAllowsRelay(allowsRelay)
+            .build(),
         channel);
     return channel;
   }

@@ -64,7 +64,11 @@ final class ForwarderSearch {
       probes.add(
           links
               .getOrConnect(address)
-              .connectChannel(leaderAddress, createProbeHello(context), new ProbeHandler(address)));
+              .connectChannel(
+                  leaderAddress,
+                  createProbeHello(context),
+                  /* allowsRelay= */ true,
+                  new ProbeHandler(address)));
     }
   }
 

@@ -105,7 +105,7 @@ public final class LeaderPath {
     handler = connectionHandler;
     tickCount = 0;
     offeredBytes = 0;
-    return connectThrough(link, hello, connectionHandler);
+    return connectThrough(link, hello, /* allowsRelay= */ foundLink != null, connectionHandler);
   }
 
   /** Returns whether a probe has reached the leader since the current connection started. */
@@ -171,7 +171,10 @@ public final class LeaderPath {
     if (!Objects.equals(preferredLink, link)) {
       probe =
           connectThrough(
-              preferredLink, ForwarderSearch.createProbeHello(context), new ProbeHandler());
+              preferredLink,
+              ForwarderSearch.createProbeHello(context),
+              /* allowsRelay= */ false,
+              new ProbeHandler());
     }
   }
 
@@ -180,10 +183,13 @@ public final class LeaderPath {
   }
 
   private Connection connectThrough(
-      @Nullable ForwarderLink firstHop, Hello hello, ConnectionHandler connectionHandler) {
+      @Nullable ForwarderLink firstHop,
+      Hello hello,
+      boolean allowsRelay,
+      ConnectionHandler connectionHandler) {
     return firstHop == null
         ? context.network().connect(context.loop(), address, hello, connectionHandler)
-        : firstHop.connectChannel(address, hello, connectionHandler);
+        : firstHop.connectChannel(address, hello, allowsRelay, connectionHandler);
   }
 
   private void closeProbe() {

@@ -40,12 +40,6 @@ final class ChunkReader {
       return view.remoteSource() != null && view.remoteSource().servesIntervals(intervals);
     }
 
-    /** Reads start by ascending position, which would put a live consumer's last. */
-    boolean isLive() {
-      return !view.complete()
-          && view.readablePosition() - afterPosition < Subscription.MAX_URGENT_LAG_NANOS;
-    }
-
     ChunkCache.Key createKey() {
       return new ChunkCache.Key(streamId, isRemote() ? intervals : IntervalSet.ALL);
     }
@@ -56,9 +50,11 @@ final class ChunkReader {
    *
    * @param creditBytes bounds how much more than a chunk is read
    * @param isFirstRead one chunk is read without waiting for others, since a probe needs no more
+   * @param isLive the read does not wait for those of lagging consumers, which have lower positions
    * @param isCancelled if it is true when the read would start, the callback gets no chunk
    */
-  record Demand(long creditBytes, boolean isFirstRead, BooleanSupplier isCancelled) {}
+  record Demand(
+      long creditBytes, boolean isFirstRead, boolean isLive, BooleanSupplier isCancelled) {}
 
   /** Chunks that hold everything that some requests ask for through a position. */
   record Chunks(Map<Long, Chunk> chunksByStreamId, long throughPosition) {
@@ -255,7 +251,7 @@ final class ChunkReader {
         first.afterPosition(),
         () ->
             demand.isFirstRead()
-                || first.isLive()
+                || demand.isLive()
                 || demand.isCancelled().getAsBoolean()
                 || cache.hasChunk(first.createKey(), first.afterPosition()),
         read ->

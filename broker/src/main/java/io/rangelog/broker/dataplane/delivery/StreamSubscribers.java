@@ -349,6 +349,7 @@ final class StreamSubscribers {
             chunk, subscription.position, Math.min(readablePosition, chunk.getThroughPosition()));
     boolean hasMoreRecords = part.throughPosition() < readablePosition;
     subscription.isLagging = hasMoreRecords && !isTail;
+    subscription.hasCaughtUp |= part.throughPosition() == view.readablePosition();
     long throughPosition = hasMoreRecords ? part.throughPosition() : maxPosition;
     Selection selection = subscription.getSelection();
     DeliveryFrame frame =

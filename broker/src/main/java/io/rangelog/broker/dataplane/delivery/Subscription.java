@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The intervals that one consumer reads from one stream at one position. */
 final class Subscription {
   /** A live consumer that has missed some flushes is no further behind the readable position. */
-  static final long MAX_URGENT_LAG_NANOS = 1_000_000_000;
+  private static final long MAX_URGENT_LAG_NANOS = 1_000_000_000;
 
   final StreamSubscribers stream;
   final ConsumeConnection consumer;
@@ -40,6 +40,9 @@ final class Subscription {
 
   /** Its latest turn did not reach the readable position. */
   boolean isLagging;
+
+  /** A delivery has taken it to the readable position, so it did not only start near that. */
+  boolean hasCaughtUp;
 
   /** The position after which the latest read for it began. */
   long lastReadPosition = -1;
@@ -87,7 +90,8 @@ final class Subscription {
     boolean isFirstRead = lastReadPosition < 0;
     lastReadPosition = position;
     reading = true;
-    return new ChunkReader.Demand(consumer.getCreditBytes(), isFirstRead, () -> removed);
+    return new ChunkReader.Demand(
+        consumer.getCreditBytes(), isFirstRead, hasCaughtUp && isNearEnd(), () -> removed);
   }
 
   /** Includes a subscription whose consumer has stopped reading at the tail. */
@@ -103,8 +107,12 @@ final class Subscription {
   void requestTurn() {
     mergeLaterSibling();
     isQueued = true;
-    boolean isUrgent = !isLagging || stream.getReadablePosition() - position < MAX_URGENT_LAG_NANOS;
+    boolean isUrgent = !isLagging || isNearEnd();
     consumer.getSocket().addSubscription(this, isUrgent);
+  }
+
+  private boolean isNearEnd() {
+    return stream.getReadablePosition() - position < MAX_URGENT_LAG_NANOS;
   }
 
   void markRemoved() {

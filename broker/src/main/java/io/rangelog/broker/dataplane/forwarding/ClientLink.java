@@ -97,7 +97,8 @@ final class ClientLink extends Link {
       service.admitChannel(this, channelId, channelHello);
     } else {
       ForwardingPeerLink peerLink = service.getOrConnectPeer(leaderId, address);
-      ForwardingPeerLink relayLink = service.findRelayLink(leaderId, peerLink);
+      ForwardingPeerLink relayLink =
+          request.getAllowsRelay() ? service.findRelayLink(leaderId, peerLink) : null;
       ForwardedChannel channel =
           new ForwardedChannel(
               service,

@@ -3,6 +3,7 @@ package io.rangelog.broker.dataplane.leader;
 /** Sums over all leaders of a broker, for backpressure and load reports. */
 public final class LeaderTotals {
   long uncommittedBytes;
+  long committedBytes;
   long appendedRecordCount;
   int leaderCount;
   long catchUpBytesPerSecond;
@@ -30,5 +31,10 @@ public final class LeaderTotals {
 
   public int getLeaderCount() {
     return leaderCount;
+  }
+
+  /** Returns the size of the blocks that were committed since the start of the process. */
+  public long getCommittedBytes() {
+    return committedBytes;
   }
 }

@@ -430,6 +430,7 @@ public final class StreamLeader implements ReplicaRole {
               nowNanos - committed.cutNanos(),
               committed.block().getRecordCount());
       addUncommittedBytes(-committed.block().getSizeBytes());
+      services.totals().committedBytes += committed.block().getSizeBytes();
       if (committed.block().getRecordCount() > 0) {
         pendingSequences.releaseBlock();
         recordSizeBytes += committed.block().getSizeBytes();

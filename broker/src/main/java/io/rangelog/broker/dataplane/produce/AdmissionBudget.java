@@ -67,6 +67,7 @@ final class AdmissionBudget {
   void addAdmittedBytes(long sizeBytes) {
     currentTickBytes += sizeBytes;
     catchUpThrottle.addAdmittedBytes(sizeBytes);
+    replicationWindow.addAdmittedBytes(sizeBytes);
   }
 
   /**

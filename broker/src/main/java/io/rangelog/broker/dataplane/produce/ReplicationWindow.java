@@ -14,21 +14,27 @@ final class ReplicationWindow {
   /** A block that took the whole window would leave a stream without a commit for a second. */
   private static final int MIN_BLOCK_COUNT = 4;
 
+  /**
+   * One stream that has lost its quorum can fill a small window. The others then share a reserve,
+   * whose rate is below that of any working link, until this many bytes are uncommitted.
+   */
+  private static final long MAX_RESERVE_END_BYTES = 2 << 20;
+
+  private static final long RESERVE_BYTES_PER_TICK = 8 << 10;
+
   private static final int TICK_COUNT = (int) (1_000_000_000 / DataPlaneConfig.TICK_NANOS);
 
   private final LeaderTotals totals;
 
-  /** A ring of the value of {@link #committedBytes} at each tick. */
+  /** A ring of the value of {@link LeaderTotals#getCommittedBytes} at each tick. */
   private final long[] committedBytesByTick = new long[TICK_COUNT];
 
   private int oldestTickIndex;
-  private long uncommittedBytes;
 
-  /**
-   * The sum of the observed decreases of {@link #uncommittedBytes}. A new block can hide a commit,
-   * but hardly while the window is full, since blocks then follow the observation.
-   */
-  private long committedBytes;
+  /** Negative after a record that exceeded it, which later ticks repay. */
+  private long reserveBytes = RESERVE_BYTES_PER_TICK;
+
+  private boolean usesReserve;
 
   ReplicationWindow(LeaderTotals totals) {
     this.totals = totals;
@@ -36,20 +42,22 @@ final class ReplicationWindow {
 
   /** Returns the bytes that may be admitted now, which may be negative. */
   long computeAllowedBytes() {
-    observeCommits();
     long sizeBytes =
-        Math.max(MIN_SIZE_BYTES, committedBytes - committedBytesByTick[oldestTickIndex]);
-    return Math.min(sizeBytes - uncommittedBytes, sizeBytes / MIN_BLOCK_COUNT);
+        Math.max(
+            MIN_SIZE_BYTES, totals.getCommittedBytes() - committedBytesByTick[oldestTickIndex]);
+    long freeBytes = sizeBytes - totals.getUncommittedBytes();
+    usesReserve = freeBytes <= 0 && totals.getUncommittedBytes() < MAX_RESERVE_END_BYTES;
+    return usesReserve ? reserveBytes : Math.min(freeBytes, sizeBytes / MIN_BLOCK_COUNT);
+  }
+
+  /** Takes the bytes that were admitted since {@link #computeAllowedBytes}. */
+  void addAdmittedBytes(long sizeBytes) {
+    reserveBytes -= usesReserve ? sizeBytes : 0;
   }
 
   void onTick() {
-    observeCommits();
-    committedBytesByTick[oldestTickIndex] = committedBytes;
+    reserveBytes = Math.min(0, reserveBytes) + RESERVE_BYTES_PER_TICK;
+    committedBytesByTick[oldestTickIndex] = totals.getCommittedBytes();
     oldestTickIndex = (oldestTickIndex + 1) % TICK_COUNT;
-  }
-
-  private void observeCommits() {
-    committedBytes += Math.max(0, uncommittedBytes - totals.getUncommittedBytes());
-    uncommittedBytes = totals.getUncommittedBytes();
   }
 }

@@ -58,7 +58,8 @@ class ChunkReaderTest {
       reader.readChunks(
           List.of(new ChunkReader.Request(1, view, IntervalSet.ALL, positions.getLast())),
           endPosition,
-          new ChunkReader.Demand(CHUNK_BYTES, /* isFirstRead= */ true, () -> false),
+          new ChunkReader.Demand(
+              CHUNK_BYTES, /* isFirstRead= */ true, /* isLive= */ false, () -> false),
           chunks -> positions.add(chunks.throughPosition()),
           () -> {});
       scheduler.runFor(Duration.ofMillis(10).toNanos());
@@ -94,7 +95,11 @@ class ChunkReaderTest {
       reader.readChunks(
           List.of(new ChunkReader.Request(1, view, IntervalSet.ALL, position)),
           endPosition,
-          new ChunkReader.Demand(CHUNK_BYTES, /* isFirstRead= */ false, () -> false),
+          new ChunkReader.Demand(
+              CHUNK_BYTES,
+              /* isFirstRead= */ false,
+              /* isLive= */ position == livePosition,
+              () -> false),
           _ -> {},
           () -> {});
     }
