@@ -125,7 +125,7 @@ public final class RaftGroups {
     leaders.sendHint(sender, message.getGroup());
     if (message.hasRequest()) {
       ControlResponse.Builder response =
-          Failures.createUnavailable(message.getGroup(), "is changing its coordinator").toBuilder()
+          Failures.createCoordinatorChange(message.getGroup()).toBuilder()
               .setRequestId(message.getRequest().getRequestId());
       environment
           .links()

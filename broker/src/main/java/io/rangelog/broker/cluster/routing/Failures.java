@@ -20,4 +20,9 @@ public final class Failures {
     String name = shard == ClusterView.ROOT_GROUP ? "the registry" : "shard " + shard;
     return createResponse(StatusCode.UNAVAILABLE, name + " " + reason);
   }
+
+  /** Returns the answer of a broker that does not lead {@code group}, or is not ready to. */
+  public static ControlResponse createCoordinatorChange(int group) {
+    return createUnavailable(group, "is changing its coordinator");
+  }
 }

@@ -162,7 +162,19 @@ public final class RequestRouter {
   }
 
   public void onResponse(ControlResponse response) {
-    completeCall(response.getRequestId(), response);
+    Call call = callsById.get(response.getRequestId());
+    if (call != null
+        && call.message.getRequest().hasGetHealth()
+        && response
+            .getFailure()
+            .equals(Failures.createCoordinatorChange(call.message.getGroup()).getFailure())
+        && local.getUptimeNanos() - call.createdNanos < LEADER_TIMEOUT_NANOS) {
+      // The next tick or change of leader sends it again.
+      call.sentTerm = 0;
+      sentTerms.add(new SentTerm(call.message.getGroup(), call.sentTerm));
+    } else {
+      completeCall(response.getRequestId(), response);
+    }
   }
 
   /** Called on each tick, and whenever a leader may have changed. */
