@@ -10,3 +10,6 @@
 **Fix.** `DiskLedger` also remembers the closures of the copies that were deleted between the backup and the restore. The allowance and its other conditions are unchanged.
 
 **Test.** Seed 41000213 fails at commit `2f7a52a3`, and passes there with only these two classes of the checker replaced. Seed 43950226 no longer fails at that commit, and was not rerun at its own.
+
+**A second gap.** In seed 38502007, a resend got `DUPLICATE` for a record that had been archived and had then expired. The checker took it for destroyed, because `DiskLedger` counted no released stream with a lost run as archived.
+It now counts the records below the first lost run, which also demands that they survive a later loss. The seed fails at commit `fbc80e18`, and passes there with that change.

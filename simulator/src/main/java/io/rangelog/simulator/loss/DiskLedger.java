@@ -192,10 +192,14 @@ final class DiskLedger implements StorageObserver {
     if (metadata != null && metadata.hasClosure()) {
       deletedClosuresByStreamId.merge(streamId, metadata.getClosure().getEndPosition(), Math::min);
     }
-    if (metadata != null
-        && metadata.getClosure().getRunsList().stream().noneMatch(SealedRun::getLost)
-        && isArchived.test(streamId)) {
-      deletedEndsByStreamId.merge(streamId, metadata.getClosure().getEndPosition(), Math::max);
+    if (metadata != null && isArchived.test(streamId)) {
+      // The archive has the records below the first lost run.
+      long endPosition =
+          metadata.getClosure().getRunsList().stream()
+              .filter(SealedRun::getLost)
+              .mapToLong(SealedRun::getStartPosition)
+              .reduce(metadata.getClosure().getEndPosition(), Math::min);
+      deletedEndsByStreamId.merge(streamId, endPosition, Math::max);
     }
   }
 
