@@ -17,3 +17,5 @@ A model fixer worked through these [leads of the second testers](second-testers-
 | A topic that stays unavailable across an accepted loss takes its shard back. | [Refuted](../bugs/lost-response-stalls-backup.md) by a test, which showed another bug. |
 | A damaged stream that the producer import must replay keeps its keys from opening. | By reading, that is intended: the restore fails with `ARCHIVE_DAMAGED`, and resends wait until the objects return or the loss is accepted. Not tested. |
 | Each served archived stream sends a status per second. | It is a cost, and was not measured. |
+| A point from before the end of a producer import lacks the sequences of expired records (a later tester's lead). | No such point is written, as `RestoreCheckTest#restoreOfAnUnfinishedProducerImportStoresNoExpiredRecordAgain` shows. |
+| A repeated restore still fails with `ARCHIVE_DAMAGED` after the repair (a later tester's lead). | Open. The metadata cannot tell a repair from an accepted loss, after which the printed time would be wrong. |

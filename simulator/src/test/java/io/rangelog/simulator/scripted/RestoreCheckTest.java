@@ -8,6 +8,7 @@ import static io.rangelog.simulator.scripted.BackupSteps.startCluster;
 import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
@@ -481,6 +482,44 @@ class RestoreCheckTest {
     source.listKeys("").forEach(key -> source.setUnreadable(key, false));
     cluster.runForSeconds(20);
     assertThat(consumer.pollNow()).hasSize(1);
+  }
+
+  /** The first restored cluster is lost while it waits for the producer state of its source. */
+  @SeededTest
+  void restoreOfAnUnfinishedProducerImportStoresNoExpiredRecordAgain(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    for (long retentionMillis : List.of(10_000L, 3_600_000L)) {
+      cluster.await(
+          cluster
+              .getAdmin()
+              .alterTopicAsync(
+                  TOPIC, TopicSettings.newBuilder().setRetentionMillis(retentionMillis).build()));
+      cluster.runForSeconds(4);
+    }
+    assertThat(cluster.readToEnd(StartPosition.earliest())).isEmpty();
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    RestoreFromArchive.Builder first = cluster.replaceCluster(3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    List<String> sourceKeys = listKeys(cluster, "/data/");
+    store.setPutListener(
+        key -> {
+          if (key.endsWith("/import")) {
+            sourceKeys.forEach(sourceKey -> store.setUnreadable(sourceKey, true));
+          }
+        });
+    restoreCluster(cluster, first);
+    cluster.runForSeconds(15);
+    RestoreFromArchive.Builder second = cluster.replaceCluster(3);
+    store.setPutListener(_ -> {});
+    sourceKeys.forEach(sourceKey -> store.setUnreadable(sourceKey, false));
+
+    assertThat(catchThrowable(() -> restoreCluster(cluster, second)))
+        .hasMessageContaining("the backup from before its own restore");
+    restoreCluster(cluster, first);
+
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
   }
 
   /** Returns a cluster whose record 0 is archived in every pinned point. */
