@@ -15,7 +15,7 @@ A model fixer settled these leads of independent model testers. "By reading" mea
 | Eight hung reads take all remote reads of a loop. | By reading, each ends at its deadline, and reads with a local copy have their own queue. Other reads of the archive on that loop still wait meanwhile. |
 | A key filter can have one huge partition. | [Fixed](../bugs/key-filter-partition-is-unbounded.md) |
 | The Kafka listener's producers share the budget of its requests. | [Fixed](../bugs/kafka-requests-exhaust-heap.md) earlier: they have a pool of their own. |
-| Empty records of a row group each become a block. | Not run. It needs row groups of a large broker that a small one reads. |
+| Empty records of a row group each become a block. | Not reproduced. A default broker archived four million empty records, restarted with `-Xmx256m`, and served them to 1, 2 and 8 slices. |
 
 ## Commits
 
