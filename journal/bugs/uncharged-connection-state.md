@@ -17,7 +17,7 @@ it never drains, so healthy consumers would have looked stalled, and been evicte
 
 Those consumers still exceeded the limit if one broker served over 43% of them (Q35), although its heap was mostly unused. The state may now take up to the whole base size, while that is at most half of what
 the other buffers leave. That is two million intervals, so one default broker can serve all 600 consumers alone. When the other buffers fill, the limit falls back to its row of the table.
-The tests are `ClientAccountsHeapTest#subscriptionsOfASurgeFitOnTwoBrokers` and `#wholeSurgeFitsOneDefaultBrokerOnlyWhileOtherBuffersAreUnused`. The workload did not run on real processes.
+The tests are `ClientAccountsHeapTest#subscriptionsOfASurgeFitOnTwoBrokers` and `#wholeSurgeFitsOneDefaultBrokerOnlyWhileOtherBuffersAreUnused`. One real default broker kept 600 consumers of 3,072 separate intervals each, which it counts as 253 MiB, without an eviction. Before the fix, that load did not finish in 150 s. The brief's own workload did not run.
 
 ## Barriers, sealed runs and idle connections
 

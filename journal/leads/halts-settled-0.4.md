@@ -26,7 +26,7 @@ A model fixer settled these leads of independent model testers. "By reading" mea
 | 6. ENOSPC from an fsync or an unlink halts the broker. | [An unlink now waits](../bugs/full-btrfs-halts-brokers.md). No retry of an fsync is safe. |
 | 7. Buffered recovery reads the page cache. | [Fixed](../bugs/buffered-recovery-trusts-page-cache.md) |
 
-Leads 2 to 4 concern the Kafka listener's order and the quotas, and are not settled here.
+Lead 2 assumed the bug of `commits/02`, whose case now passes; it did not run through the Kafka listener. Leads 3 and 4 concern the quotas, and are not settled here.
 
 ## Runtime
 

@@ -280,7 +280,8 @@ public final class RangeBudget {
   /** Returns whether this broker's unapplied creations have taken its share of the free topics. */
   public boolean hasMaxUnappliedTopics(int brokerCount) {
     long reservedCount = countReservedTopics();
-    return reservedCount > 0
+    // Near the limit, each creation asks the other coordinators instead.
+    return !isNearTopicLimit(brokerCount)
         && reservedCount
             >= (countFreeTopics(brokerCount) + reservedCount) / UNAPPLIED_TOPIC_DIVISOR;
   }
