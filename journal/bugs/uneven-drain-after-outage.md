@@ -25,6 +25,9 @@ The first records arrived after 22 s, and the last after 47 to 49 s. With smalle
 
 **Cost.** After an outage of over 3 s, a connection needs up to eight round trips to reach its full window.
 
+**A regression of the fix.** An independent model tester found that the probe of an unavailable route restarted the window too, about once per second. With slow disks, the leader's healthy keys then fell ever further behind.
+Probes are now exempt (`BacklogOrderTest#probesOfUnavailableKeysDoNotSlowTheOtherKeysOfTheirLeader`).
+
 **Rejected on the evidence.** A leader weight by the age of the backlog: in the traces, all leaders served records of the same age until the first ones had finished, and the utilization shows that too.
 
 **What remains.** The time until the first record, which is the brokers' start and the elections. At the end of a drain, the last saturated leaders can still lower their weights to 0 without need.

@@ -134,8 +134,9 @@ public interface RangelogClient extends AutoCloseable {
   GroupAdmin getGroupAdmin();
 
   /**
-   * Refuses new calls, waits until all sends have completed (at most the send timeout), then fails
-   * other pending calls and closes all consumers and connections.
+   * Refuses new calls, waits until all sends have completed (at most the send timeout, which stands
+   * still during a quota's pauses), then fails other pending calls and closes all consumers and
+   * connections.
    */
   CompletableFuture<Void> closeAsync();
 

@@ -202,9 +202,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         && record.producer.topic.getClock().getSeconds(context.loop().getMonotonicNanos()) == 0) {
       lacksSendTime = true;
     }
-    if (context.loop().getMonotonicNanos() - record.sendNanos >= MIN_BACKLOG_AGE_NANOS) {
+    if (record.probedInterval == null
+        && context.loop().getMonotonicNanos() - record.sendNanos >= MIN_BACKLOG_AGE_NANOS) {
       // A leader admits whole requests in turn. If each client sent its whole backlog, the oldest
-      // records of the last client would wait for the newest records of all others.
+      // records of the last client would wait for the newest records of all others. A probe is old
+      // too, but comes alone, and would shrink the window of the leader's healthy keys repeatedly.
       congestionWindow.restart();
     }
     unsentRecords.addRecord(record);

@@ -2,10 +2,13 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
 import io.rangelog.simulator.workload.WorkloadSender;
 import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -40,6 +43,30 @@ class BacklogOrderTest {
             .max()
             .orElseThrow();
     assertThat(Duration.ofNanos(maxDelayNanos)).isBetween(OVERLOAD, OVERLOAD.plusSeconds(3));
+  }
+
+  @Test
+  void probesOfUnavailableKeysDoNotSlowTheOtherKeysOfTheirLeader() {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(7).useDefaultStorage().start();
+    run.forceOperation(ForceOperations.Kind.SPLIT);
+    run.handOff(Keys.LOWER, List.of(0, 5, 6));
+    run.handOff(Keys.UPPER, List.of(0, 1, 2));
+    for (int brokerId = 0; brokerId < 7; brokerId++) {
+      run.getBroker(brokerId).getDisk().setSyncDelayNanos(Duration.ofMillis(200).toNanos());
+    }
+    ClientHost host = run.createClient(config -> config);
+    TestProducer healthy = run.startProducer(host, "healthy");
+    healthy.setValueBytes(30_000);
+    healthy.startTraffic(List.of(Keys.UPPER), Duration.ofMillis(10));
+    run.runFor(Duration.ofSeconds(2));
+
+    List.of(5, 6).forEach(id -> run.getBroker(id).crash());
+    run.startProducer(host, "blocked").send(Keys.LOWER);
+    run.runFor(Duration.ofSeconds(12));
+
+    // A second of records.
+    assertThat(healthy.getRecords().stream().filter(record -> !record.isAcknowledged()).count())
+        .isLessThan(100);
   }
 
   private static void startLoad(ScriptedRun run, int recordsPerSecond, long overloadEndNanos) {
