@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 from unittest import mock
 from urllib.parse import parse_qs, urlsplit
 
+import httpx
 import msgpack
 from servers import CLIENTS_DIRECTORY, create_temporary_directory
 
@@ -373,6 +374,26 @@ class SelectionTest(FaultTestCase):
         for call in ("key-to-end", "slice-to-end"):
             start_broker = partial(self.start_routing_server, select_reply)
             self.assert_result(call, start_broker, "selected end", retry_timeout=1)
+
+
+class LargeCursorTest(unittest.TestCase):
+    def test_python_passes_a_large_cursor_outside_the_url_that_httpx_limits(self) -> None:
+        """From release 0.24, httpx refuses a URL of over 64 KiB. This one may be older."""
+        cursor = "c" * 100_000
+        body = msgpack.packb({"records": [], "cursor": "d", "atEnd": False})
+        headers = {"Content-Type": "application/vnd.msgpack"}
+        response = httpx.Response(200, content=body, headers=headers)
+        self.enterContext(mock.patch("rangelog._transport._SUPPORTS_TARGET", True))
+        send = self.enterContext(mock.patch.object(httpx.Client, "request", return_value=response))
+
+        with rangelog.Client("http://127.0.0.1:1") as client:
+            client.create_consumer("parcels", cursor=cursor).poll()
+
+        (_, url), options = send.call_args
+        self.assertLess(len(url) + len(str(options.get("params"))), 1 << 16)
+        target = urlsplit(options["extensions"]["target"].decode())
+        self.assertEqual(target.path, "/v1/topics/parcels/records")
+        self.assertEqual(parse_qs(target.query)["cursor"], [cursor])
 
 
 class SendTimeTest(FaultTestCase):

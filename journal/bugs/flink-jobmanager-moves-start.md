@@ -23,4 +23,11 @@ Resolving the cursors at submission was rejected, because the submitting process
 
 ## Cost
 
-One small file per source and job. A job fails if it cannot write that file. A JobManager that is replaced before any task has started leaves no file, so the job starts when the next one does.
+One small file per source and job. A job fails if it cannot write that file.
+
+## Before the first task (no fix is possible)
+
+A JobManager that is replaced before any task has started leaves no file, so the next one resolves `latest` again. No source can prevent that in general: Flink accepts a job before it runs any of the source's code,
+and the adaptive scheduler creates the enumerator only once it has slots. A process that ends in that time leaves only the job graph, which is the same whatever the topic's end was.
+So `latest` can only mean a time up to the first task's start, and nothing has been emitted before it. A job that needs the time of its submission passes a cursor, which is in the job graph.
+`RangelogSourceIT.latestIsFixedOnceTheFirstTaskHasStarted` shows the limit.

@@ -8,6 +8,6 @@ Found by an independent model tester. The case is `cases/frontends/flink-jobs-le
 
 **Fix.** The connector's clients use NIO, and it turns those events off unless `io.netty.jfr.enabled` is set.
 
-**Test.** Only real class loaders show it, so the case is the test.
+**Test.** `RangelogSourceIT.closedClientReleasesItsClassLoader`, and the case.
 
 **Cost.** NIO rounds the client's timers up to milliseconds.

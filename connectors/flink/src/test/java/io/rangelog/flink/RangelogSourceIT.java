@@ -15,8 +15,11 @@ import io.rangelog.examples.testing.ExampleFixture;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -36,11 +39,14 @@ import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
+import org.apache.flink.api.connector.source.SplitsAssignment;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.connector.base.source.hybrid.HybridSource;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.metrics.groups.SplitEnumeratorMetricGroup;
 import org.apache.flink.runtime.highavailability.HighAvailabilityServices;
 import org.apache.flink.runtime.highavailability.HighAvailabilityServicesFactory;
 import org.apache.flink.runtime.highavailability.nonha.embedded.EmbeddedHaServices;
@@ -283,6 +289,82 @@ class RangelogSourceIT {
 
     assertThat(isFailureRequested).isFalse();
     assertThat(countsByKey).hasSize(10);
+  }
+
+  @Test
+  void latestIsFixedOnceTheFirstTaskHasStarted() throws Exception {
+    RangelogSource<String> source =
+        createBuilder().setStart(StartPosition::latest).setSplitCount(1).build();
+    List<CursorSplit> splits = new ArrayList<>();
+    for (boolean startsTask : List.of(false, true, true)) {
+      try (var enumerator = source.createEnumerator(createContext(splits))) {
+        enumerator.start();
+        if (startsTask) {
+          enumerator.handleSourceEvent(0, new ReaderStartEvent(directory.toUri().toString()));
+        }
+      }
+      produceRecords(1);
+      clearJobManagerMemory();
+    }
+
+    assertThat(splits.getLast().cursor()).isEqualTo(splits.getFirst().cursor());
+    List<String> values = new ArrayList<>();
+    try (var consumer =
+        client.createConsumer(
+            topic,
+            StartPosition.after(splits.getFirst().cursor()),
+            ConsumerOptions.createDefault().withStopAtEnd(true))) {
+      while (!consumer.isAtEnd()) {
+        consumer
+            .poll(Duration.ofSeconds(1))
+            .forEach(record -> values.add(new String(record.getValue(), UTF_8)));
+      }
+    }
+    assertThat(values).containsExactlyInAnyOrder("1", "2");
+  }
+
+  /** Returns the context of a job with one reader, whose splits go to {@code splits}. */
+  @SuppressWarnings("unchecked")
+  private static SplitEnumeratorContext<CursorSplit> createContext(List<CursorSplit> splits) {
+    ClassLoader loader = RangelogSourceIT.class.getClassLoader();
+    Object metricGroup =
+        Proxy.newProxyInstance(
+            loader,
+            new Class<?>[] {SplitEnumeratorMetricGroup.class},
+            (_, _, _) -> Map.of("<job_id>", "job", "<operator_id>", "source"));
+    return (SplitEnumeratorContext<CursorSplit>)
+        Proxy.newProxyInstance(
+            loader,
+            new Class<?>[] {SplitEnumeratorContext.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("assignSplits")) {
+                splits.addAll(((SplitsAssignment<CursorSplit>) arguments[0]).assignment().get(0));
+              }
+              return method.getName().equals("metricGroup") ? metricGroup : 1;
+            });
+  }
+
+  @Test
+  void closedClientReleasesItsClassLoader() throws Exception {
+    produceRecords(1);
+    Path log = directory.resolve("class-loader.log");
+    Process process =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "--enable-native-access=ALL-UNNAMED", "-XX:SoftRefLRUPolicyMSPerMB=0",
+                "-cp",
+                System.getProperty("java.class.path"),
+                ClassLoaderProbe.class.getName(),
+                fixture.getCluster().getBootstrap(),
+                topic)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
+    try {
+      assertThat(process.waitFor()).as(Files.readString(log)).isZero();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   @Test
