@@ -54,6 +54,7 @@ final class GroupSession implements Ticker.Listener {
   private final ControlClient control;
   private final AssignmentWatcher watcher;
   private final CompletableFuture<Void> stopFuture = new GuardedFuture<>();
+  private @Nullable RangelogException stopReason;
   private final List<Commit> queuedCommits = new ArrayList<>();
   private final List<Commit> sentCommits = new ArrayList<>();
 
@@ -143,9 +144,8 @@ final class GroupSession implements Ticker.Listener {
 
   /** Completes {@code future} once the cluster has the present progress of {@code workerId}. */
   void commitProgress(long workerId, CompletableFuture<Boolean> future) {
-    if (stopFuture.isDone()) {
-      future.completeExceptionally(
-          new RangelogException(ErrorCode.CLOSED, "the worker of " + group + " has stopped"));
+    if (stopReason != null) {
+      future.completeExceptionally(stopReason);
       return;
     }
     queuedCommits.add(new Commit(workerId, future));
@@ -165,6 +165,7 @@ final class GroupSession implements Ticker.Listener {
     context.loopContext().ticker().removeListener(this);
     watcher.stop();
     worker.stop(reason);
+    stopReason = stopReason == null ? reason : stopReason;
     stopFuture.complete(null);
     failCommits(sentCommits, reason);
     failCommits(queuedCommits, reason);

@@ -351,7 +351,8 @@ class RangelogSourceIT {
     Process process =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
-                "--enable-native-access=ALL-UNNAMED", "-XX:SoftRefLRUPolicyMSPerMB=0",
+                "--enable-native-access=ALL-UNNAMED",
+                "-XX:SoftRefLRUPolicyMSPerMB=0",
                 "-cp",
                 System.getProperty("java.class.path"),
                 ClassLoaderProbe.class.getName(),

@@ -27,16 +27,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token gets its rate on one broker: no less, and no more than the burst above it. */
 class QuotaTest {
   private static final int BYTES_PER_SECOND = 100_000;
   private static final int DURATION_SECONDS = 150;
+  private static final int MAX_PRODUCER_COUNT = 1000;
   private static final byte[] KEY = {1};
 
-  private final SimulationScenario scenario = new RunBuilder(1).setBrokerCount(1).createScenario();
+  private final SimulationScenario scenario =
+      new RunBuilder(1).setBrokerCount(1).setMaxProducerCount(MAX_PRODUCER_COUNT).createScenario();
   private final Scheduler scheduler = new Scheduler(scenario.seed());
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
   private final byte[] value = new byte[5 * BYTES_PER_SECOND];
@@ -117,6 +121,28 @@ class QuotaTest {
     for (int index = 0; index < 20; index++) {
       assertThat(joinGroup(unlimited, "billing-" + index)).isCompleted();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/one-token-uses-up-producer-ids.md",
+      withExceptions = CompletionException.class)
+  void tokenThatFillsATopicWithProducerIdsLeavesRoomForAnother() {
+    createTopic("parcels");
+    int producerCount = 0;
+    while (!sendWithId(unlimited, "run-" + producerCount).isCompletedExceptionally()) {
+      assertThat(++producerCount).isLessThan(4 * MAX_PRODUCER_COUNT);
+    }
+
+    assertThat(sendWithId(limited, "billing").join()).isEqualTo(SendResult.APPENDED);
+  }
+
+  private CompletableFuture<SendResult> sendWithId(RangelogClient client, String producerId) {
+    CompletableFuture<SendResult> result =
+        waitForResult(client.createProducerAsync("parcels", producerId))
+            .trySend(/* sequence= */ 0, KEY, KEY, List.of());
+    assertThat(scheduler.runUntil(result::isDone, Duration.ofSeconds(90).toNanos())).isTrue();
+    return result;
   }
 
   private CompletableFuture<?> joinGroup(RangelogClient client, String group) {
