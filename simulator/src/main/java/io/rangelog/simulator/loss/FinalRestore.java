@@ -1,6 +1,9 @@
 package io.rangelog.simulator.loss;
 
+import static java.util.Objects.requireNonNull;
+
 import io.rangelog.client.ClientConfig;
+import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.simulated.Scheduler;
@@ -17,13 +20,18 @@ import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -40,6 +48,8 @@ public record FinalRestore(
     List<ClientHost> clientHosts,
     History history) {
   private static final String SOURCE_URI = "source";
+  private static final Pattern SERIES_KEY =
+      Pattern.compile("(.*/)series/([0-9a-f]+/)([0-9a-f]{16})-.*");
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -49,6 +59,7 @@ public record FinalRestore(
    */
   public int checkRestore(Collection<SentRecord> storedRecords) {
     Scheduler scheduler = session.scheduler();
+    OptionalLong branch = findOwnBranch();
     ReportedAge age = new ReportedAge(session, cluster.getScenario().shardCount());
     if (!scheduler.runUntil(
         () -> age.getCoveredNanos() > scheduler.getNowNanos() - MAX_AGE_NANOS, TIMEOUT_NANOS)) {
@@ -62,9 +73,56 @@ public record FinalRestore(
             .collect(
                 Collectors.groupingBy(
                     SentRecord::getTopic, LinkedHashMap::new, Collectors.toList()));
-    ClientSession restored = replaceSite();
+    ClientSession restored = replaceSite(branch);
     recordsByTopic.forEach((topic, records) -> checkTopic(restored, topic, records));
     return recordsByTopic.values().stream().mapToInt(List::size).sum();
+  }
+
+  /**
+   * Returns the branch of the cluster's next point if the archive has several. An operator knows
+   * which cluster was running, but after clock steps the times of the points do not tell.
+   */
+  private OptionalLong findOwnBranch() {
+    Map<String, Long> branchesByPrefix = listBranchesByPrefix();
+    if (branchesByPrefix.values().stream().distinct().count() < 2) {
+      return OptionalLong.empty();
+    }
+    List<String> pointKeys = new ArrayList<>();
+    cluster
+        .findArchive()
+        .orElseThrow()
+        .getStore()
+        .setPutListener(
+            key -> {
+              if (key.contains("/points/")) {
+                pointKeys.add(key);
+              }
+            });
+    if (!session.scheduler().runUntil(() -> !pointKeys.isEmpty(), TIMEOUT_NANOS)) {
+      throw new Violation(Property.CONVERGENCE, "the cluster writes no restore point");
+    }
+    // A series is listed together with its first point.
+    session.scheduler().runFor(TimeUnit.SECONDS.toNanos(1));
+    String key = pointKeys.getFirst();
+    return OptionalLong.of(
+        requireNonNull(listBranchesByPrefix().get(key.substring(0, key.indexOf("points/")))));
+  }
+
+  /** Returns the branch of each series of the cluster, by the prefix of its objects. */
+  private Map<String, Long> listBranchesByPrefix() {
+    return cluster
+        .findArchive()
+        .orElseThrow()
+        .getStore()
+        .listKeys(ClusterIds.formatId(cluster.findClusterId()))
+        .stream()
+        .map(SERIES_KEY::matcher)
+        .filter(Matcher::matches)
+        .collect(
+            Collectors.toMap(
+                key -> key.group(1) + key.group(2),
+                key -> HexFormat.fromHexDigitsToLong(key.group(3)),
+                (first, _) -> first));
   }
 
   /** An earlier incident may have dropped the record, whose resend has then stored it again. */
@@ -77,14 +135,14 @@ public record FinalRestore(
   }
 
   /** Returns a client of the restored cluster. */
-  private ClientSession replaceSite() {
+  private ClientSession replaceSite(OptionalLong branch) {
     Scheduler scheduler = session.scheduler();
-    RestoreFromArchive request =
+    RestoreFromArchive.Builder request =
         RestoreFromArchive.newBuilder()
             .setUri(SOURCE_URI)
             .setSourceClusterId(cluster.findClusterId())
-            .setIgnoreNamespaces(true)
-            .build();
+            .setIgnoreNamespaces(true);
+    branch.ifPresent(request::setBranch);
     // The clocks may have stepped since an earlier branch.
     Instant lossTime =
         Instant.EPOCH.plusNanos(
@@ -118,7 +176,7 @@ public record FinalRestore(
     history.addRestoreRequest();
     RestoreProgress result =
         SiteLoss.restoreCluster(
-            restored, request, lossTime, scheduler.getNowNanos() + TIMEOUT_NANOS);
+            restored, request.build(), lossTime, scheduler.getNowNanos() + TIMEOUT_NANOS);
     if (result.getHasDamagedRecords()) {
       throw new Violation(Property.P1, "the final restore has damaged records");
     }
