@@ -332,6 +332,17 @@ class FailedLineTest(FaultTestCase):
         )
         self.assert_outcomes([reply], "APPENDED,TIMEOUT UNKNOWN,PRODUCER_STOPPED NOT_STORED", 1)
 
+    def test_failures_of_a_throttled_token_end_at_the_deadline(self) -> None:
+        reply = self.create_reply([], (2, "TIMEOUT", "UNKNOWN"))
+        throttled = reply._replace(body={**reply.body, "throttled": True})
+        replies = [*[throttled] * 12, STORED]
+        self.assert_outcomes(replies, "APPENDED,TIMEOUT UNKNOWN,APPENDED", 2)
+
+    def test_failure_at_a_broker_of_release_0_3_is_not_repeated(self) -> None:
+        reply = self.create_reply([], (2, "KEY_UNAVAILABLE", "NOT_STORED"))
+        del reply.body["topicId"]
+        self.assert_outcomes([reply, STORED], "APPENDED,KEY_UNAVAILABLE NOT_STORED,APPENDED")
+
     def test_permanent_failure_is_not_repeated(self) -> None:
         replies = [self.create_reply([], (2, "STALE_SEQUENCE", "NOT_STORED")), STORED]
         self.assert_outcomes(replies, "APPENDED,STALE_SEQUENCE NOT_STORED,APPENDED")
@@ -546,7 +557,7 @@ class RevocationTest(FaultTestCase):
         def start_broker() -> str:
             """An invalid file, which must change nothing, precedes the revocation by 3 s."""
             ca_path.write_text(ca_text)
-            pending_texts = [ca_text + list_text, *[None] * 60, "invalid"]
+            pending_texts = [ca_text + list_text, *[None] * 60, ca_text[:200]]
 
             def select_reply(_: str, body: bytes) -> Reply:
                 if body and pending_texts and (text := pending_texts.pop()):

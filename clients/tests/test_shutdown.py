@@ -175,6 +175,39 @@ class ShutdownTest(FaultTestCase):
                 stderr = self.read_stderr([sys.executable, "-c", header + statement, url])
                 self.assertEqual((stderr, self.values), ("", [b"v"]))
 
+    def test_exit_handler_that_precedes_the_flush_sends_in_batches(self) -> None:
+        bodies: list[bytes] = []
+
+        def record_request(body: bytes) -> Reply:
+            bodies.append(body)
+            return self.store_lines(body)
+
+        statement = (
+            "import atexit; producer = rangelog.Client(sys.argv[1]).create_producer('parcels')\n"
+            "atexit.register(lambda: [producer.send('k', 'v') for _ in range(200)])"
+        )
+        self.assertEqual(self.run_python(self.start_server(record_request), statement), "")
+        self.assertEqual(len(self.values), 200)
+        self.assertLess(len(bodies), 200)
+
+    def test_late_send_waits_in_a_batch_that_a_daemon_has_started(self) -> None:
+        def store_lines_slowly(body: bytes) -> Reply:
+            time.sleep(0.5)
+            return self.store_lines(body)
+
+        source = (
+            "import atexit, sys, threading, time\n"
+            "def send_late():\n"
+            "  for value in ('in flight', 'queued'):\n"
+            "    threading.Thread(target=producer.send, args=['k', value], daemon=True).start()\n"
+            "    time.sleep(0.2)\n"
+            "  producer.send('k', 'last')\n"
+            "atexit.register(send_late)\n"
+            "import rangelog; producer = rangelog.Client(sys.argv[1]).create_producer('parcels')"
+        )
+        self.read_stderr([sys.executable, "-c", source, self.start_server(store_lines_slowly)])
+        self.assertIn(b"last", self.values)
+
     def test_late_failure_is_logged_and_still_raised_by_a_flush(self) -> None:
         url = self.start_server(lambda _: Reply(403, {"code": "PERMISSION_DENIED", "message": ""}))
         source = (

@@ -11,4 +11,7 @@ Failures are logged, and the flush at exit no longer takes an error away from a 
 
 **Tests.** `test_python_stores_sends_that_follow_its_exit_callbacks` and `test_late_failure_is_logged_and_still_raised_by_a_flush`.
 
-**Cost.** Each such send of the main thread takes one round trip. Each batch has one more check.
+**Two mistakes of the first version,** which an independent model tester found: it took every `atexit` handler for a late one, and only a batch's first send waited, even if that was a daemon's.
+The tests are `test_exit_handler_that_precedes_the_flush_sends_in_batches` and `test_late_send_waits_in_a_batch_that_a_daemon_has_started`.
+
+**Cost.** Each such send of the main thread takes one round trip, so a handler that sends many records should be registered after `import rangelog`. Each batch has one more check.

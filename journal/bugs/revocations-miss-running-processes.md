@@ -9,6 +9,8 @@ Independent model testers found these by reading (Q14 and `contracts/LEADS.md`).
 | One broker of the Helm chart could not be revoked alone. | All pods shared one certificate. | `security.podCertificatesSecret` mounts one certificate and key into each pod. | `test_each_pod_serves_its_own_certificate_and_sees_no_other_key` |
 | A key in another format gave an error without the remedy. | The message was Netty's. | It names PKCS#8. | The same test of `RevocationTest` |
 
+An independent model tester found that the first TypeScript version took a file that was cut inside a certificate for a valid one. It now parses each certificate, and the same test covers that.
+
 ## Cost and limits
 
 A client reads its CA file once a second while it sends requests. It uses a change once the file is a second old, so that a partly written file drops no list. Requests that are already running continue.

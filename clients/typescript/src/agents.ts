@@ -1,9 +1,12 @@
+import { X509Certificate } from "node:crypto";
 import { readFileSync, statSync } from "node:fs";
 import { resolve } from "node:path";
 import { Agent } from "undici";
 import { createRevocationOptions } from "./revocation.js";
 
 const CHECK_INTERVAL_MILLIS = 1000;
+// It also matches an incomplete certificate, which must not be ignored.
+const PEM_CERTIFICATE = /-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-]*(-----END \1-----)?/g;
 
 function createAgent(ca: string | Buffer | undefined): Agent {
   return new Agent({ connect: { ca, ...createRevocationOptions(ca) } });
@@ -11,8 +14,9 @@ function createAgent(ca: string | Buffer | undefined): Agent {
 
 function readCaFile(file: string): string {
   const text = readFileSync(file, "latin1");
-  // Node.js would accept such a file, and then trust no broker, or its own CAs.
-  if (!text.includes("CERTIFICATE-----")) {
+  // Node.js would ignore what it cannot parse, and then trust no broker, or its own CAs.
+  const certificates = [...text.matchAll(PEM_CERTIFICATE)].map(([pem]) => new X509Certificate(pem));
+  if (certificates.length === 0) {
     throw new TypeError(`caFile ${file} has no PEM certificate`);
   }
   return text;

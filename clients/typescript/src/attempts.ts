@@ -41,7 +41,8 @@ export class BatchAttempts {
     }
     // The repeat of a stored line can fail too, and then stops the later lines of its key.
     const temporary = response.failures.find(({ code }) => TEMPORARY_CODES.includes(code));
-    if (temporary && this.#failures.length > 0) {
+    // A broker of release 0.3, which names no topic ID, may store a key's later lines instead.
+    if (temporary && response.topicId && this.#failures.length > 0) {
       const { code, message } = temporary;
       throw new UnavailableError({ code, message, failures: this.#failures });
     }

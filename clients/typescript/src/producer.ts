@@ -12,6 +12,8 @@ const MAX_BATCH_COUNT = 64;
 const MAX_TEXT_LENGTH = 64 << 10;
 // Brokers accept a send time for at least two minutes, which must also cover the batch's retries.
 const MAX_SEND_TIME_AGE_MILLIS = 10_000;
+// A broker fails a line after this time, which excludes the delay by a quota.
+const BROKER_SEND_TIMEOUT_MILLIS = 30_000;
 const SENDS_PER_YIELD = 256;
 const MAX_SEQUENCE = 2n ** 63n - 2n;
 /** A request that has failed with one of these codes, and without `failures`, has stored nothing. */
@@ -277,7 +279,12 @@ export class Producer {
         attempts.hasUnknownAttempt ||= !hasCode(error, ...NOT_STORED_CODES);
         throw error;
       });
-      excludeQuotaDelay(response.throttled, maxSilentEndMillis);
+      if (response.throttled && response.failures.length > 0) {
+        // The lines have also waited for their keys, or the repeats would never end.
+        excludeQuotaDelay(false, maxSilentEndMillis - timeoutMillis + BROKER_SEND_TIMEOUT_MILLIS);
+      } else {
+        excludeQuotaDelay(response.throttled, maxSilentEndMillis);
+      }
       // Each copy stores a prefix of each key's lines, so a repeat keeps their order.
       attempts.addResponse(response);
     };

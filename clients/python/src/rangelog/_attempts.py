@@ -33,6 +33,9 @@ class BatchAttempts:
         self._unknown_lines.update(
             line for entry in entries if entry["outcome"] != "NOT_STORED" for line in entry["lines"]
         )
+        # A broker of release 0.3, which names no topic ID, may store a key's later lines instead.
+        if "topicId" not in response:
+            return
         # The repeat of a stored line can fail too, and then stops the later lines of its key.
         for entry in entries:
             if self._failures_by_line and entry["code"] in _TEMPORARY_CODES:

@@ -10,30 +10,35 @@ from types import ModuleType
 from rangelog._process import ProcessLocal
 
 
-_has_run_callbacks = False
+# An atexit handler that imports this module is too late to register another.
+_has_run_callbacks = not threading.main_thread().is_alive() and (
+    threading.current_thread() is threading.main_thread()
+)
 
 
 def is_process_exiting() -> bool:
     """Returns whether the exit callbacks may not run after the caller's next step."""
     util = sys.modules.get("multiprocessing.util")
-    thread = threading.current_thread()
-    # The last condition holds in an atexit handler that has only just imported this module.
-    return (
-        _has_run_callbacks
-        or (util is not None and util.is_exiting())
-        or (thread is threading.main_thread() and not thread.is_alive())
+    # In the parent, multiprocessing exits in a handler of its own, before that of this module.
+    is_child_exiting = (
+        util is not None and util.is_exiting() and util.process.parent_process() is not None
     )
+    return _has_run_callbacks or is_child_exiting
 
 
-def run_before_exit(callback: Callable[[], None]) -> None:
-    """Keeps an exiting process alive until `callback` has returned."""
+def run_before_exit(callback: Callable[[], None]) -> bool:
+    """Keeps an exiting process alive until `callback` has returned, unless a daemon calls this.
+
+    Returns whether it has started a thread for that.
+    """
     thread = threading.current_thread()
     # The process waits for this thread, and so for one that it starts.
     if thread is not threading.main_thread() and not thread.daemon:
         with suppress(RuntimeError):
             threading.Thread(target=callback, name="rangelog-exit").start()
-            return
+            return True
     callback()
+    return False
 
 
 def _create_callback_set() -> set[Callable[[], None]]:

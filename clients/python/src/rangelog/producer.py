@@ -26,6 +26,8 @@ _MAX_SEQUENCE = 2**63 - 2
 _RECHECK_INTERVAL = 1.0
 # Brokers accept a send time for at least two minutes, which must also cover the batch's retries.
 _MAX_SEND_TIME_AGE = 10.0
+# A broker fails a line after this time, which excludes the delay by a quota.
+_BROKER_SEND_TIMEOUT = 30.0
 
 # A request that has failed with one of these codes, and without "failures", has stored nothing.
 _NOT_STORED_CODES = {
@@ -75,8 +77,9 @@ class _Batch:
     size_bytes: int = 0
     # Set when the request is built. Later lines are not part of it.
     sent_line_count: int | None = None
-    # No exit callback waits for it, so its first send must.
+    # No exit callback waits for it, so its sends must.
     is_late: bool = field(default_factory=is_process_exiting)
+    has_waiting_thread: bool = False
 
 
 @dataclass(slots=True, repr=False, eq=False)
@@ -166,9 +169,9 @@ class Producer:
                         break
                 elif line_number <= batch.sent_line_count:
                     break
-        if batch.is_late:
-            batch.is_late = False
-            run_before_exit(partial(self._wait_for_late_batch, batch.outcomes))
+        if batch.is_late and not batch.has_waiting_thread:
+            if run_before_exit(partial(self._wait_for_late_batch, batch.outcomes)):
+                batch.has_waiting_thread = True
         return Delivery(batch.outcomes, line_number)
 
     def flush(self) -> None:
@@ -314,7 +317,11 @@ class Producer:
                     exclude_quota_delay(response, max_silent_end_time)
                     attempts.has_unknown_attempt |= error.code not in _NOT_STORED_CODES
                     raise
-            exclude_quota_delay(response, max_silent_end_time)
+            if response.get("failures") and response.get("throttled"):
+                # The lines have also waited for their keys, or the repeats would never end.
+                exclude_quota_delay({}, max_silent_end_time - timeout + _BROKER_SEND_TIMEOUT)
+            else:
+                exclude_quota_delay(response, max_silent_end_time)
             # Each copy stores a prefix of each key's lines, so a repeat keeps their order.
             attempts.add_response(response)
 
