@@ -5,10 +5,11 @@ A model fixer found the first by reading. The simulation found the second in see
 | How it showed | Cause | Fix |
 |---|---|---|
 | For up to 40 s, the age counted points that only the copy had. | Only the coordinator had read them. | `PointConfirmation` has another broker find each point before it counts. |
+| After the mount returned, a counted point named an object that only the copy had (seed 45006088). | The coordinator had seen it there. | `ExtentAudit` looks for an object again until a point that names it is confirmed. |
 | After a restore, consumers got `ARCHIVE_DAMAGED` for good, and the keys did not open. | The coordinator had written the manifests of the restored tails to the copy. | `RestoredTailRepair` writes such a manifest again from the source's point. Its absence is damage only if that fails. |
 
-**Tests.** `StalledBackupTest#pointInACopyOfTheStoreDoesNotCount` and `RestoreCheckTest#lostManifestOfARestoredTailIsWrittenAgain`.
+**Tests.** `StalledBackupTest#pointInACopyOfTheStoreDoesNotCount`, `#objectInACopyOfTheStoreIsMissedOnceTheMountReturns` and `RestoreCheckTest#lostManifestOfARestoredTailIsWrittenAgain`.
 
 **Cost.** One message and one small read per point, whose duration adds to the age.
 
-**The limit.** A cluster of one broker cannot notice a copy that has its latest marker: each of its requests has the same result in the copy as in the store.
+**The limit.** A mount that returns between the check of a point's objects and its write is noticed only by the background check. A cluster of one broker cannot notice a copy that has its latest marker: each of its requests has the same result in the copy as in the store.

@@ -61,6 +61,8 @@ record SiteLoss(
         storeFaults.filter(ArchiveFaults::hasDamagedObjects).isPresent()
             ? Long.MIN_VALUE
             : age.getCoveredNanos();
+    // A new coordinator compares its wall clock with its predecessor's.
+    long maxAgeErrorNanos = hasFaults ? 2 * cluster.getScenario().maxClockSkewNanos() : 0;
 
     RestoreFromArchive request =
         RestoreFromArchive.newBuilder()
@@ -99,7 +101,7 @@ record SiteLoss(
             - cluster.getScenario().maxClockSkewNanos();
     return new Incident.ClusterRestore(
         Math.max(
-            reportedNanos,
+            Math.max(reportedNanos, 0) - maxAgeErrorNanos,
             hasFaults ? pointNanos : Math.max(pointNanos, lossNanos - MAX_POINT_AGE_NANOS)),
         restoreNanos,
         /* graceful= */ true,

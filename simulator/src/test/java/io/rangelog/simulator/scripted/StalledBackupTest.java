@@ -7,6 +7,7 @@ import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.metadata.proto.BackupExtent;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -15,9 +16,12 @@ import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What stalls a backup, and what a restore gets from a stalled one. */
@@ -157,5 +161,44 @@ class StalledBackupTest {
     cluster.runForSeconds(10);
 
     assertThat(StoreSteps.getPointAgeMillis(cluster)).isGreaterThan(50_000);
+  }
+
+  /**
+   * In some runs, the broker is also the coordinator, and the copy lasts for a round without a
+   * marker.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "0, 2", "1, 0", "1, 1", "1, 2", "2, 0", "2, 1", "2, 2"})
+  void objectInACopyOfTheStoreIsMissedOnceTheMountReturns(int brokerId, int delaySeconds) {
+    UncheckedCluster cluster = StoreSteps.startCluster(1, 3);
+    cluster.handOff(Keys.LOWER, List.of(brokerId, (brokerId + 1) % 3, (brokerId + 2) % 3));
+    // The background check then needs several rounds for all objects.
+    for (int sequence = 0; sequence < 16; sequence++) {
+      cluster.sendRecord(sequence, Keys.LOWER);
+      cluster.runForSeconds(3);
+    }
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    cluster.runForSeconds(delaySeconds);
+    cluster.sendRecord(16, Keys.LOWER);
+    cluster.getArchive().setView(brokerId, store.createCopy());
+    cluster.runForSeconds(1);
+    cluster.getArchive().endFaults();
+    List<BackupExtent> missingExtents = new ArrayList<>();
+    store.setPutListener(
+        key -> {
+          if (key.contains("/points/")) {
+            BackupSteps.readPoint(cluster, key).getChangedIndex().getTailsList().stream()
+                .flatMap(tail -> tail.getPartsList().stream())
+                .map(part -> part.getExtent())
+                .filter(
+                    extent ->
+                        listKeys(cluster, "/data/%016x".formatted(extent.getObjectId())).isEmpty())
+                .forEach(missingExtents::add);
+          }
+        });
+    cluster.runForSeconds(20);
+
+    assertThat(missingExtents).isEmpty();
+    assertThat(StoreSteps.restoreAndRead(cluster)).hasSize(17);
   }
 }

@@ -72,6 +72,10 @@ public final class BackupDriver {
   private int pointNumber;
   private boolean running;
   private boolean hasStartedSeries;
+
+  /** Whether the latest audit was that of the point at {@link #lastPointKey}. */
+  private boolean hasAuditedLastPoint;
+
   private OptionalLong rolledBackBranch = OptionalLong.empty();
 
   // Elapsed times.
@@ -389,10 +393,17 @@ public final class BackupDriver {
   /** The next round uploads the contents of lost objects again. */
   private void writePointIfIntact(RestorePoint point, BackupTime startTime) {
     List<BackupTail> pointTails = tails.listTails();
+    boolean wasInSharedStore = hasAuditedLastPoint && confirmation.isConfirmed(lastPointKey);
+    hasAuditedLastPoint = false;
     awaitResult(
         backups.runTask(
             services.metadata().getShard(),
-            store -> audit.findLostObjects(store, point, pointTails)),
+            store -> {
+              if (!wasInSharedStore) {
+                audit.forgetRecentObjects();
+              }
+              return audit.findLostObjects(store, point, pointTails);
+            }),
         lostIds -> {
           if (lostIds.isEmpty()) {
             writePoint(point, startTime);
@@ -460,13 +471,19 @@ public final class BackupDriver {
           } else {
             // A restore needs earlier points too, so they stay pinned, and the age is theirs.
             nextIncompleteWriteNanos = startNanos + MIN_ROUND_INTERVAL_NANOS;
+            confirmLastPoint(Optional.empty());
             running = false;
           }
         });
   }
 
+  private void confirmLastPoint(Optional<BackupTime> time) {
+    hasAuditedLastPoint = true;
+    confirmation.confirmPoint(lastPointKey, time);
+  }
+
   private void finishRound(BackupTime startTime) {
-    confirmation.confirmPoint(lastPointKey, startTime);
+    confirmLastPoint(Optional.of(startTime));
     nextRoundNanos = startTime.getElapsedNanos() + MIN_ROUND_INTERVAL_NANOS;
     running = false;
   }

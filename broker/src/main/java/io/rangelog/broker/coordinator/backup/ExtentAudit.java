@@ -46,6 +46,10 @@ final class ExtentAudit {
   }
 
   private final Set<ObjectId> seenIds = new HashSet<>();
+
+  /** The objects that the latest call of {@link #findLostObjects} has seen first. */
+  private Set<ObjectId> recentIds = Set.of();
+
   private final Set<ObjectId> lostIds = new HashSet<>();
 
   /** The rest of the present pass. Later objects wait for the next, so that each pass ends. */
@@ -67,6 +71,14 @@ final class ExtentAudit {
   static Map<ObjectId, List<BackupExtent>> groupByObject(Stream<BackupExtent> extents) {
     return extents.collect(
         Collectors.groupingBy(ObjectId::fromExtent, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  /**
+   * Has the next call look for the latest objects again, which may have been in a copy of the
+   * store.
+   */
+  void forgetRecentObjects() {
+    seenIds.removeAll(recentIds);
   }
 
   /** Returns the objects of the point that are known to be missing, damaged or unreadable. */
@@ -92,7 +104,8 @@ final class ExtentAudit {
                 extentsByObjectId.values(), extents -> store.readLastByte(extents.getLast()));
     return firstCheck.thenApply(
         _ -> {
-          seenIds.addAll(extentsByObjectId.keySet());
+          recentIds = new HashSet<>(extentsByObjectId.keySet());
+          seenIds.addAll(recentIds);
           return Set.copyOf(lostIds);
         });
   }

@@ -10,6 +10,7 @@ import io.rangelog.broker.proto.BackupJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Has a second broker find each restore point before it counts. The coordinator's mount may have
@@ -33,18 +34,19 @@ final class PointConfirmation {
   }
 
   /**
-   * Counts {@code time} for the age once another broker has read the point {@code key}, or at once
-   * if no other has a working archive.
+   * Counts {@code time}, if present, for the age once another broker has read the point {@code
+   * key}, or at once if no other has a working archive.
    */
-  void confirmPoint(String key, BackupTime time) {
+  void confirmPoint(String key, Optional<BackupTime> time) {
     PlacementView view = services.brokers().getView();
     List<Integer> brokerIds =
         view.getBrokerIds().stream()
             .filter(id -> id != backups.getBrokerId() && view.isAlive(id))
             .filter(id -> view.getLoad(id).checks().getArchive().getWorking())
             .toList();
-    if (brokerIds.isEmpty() || key.equals(confirmedKey)) {
-      countPoint(time);
+    if (brokerIds.isEmpty() || isConfirmed(key)) {
+      confirmedKey = key;
+      time.ifPresent(this::countPoint);
       return;
     }
     if (trackers.size() == MAX_RUNNING_COUNT) {
@@ -61,10 +63,14 @@ final class PointConfirmation {
           trackers.remove(tracker);
           if (results.stream().anyMatch(result -> result.getRequiredKeysCount() > 0)) {
             confirmedKey = key;
-            countPoint(time);
+            time.ifPresent(this::countPoint);
           }
         },
         _ -> trackers.remove(tracker));
+  }
+
+  boolean isConfirmed(String key) {
+    return key.equals(confirmedKey);
   }
 
   void onInterval() {
