@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
@@ -18,11 +17,8 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
-import io.rangelog.simulated.Frame;
-import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulator.history.SentRecord;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -377,33 +373,6 @@ class GatewayCallTest {
         joinAndLeave(new GroupMembership(first.topicId(), first.instanceId(), lostGeneration));
 
     assertThat(second.maxSeenGeneration()).isGreaterThan(lostGeneration);
-  }
-
-  @Test
-  void commitThatRacesWithAStopReportsTheReasonOfTheStop() {
-    run.startProducer("producer").sendAndWait(Keys.LOWER);
-    TestWorker worker = new TestWorker(run, GroupOptions.createDefault());
-    GroupBatch batch = worker.waitForBatch();
-    List<CompletableFuture<Boolean>> commits = new ArrayList<>();
-    run.getNetwork()
-        .addObserver(
-            new FrameObserver() {
-              @Override
-              public void onDeliver(Frame frame) {
-                if (frame.getDestinationHost().equals(worker.getHost().getHost())) {
-                  commits.add(worker.getConsumer().commitAsync(batch));
-                }
-              }
-            });
-    run.getModel().getHistory().addDeletionRequest(topic);
-
-    run.await(run.getAdmin().deleteTopicAsync(topic));
-    run.runFor(Duration.ofSeconds(10));
-
-    assertThat(commits)
-        .filteredOn(CompletableFuture::isCompletedExceptionally)
-        .isNotEmpty()
-        .allSatisfy(commit -> assertThat(commit.exceptionNow()).hasMessageContaining("NOT_FOUND"));
   }
 
   @Test

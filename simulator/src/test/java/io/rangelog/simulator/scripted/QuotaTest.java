@@ -7,6 +7,7 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Producer;
@@ -15,6 +16,8 @@ import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Tokens;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.Frame;
+import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.cluster.SimulatedCluster;
@@ -44,13 +47,14 @@ class QuotaTest {
   private final Scheduler scheduler = new Scheduler(scenario.seed());
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
   private final byte[] value = new byte[5 * BYTES_PER_SECOND];
+  private SimulatedCluster cluster;
   private RangelogClient unlimited;
   private RangelogClient limited;
 
   @BeforeEach
   void startCluster() {
     new Random(1).nextBytes(value);
-    SimulatedCluster cluster =
+    cluster =
         new SimulatedCluster(
             scheduler, network, new ClusterModel(new History(), scheduler::getNowNanos), scenario);
     cluster.disableObservation();
@@ -143,6 +147,37 @@ class QuotaTest {
             .trySend(/* sequence= */ 0, KEY, KEY, List.of());
     assertThat(scheduler.runUntil(result::isDone, Duration.ofSeconds(90).toNanos())).isTrue();
     return result;
+  }
+
+  @Test
+  void commitThatRacesWithARefusalReportsItsReason() {
+    createTopic("parcels");
+    GroupConsumer worker =
+        waitForResult(limited.joinGroupAsync("parcels", "billing", GroupOptions.createDefault()));
+    scheduler.runFor(Duration.ofSeconds(2).toNanos());
+    GroupBatch batch = worker.pollNow();
+    List<CompletableFuture<Boolean>> commits = new ArrayList<>();
+    network.addObserver(
+        new FrameObserver() {
+          @Override
+          public void onDeliver(Frame frame) {
+            if (frame.getDestinationHost().equals("limited")) {
+              commits.add(worker.commitAsync(batch));
+            }
+          }
+        });
+    String text =
+        "%s%s\nlimited %s consume=* groups=other"
+            .formatted(Tokens.VERSION_2_HEADER_PREFIX, "0".repeat(64), Tokens.hashToken("limited"));
+
+    cluster.getBroker(0).getRunningBroker().broker().replaceTokens(TokenTable.parse(text));
+    scheduler.runFor(Duration.ofSeconds(10).toNanos());
+
+    assertThat(commits)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isNotEmpty()
+        .allSatisfy(
+            commit -> assertThat(commit.exceptionNow()).hasMessageContaining("PERMISSION_DENIED"));
   }
 
   private CompletableFuture<?> joinGroup(RangelogClient client, String group) {
