@@ -10,7 +10,8 @@ An independent model tester found these (`recheck-archive/01`, `05`, `06`).
 
 **Tests.** `ExtentChecksTest` and `ArchiveCheckTest#uploadThatTheStoreLosesBetweenTwoRoundsIsRepeated`. That test and the audit's fail without their fixes.
 
-**Cost.** A coordinator reads its shard's backup about twice more, within the limits above. Each upload takes one more small read. Nothing was measured.
+**Cost.** A coordinator reads its shard's backup about twice more, within the limits above. Each upload takes one more small read. A tester measured that those reads kept the backup behind on a link that had sufficed for 0.3.0.
+They now take at most an eighth of the time, so a pass is longer on a slow link (`ExtentChecksTest#auditYieldsASlowLinkToTheUploads`).
 
 **The limit.** The age is too low until a check arrives: for 40 s after a lost upload, and for up to one pass after damage to an extent. A pass grows with the unarchived records.
 No fix removes that: the store can lose an object after the last check and just before the site, and then no copy of its records exists. Each key must keep a prefix of its history, so their topics return to the time before that object.

@@ -10,6 +10,8 @@ A model fixer found the first by reading. The simulation found the second in see
 
 **Tests.** `StalledBackupTest#pointInACopyOfTheStoreDoesNotCount`, `#objectInACopyOfTheStoreIsMissedOnceTheMountReturns` and `RestoreCheckTest#lostManifestOfARestoredTailIsWrittenAgain`.
 
+The first version also asked brokers of release 0.3.0, which cannot confirm, so the age grew during an upgrade. A tester found that. Only upgraded brokers are asked now.
+
 **Cost.** One message and one small read per point, whose duration adds to the age.
 
 **The limit.** A mount that returns between the check of a point's objects and its write is noticed only by the background check. A cluster of one broker cannot notice a copy that has its latest marker: each of its requests has the same result in the copy as in the store.

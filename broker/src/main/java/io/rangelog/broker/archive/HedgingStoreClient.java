@@ -16,8 +16,8 @@ record HedgingStoreClient(StoreClient delegate, EventLoop loop, long transferByt
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final long BASE_DELAY_NANOS = 3_000_000_000L;
 
-  /** A transfer at 4 Mbit/s ends before its repetition would compete with it. */
-  private static final long DELAY_NANOS_PER_BYTE = 2_000;
+  /** A larger transfer may only be slow, and its repetitions would congest the link. */
+  private static final long MAX_TRANSFER_BYTES = 64 << 10;
 
   /** {@code request} must be idempotent, and may still run after the result is complete. */
   @Override
@@ -29,11 +29,10 @@ record HedgingStoreClient(StoreClient delegate, EventLoop loop, long transferByt
 
   private <T> void startAttempt(
       ObjectStoreQueue.Request<T> request, CompletableFuture<T> result, int attemptNumber) {
-    if (attemptNumber < MAX_ATTEMPT_COUNT) {
-      long delayNanos = BASE_DELAY_NANOS + transferBytes * DELAY_NANOS_PER_BYTE;
+    if (attemptNumber < MAX_ATTEMPT_COUNT && transferBytes <= MAX_TRANSFER_BYTES) {
       EventLoop.Timer timer =
           loop.schedule(
-              delayNanos << (attemptNumber - 1),
+              BASE_DELAY_NANOS << (attemptNumber - 1),
               () -> startAttempt(request, result, attemptNumber + 1));
       var _ = result.whenComplete((_, _) -> timer.cancel());
     }

@@ -33,6 +33,11 @@ final class ExtentAudit {
   /** A listing finds more objects faster than reads do. */
   private static final int MAX_PROBED_OBJECT_COUNT = 256;
 
+  /**
+   * Samples take at most the inverse of this share of the time, so a slow link serves the uploads.
+   */
+  private static final int SAMPLE_PERIOD_FACTOR = 8;
+
   private static final int MIN_SAMPLED_OBJECT_COUNT = 4;
   private static final int MAX_SAMPLED_OBJECT_COUNT = 64;
   private static final long MIN_LISTING_INTERVAL_NANOS = 30_000_000_000L;
@@ -57,6 +62,7 @@ final class ExtentAudit {
 
   private int storeChangeCount;
   private long nextListingNanos;
+  private long nextSampleNanos = Long.MIN_VALUE;
   private CompletableFuture<?> backgroundCheck = completedFuture(true);
 
   /** Returns the extents that {@code point} names besides those of tails. */
@@ -121,7 +127,15 @@ final class ExtentAudit {
                   MIN_LISTING_INTERVAL_NANOS, seenIds.size() * LISTING_INTERVAL_NANOS_PER_OBJECT);
       return compareWithListing(store, new HashSet<>(seenIds));
     }
-    return readObjects(selectSample(extentsByObjectId, store.objectBytes()), store::checkExtents);
+    if (nowNanos < nextSampleNanos) {
+      return completedFuture(false);
+    }
+    return readObjects(selectSample(extentsByObjectId, store.objectBytes()), store::checkExtents)
+        .whenComplete(
+            (_, _) ->
+                nextSampleNanos =
+                    nowNanos
+                        + SAMPLE_PERIOD_FACTOR * (store.loop().getMonotonicNanos() - nowNanos));
   }
 
   /** Takes twice as many objects as the point has added, up to the size of a few full ones. */

@@ -117,6 +117,26 @@ class ExtentChecksTest {
             ExtentAudit.ObjectId.fromExtent(extents.get(9 * 6 * EXTENTS_PER_OBJECT - 1)));
   }
 
+  @Test
+  void auditYieldsASlowLinkToTheUploads() {
+    writeObjects(4);
+    BackupTail.Builder tail = BackupTail.newBuilder();
+    extents.forEach(extent -> tail.addPartsBuilder().setExtent(extent));
+    ExtentAudit audit = new ExtentAudit();
+    Supplier<CompletableFuture<Set<ExtentAudit.ObjectId>>> round =
+        () ->
+            audit.findLostObjects(store, RestorePoint.getDefaultInstance(), List.of(tail.build()));
+    assertThat(runTask(round)).isCompleted();
+    objects.setDelayNanos(2_000_000_000L, 2_000_000_001L);
+    long earlierRequestCount = objects.getRequestCount();
+
+    for (int second = 0; second < 24; second++) {
+      assertThat(runTask(round)).isCompleted();
+    }
+
+    assertThat(objects.getRequestCount() - earlierRequestCount).isBetween(4L, 12L);
+  }
+
   private void writeObjects(int objectCount) {
     ExtentWriter writer = new ExtentWriter(store, /* series= */ 1);
     for (int objectIndex = 0; objectIndex < objectCount; objectIndex++) {
