@@ -43,3 +43,23 @@ Lead 2 assumed the bug of `commits/02`, whose case now passes; it did not run th
 | Core 7. A stopped producer's probe | [Fixed](../bugs/stopped-producer-fails-earlier-sends.md) |
 | Core 8. A cursor of more than 65,536 steps | [Open](../bugs/cursor-of-many-steps-is-refused.md) |
 | Each served archived stream sends a status per second. | By reading, no bug. `ReportSender` sends one message per shard, with about 30 bytes per stream, and a stream is dropped 10 s after its last read. |
+
+## The soak (Q52)
+
+`cases/limits/lib/run_soak.py 60 DIRECTORY` ran three brokers with a heap of 1 GiB, an archive, HTTP and Kafka for an hour, with the fixes up to `4d43c608`. Topics and groups were created and deleted throughout, in 496,000 successful requests.
+No broker exited. The only errors were 102 times `CURSOR_EXPIRED`, probably of reads that start at the edge of a retention of three minutes.
+
+| Minute | 2 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|---|
+| Live heap of broker 0, in MiB | 37 | 53 | 65 | 67 | 63 | 71 | 73 |
+
+**The script's verdict was a failure.** The last third of the run was about 5 MB above the middle third, which is 15 MB per hour against a limit of 2 MiB. The histograms, and heap dumps at about minutes 42 and 60, show these causes:
+
+| What grew | Its bound | State at the end |
+|---|---|---|
+| `StreamCatalog.sharedPrefixes`, by 3 MB between the dumps | 16,384 entries | It is cleared when it is full, which happened at minute 31. |
+| `ProducerRows`, by 1 MB, probably for the automatic ID of each short Kafka connection | The budget of producer IDs | Still growing |
+| The applied keys of `GroupTable` | 4,096 per table | Full |
+
+Tombstones, which an [earlier soak](untested-in-0.3.md#the-soak) suspected, had stopped at their limit of 16,384. So had the deleted topics of the shards and the gateway's cache of producers.
+Nothing without a bound was found, but an hour of this load does not show a level heap. A first run of 30 minutes, before the fixes, also showed the [deleted topics in clients](../bugs/deleted-topics-stay-in-clients.md).

@@ -4,9 +4,10 @@
 Usage, as root from the repository's root: cases/limits/lib/run_soak.py MINUTES OUTPUT_DIRECTORY
 
 The brokers have an archive and a Kafka listener. Topics, groups, workers, producers and connections
-are created and removed throughout. Each retention is a few minutes, so the state should be steady
-after the first third of the run. The brokers have few shards and frequent snapshots, and the load has
-many topics, so that the bounded caches and logs are full by then too. The output directory gets each histogram and the brokers' logs.
+are created and removed throughout. Each retention is a few minutes. The brokers have few shards and
+frequent snapshots, and the load has many topics, so that most bounded caches and logs fill early.
+Some take longer than an hour (journal/leads/halts-settled-0.4.md).
+The output directory gets each histogram and the brokers' logs.
 """
 import itertools
 import json
