@@ -76,3 +76,103 @@ Five independent model testers compared the tests that the commits after `88cb98
 
 A later review found `MetadataRebuildTest` and the replacements of `contracts/08` and `upgrade/06` as strict, and the narrowed checkers stricter. The narrower `DiskChecker` has no negative test.
 The replacement of `contracts/07` makes a narrower claim, because it pauses around the restore's time. `known/K03` starts this release on data of 0.1.0 without `--offline-upgrade`, so its set-up now fails, and it has no replacement yet.
+
+# The third batch
+
+Three independent model testers read the changed tests of `2f7a52a3..2ad4dadb`, and ran none of them. "I" is the reviewer.
+`RecoveredKeyTest` has since got its old input back, as a further test.
+
+## The core
+
+It covers f0474ae4, 11d2f160, de759e6a, 4d43c608, 62ca985a, b8a4ab8b, ed1d4f73, 0f136ada, 2da010ea, 55489577, 33d5b211, 8658328d, d8399cec, 7d715edc and ad604718,
+and the mutations that dd78f864 refreshed. I read the diffs, and ran no JUnit test or mutation. **No checker is weaker. Four tests or cases have lost some coverage, marked "narrower".**
+
+| Test | Commit | Verdict |
+|---|---|---|
+| `cases/seeds/retry-refused-after-restart-of-all-brokers/run`, deleted | f0474ae4 | Narrower: the fix has no test on real processes now, which cases/README.md allows. The deleted script passes at HEAD. |
+| `RetryAfterStateLossTest` | f0474ae4 | Stronger. An expected failure must now pass with the same body, and a new test checks that an older retry is still refused. |
+| `ClusterLoad`, `ScaleCluster`, `ScaleRun`, `SimulatedHardware`, `TopicLoad` | 11d2f160 | Unchanged for existing runs: the divisor defaults to 1, and values keep their 12 bytes. |
+| `RecoveredKeyTest#recoveredKeyIsNotShed` | de759e6a | Narrower: its first record grew from 1 to 40 KB, so that it is still shed, and the assertions are the same. No test now shows that a key with a *retained* probe recovers. The new test checks only `BUFFER_FULL`. |
+| `ProduceBudgetTest#bodyOfTwoMebibytesIsAdmitted…`, deleted | 4d43c608 | Narrower: it was expected to fail, and required admission at once. `stalled-uploads-refuse-other-tokens/verify` accepts five refusals per request, and counts no `OVERLOADED`. The first refusal remains by design. |
+| `FramePacerTest#firstLargeFrame…`, deleted | 4d43c608 | Not weaker. It was expected to fail, and `PacedUploadTest` now checks the same on a connection. |
+| `ClientAccountsHeapTest` | 4d43c608 | Stronger: an expected failure must now pass. |
+| `GroupShardTest`, `DiskSpacePolicyTest`, `TestRequests`, `limits_cluster.py` | 4d43c608 | Only signatures changed. |
+| `run_soak.py` | 4d43c608 | Not weaker, and its load is higher. It no longer rejoins the long-lived group `permanent` in each cycle. It is new in this range. |
+| `mutations/client-unavailable-interval-share.patch` | 4d43c608 | The same mutation. |
+| `full-btrfs-halts-brokers`, `run` to `verify` | b8a4ab8b | Stronger: two further restarts. It never checks that the disk stays full, though. In my similar script, one fill left 8 to 38 MB free, and sends still succeeded. |
+| `MappedMemoryTest` | b8a4ab8b | Its two tests moved to `PersistentMemoryTest` with the same assertions. |
+| `ConsumerLimitTest` | ed1d4f73 | Not weaker: a helper was extracted, and an expected failure added. |
+| `MemoryBudgetsTest` | 0f136ada | Not weaker. It reads the heap's percentage from the options file, and has two more checks. |
+| `all-budgets-fill-together/verify` | 0f136ada | Stronger: it also checks the peak against `MaxRAM`. |
+| `HeapBudgetTest` | 2da010ea | Not weaker. It must now pass, and repeats after `UNAVAILABLE` as clients do. Its retry delays are fixed and differ, so it cannot show a livelock. |
+| `new-coordinator-still-moves-keys`, `run` to `verify` | 55489577 | Stronger, with the same text. |
+| `ForcedHandoffTest#laterHandoffLeaves…` | d8399cec | Narrower: the source is now itself the target of a recent handoff, which is the harder case. The case without that is no longer tested. |
+| `ProducerNamespaceTest#version2WaitsForTheFinalization`, deleted | 7d715edc | Not weaker, given that no broker runs below `FeatureVersion.PREVIOUS`, which is 0.3. I did not run that refusal. |
+| `ChannelTest` | 7d715edc | Only a signature changed. |
+| `ReadLog`, `RejoiningWorker`, `MemoryCheckpointStore` | ad604718 | Stronger: `RefusalChecker` now also judges `CURSOR_EXPIRED` of groups with a store, which it skipped. |
+| Three mutations | dd78f864 | The same mutations in a new context. |
+
+The other test changes of these commits, including all of 62ca985a, 33d5b211 and 8658328d, only add lines.
+
+## Clients
+
+Model-written. I read the hunks that remove or replace lines, and ran none of these tests. No checker was weakened. One expected failure was deleted in favour of a weaker case.
+
+| Commit | Test | Verdict |
+|---|---|---|
+| 4d43c608 | `ProduceBudgetTest.bodyOfTwoMebibytesIsAdmittedBesideAStalledOwnerInASmallHeap` is deleted | **Weaker, and disclosed.** It was an expected failure that required admission at once. Its replacement, `cases/limits/stalled-uploads-refuse-other-tokens/verify`, allows six attempts. The journal says that the first request is still refused. |
+| cdb40578 | `IdempotenceTest`: 11 spans instead of 6 | Justified by the five declarations, and still an exact count. |
+| cdb40578 | `IdempotenceTest.nativeSequencesAreAStoredFormat` has a new value | The stored format has changed for producers without exact retries. That is safe only because no release had the earlier one. |
+| cdb40578 | `FakeCluster` replaces the reported spans instead of adding to them | Not weaker. It now matches the real contract. |
+| cdb40578 | `FingerprintOverlapTest` loses `@ExpectedToFail` | Stronger. |
+| cdb40578 | `SequenceLookupTest`, two mutations | Adapted to the new method and lines. Each mutation has the same effect. |
+| ddcf1004 | `test_faults.py`, `run-call.ts` | Not weaker. The defaults are unchanged, and only the call `reload` uses `caFile`. |
+| ddcf1004 | `pods.py`, `test_containers.py` | Not weaker. The set-up has moved, and the assertions are the same. |
+| 47cddcd1 | `QuotaTest`: the token `unlimited` gets `consume` and `cluster-admin` | Not weaker. The limited token is unchanged. |
+| 47cddcd1 | `RequestGuardTest` | Only a new constructor argument. |
+| 47cddcd1 | `ConsoleIT` expects a link instead of the hint `http-urls` | Stronger for the new behaviour. It no longer checks the hint. |
+| cdb40578, ddcf1004, 47cddcd1 | Four cases are renamed from `run` to `verify` | Stronger. Their contents are identical. |
+| 44807986, 1412c66e, 997724ba, 06922c1a, 33edefc3, 77319398, b638af71 | Their tests | Only additions. |
+
+`ConsumerLimitTest` and `RecoveredKeyTest` have changed lines too, but belong to other commits, and I did not review them.
+
+## Losses and restores
+
+A model that wrote none of them read the diffs. It ran none of these tests. Files that only gained tests are omitted.
+
+**Weaker.**
+
+| Test or checker | Change | Verdict |
+|---|---|---|
+| `FinalRestore` (29a564be) | It requires a record only if its *last* acknowledgement precedes the point. | Slightly weaker than at e8ce9fac. A record that was stored long before, and got `DUPLICATE` after the point, is no longer required. Only a later `APPENDED` should excuse it. |
+| `IncidentInjector`, `DiskLedger` (e11d37cd) | `erasedEnds` also has the closures of deleted copies. | It excuses more, with a valid argument. The lowest end of any deleted copy counts, even if the backup's metadata or the archive still has that closure. |
+| `RecoveredKeyTest` | The first record is now 40 times as large, so that it cannot remain as a probe. | The old input has no test. It follows the changed behavior of de759e6a. |
+
+**Not weaker.**
+
+| Test or checker | Verdict |
+|---|---|
+| `Simulation`, `LossSimulation`, `ArchiveFaults` | Stronger: runs end in a restore. `Simulation` skips it after any damage to a named upload, so restores with damage stay untested there. |
+| `SiteLoss` | Stronger: it also requires the reported age. It now selects the branch nearest to the loss, which is equally strict. |
+| `ReadLog`, `RejoiningWorker`, `MemoryCheckpointStore` | Stronger: the expiry of a stored cursor is now checked. |
+| `ObservedCoordinator` | It delegates three more methods. |
+| `ClusterLoad`, `ScaleCluster`, `ScaleRun`, `SimulatedHardware`, `TopicLoad` | The defaults are unchanged. |
+| `TailCopyDriverTest` | Rewritten for the new field `needsRepair`, with as many cases. |
+| `DamagedOpenStreamTest` | Stronger: it expects fewer lost records. |
+| `BackedUpLossTest`, `RebuildFromArchiveTest`, `RestoreCheckTest`, `UncheckedCluster` | Extracted methods and more cases. `handOff` still waits for 2 s. |
+| `SourceOwnershipTest` | It ignores the keys under `owners/`, which an owner now writes on purpose. |
+| `BackupChainTest` | The expected failure became narrower, and `CompetingClusterTest` covers the fixed part. |
+| `TimeSelectionTest`, `ClientAccountsHeapTest`, `RetryAfterStateLossTest`, `FingerprintOverlapTest` | Expected failures must now pass. |
+| `HeapBudgetTest` | The same. Its creations are now repeated after `UNAVAILABLE`, as a client does, and it still requires exactly one topic. |
+| `ProduceBudgetTest`, `FramePacerTest` | Each lost an expected failure. By the journal, `OutageShedderTest` and `PacedUploadTest` replace them. The first large request is still refused, which no expected failure shows now. |
+| `MappedMemoryTest` | Both tests moved to `PersistentMemoryTest`. |
+| `ForgedGenerationTest`, `GroupShardTest` | An expected failure was replaced by a passing test of the shard. |
+| `ProducerNamespaceTest`, `ChannelTest` | The deleted test covered the code for feature version 0.2, which 7d715edc deleted. |
+| `IdempotenceTest`, Kafka's `FakeCluster`, `SequenceLookupTest` | The span counts and pinned values follow the new declarations, and stay exact. |
+| `MemoryBudgetsTest`, `ConsoleIT`, `QuotaTest` | Stronger. |
+| `ConsumerLimitTest`, `RequestGuardTest`, `DiskSpacePolicyTest`, `DuckDbQueryTest`, `StalledBackupTest` | Refactoring, new parameters or formatting. |
+
+**Gaps.**
+
+- No test runs a coordinator of this release beside real brokers of 0.3.0 and checks the backup's age (`fixoperator-01`).
+- No test limits the bandwidth to the store (`fixoperator-03` and `fixoperator-04`).

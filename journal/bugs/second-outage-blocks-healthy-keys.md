@@ -10,4 +10,7 @@
 
 **Test.** `RecoveredKeyTest.secondUnavailableKeyDoesNotFillTheBufferAgain` failed without the fix. The first record of `recoveredKeyIsNotShed` is now too large for a probe, so that it still tests a route without one.
 
-**Cost.** A probe fails only at its send timeout. Records above 1/32 of the buffer, which needs a buffer below the default, can still show the bug.
+**Cost.** A probe fails only at its send timeout.
+
+**Still open.** Another independent model tester showed that records above 1/32 of the buffer still have the bug. `cases/outages/large-records-still-block-healthy-keys` is expected to fail.
+`recoveredKeyWhoseProbeRemainsIsNotShed` has the earlier input of `recoveredKeyIsNotShed`, whose loss that tester had noted.

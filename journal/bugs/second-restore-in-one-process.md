@@ -26,3 +26,8 @@ Two fields of the request, which older brokers ignore. A repeated command report
 
 If the command runs on a resumed machine, and neither its clock nor the brokers' has been corrected, everything that the command can see equals a repetition at the time of the snapshot. No fix can then tell them apart.
 `ClusterRestoreTest#repeatedCommandChangesNothing` shows that input.
+
+## What remains
+
+An independent model tester showed that cost on real processes, after a pause of 5 s. It breaks the promise that a repeated command changes nothing. The fix stays, because the old bug lost records silently.
+The tester proposed to refuse such a repetition unless the operator states that the brokers have resumed. `cases/restores/repeated-restore-after-pause-reports-new-loss` is expected to fail.

@@ -49,6 +49,28 @@ class RecoveredKeyTest {
             send -> assertThat(simulation.awaitResult(send)).isEqualTo(SendResult.APPENDED));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveredKeyWhoseProbeRemainsIsNotShed(boolean isIdle) {
+    long keyHash = Hashes.hashKey(toBytes(UPPER_KEY));
+    HashInterval keyInterval = new HashInterval(keyHash, keyHash);
+    simulation.topic.stalledIntervals.put(LOWER_HALF, true);
+    sendUnavailableRecords(600);
+    simulation.topic.stalledIntervals.put(keyInterval, true);
+    CompletableFuture<SendResult> firstSend = sendRecords(UPPER_KEY, 1).get(0);
+    simulation.runForMillis(5000);
+    CompletableFuture<SendResult> laterSend = sendRecords(UPPER_KEY, 50).get(40);
+    assertThat(simulation.awaitFailure(laterSend).getCode()).isEqualTo(ErrorCode.KEY_UNAVAILABLE);
+
+    simulation.topic.stalledIntervals.put(keyInterval, null);
+    sendRecords(isIdle ? LOWER_KEY : UPPER_KEY, 40);
+
+    assertThat(simulation.awaitResult(firstSend)).isEqualTo(SendResult.APPENDED);
+    assertThat(sendRecords(UPPER_KEY, 10))
+        .allSatisfy(
+            send -> assertThat(simulation.awaitResult(send)).isEqualTo(SendResult.APPENDED));
+  }
+
   @Test
   void secondUnavailableKeyDoesNotFillTheBufferAgain() {
     long keyHash = Hashes.hashKey(toBytes(UPPER_KEY));
