@@ -6,7 +6,7 @@
 
 **Cause.** The enumerator outlives task restarts. It kept its client with the old token, and ignored the failures of its barriers.
 
-**Fix.** After a failed barrier, it logs a warning and connects again through the supplier.
+**Fix.** After a failed barrier, it logs a warning and connects again through the supplier. A second tester saw by reading that an exception of the supplier then failed the job, so that now keeps the old client until the next failure.
 
 **Test.** `CursorEnumeratorTest` failed without the fix.
 

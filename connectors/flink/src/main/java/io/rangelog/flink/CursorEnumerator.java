@@ -165,11 +165,21 @@ final class CursorEnumerator implements SplitEnumerator<CursorSplit, List<Cursor
           "The watermarks of topic {} wait for a new connection: {}",
           settings.topic(),
           progressRequest.handle((result, failure) -> failure.toString()).join());
-      client.close();
-      client = settings.connectClient();
+      replaceClient();
     }
     if (progressRequest.isDone()) {
       progressRequest = client.resolveCursorAsync(settings.topic(), StartPosition.latest());
+    }
+  }
+
+  /** A token file that is missing for a moment must not fail a job whose readers work. */
+  private void replaceClient() {
+    try {
+      RangelogClient previous = client;
+      client = settings.connectClient();
+      previous.close();
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot connect again to the cluster of topic {}", settings.topic(), e);
     }
   }
 }

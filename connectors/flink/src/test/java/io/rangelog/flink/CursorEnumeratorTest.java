@@ -34,7 +34,9 @@ class CursorEnumeratorTest {
           new SourceSettings(
               null,
               () -> {
-                configCount.incrementAndGet();
+                if (configCount.incrementAndGet() == 2) {
+                  throw new IllegalStateException("the token file is missing");
+                }
                 return ClientConfig.createBuilder(address)
                     .setRequestTimeout(Duration.ofMillis(100))
                     .build();
@@ -49,13 +51,13 @@ class CursorEnumeratorTest {
       try (CursorEnumerator enumerator = new CursorEnumerator(context, settings, List.of())) {
         enumerator.start();
 
-        for (int count = 0; count < 3000 && configCount.get() < 2; count++) {
+        for (int count = 0; count < 3000 && configCount.get() < 3; count++) {
           periodicHandlers.getFirst().accept(true, null);
           Thread.sleep(10);
         }
       }
     }
 
-    assertThat(configCount).hasValue(2);
+    assertThat(configCount).hasValue(3);
   }
 }
