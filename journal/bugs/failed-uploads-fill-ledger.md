@@ -12,3 +12,6 @@ The entries of expired streams follow the rolls. Those that age causes stop when
 **Test.** `ArchiveCheckTest#manyFailingUploadsRetryRarelyAndAllResumeAfterOneSuccess`.
 
 **Cost.** After such a fault has ended, the first upload starts after 16 s on average instead of at most.
+
+**A bug of the first fix.** An independent model tester deleted the topic with most of the failing streams. The others kept their long delays, and stayed unarchived for up to hours after the fault had ended.
+The delay is now computed from the present count of failing streams (`UploadBackoffsTest`).

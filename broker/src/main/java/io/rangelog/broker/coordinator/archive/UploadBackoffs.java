@@ -22,8 +22,14 @@ final class UploadBackoffs {
 
   private final Map<Long, Backoff> backoffsByStreamId = new LinkedHashMap<>();
 
+  /** What each excess stream adds to the delay of a paced one. */
+  private final Map<Long, Long> addedNanosByStreamId = new LinkedHashMap<>();
+
+  /** The delay follows the present count of failing streams, so it falls when some are deleted. */
   Backoff getBackoff(long streamId) {
-    return backoffsByStreamId.getOrDefault(streamId, Backoff.NONE);
+    Backoff backoff = backoffsByStreamId.getOrDefault(streamId, Backoff.NONE);
+    long addedNanos = addedNanosByStreamId.getOrDefault(streamId, 0L) * countExcessStreams();
+    return backoff.withRetryNanos(backoff.retryNanos() + addedNanos);
   }
 
   /** Returns why some stream's uploads fail repeatedly. */
@@ -36,30 +42,27 @@ final class UploadBackoffs {
 
   void retainStreams(Set<Long> streamIds) {
     backoffsByStreamId.keySet().retainAll(streamIds);
+    addedNanosByStreamId.keySet().retainAll(streamIds);
   }
 
   void addFailure(
       long streamId, int brokerId, String error, long nowNanos, RandomGenerator random) {
     Backoff backoff = getBackoff(streamId).addFailure(brokerId, error, nowNanos);
-    if (isPaced(backoff)) {
-      int excessCount = backoffsByStreamId.size() - MAX_UNPACED_STREAM_COUNT;
-      long addedNanos = random.nextLong(excessCount * MAX_DELAY_NANOS_PER_STREAM);
-      backoff = backoff.withRetryNanos(backoff.retryNanos() + addedNanos);
-    }
     backoffsByStreamId.put(streamId, backoff);
+    if (countExcessStreams() > 0 && backoff.failureCount() >= MIN_PACED_FAILURE_COUNT) {
+      addedNanosByStreamId.put(streamId, random.nextLong(MAX_DELAY_NANOS_PER_STREAM));
+    }
   }
 
   /** The success of a stream that has long failed shows that the store works again. */
-  void addSuccess(long streamId, long nowNanos) {
-    if (isPaced(getBackoff(streamId))) {
-      backoffsByStreamId.replaceAll(
-          (_, backoff) -> backoff.withRetryNanos(Math.min(backoff.retryNanos(), nowNanos)));
+  void addSuccess(long streamId) {
+    if (addedNanosByStreamId.containsKey(streamId)) {
+      addedNanosByStreamId.clear();
     }
     backoffsByStreamId.remove(streamId);
   }
 
-  private boolean isPaced(Backoff backoff) {
-    return backoffsByStreamId.size() > MAX_UNPACED_STREAM_COUNT
-        && backoff.failureCount() >= MIN_PACED_FAILURE_COUNT;
+  private int countExcessStreams() {
+    return Math.max(0, backoffsByStreamId.size() - MAX_UNPACED_STREAM_COUNT);
   }
 }

@@ -176,7 +176,7 @@ final class UploadDriver {
       return;
     }
     if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
-      backoffs.addSuccess(upload.getStreamId(), services.getElapsedNanos());
+      backoffs.addSuccess(upload.getStreamId());
       endUpload(upload, /* isVerified= */ true);
     } else if (status.getState() == ArchiveStatus.State.DAMAGED
         || ((status.getUnreadable() || canRepeatUpload(upload))
