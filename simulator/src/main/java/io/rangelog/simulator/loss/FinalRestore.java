@@ -68,7 +68,7 @@ public record FinalRestore(
     long lossNanos = scheduler.getNowNanos();
     Map<HistoryTopic, List<SentRecord>> recordsByTopic =
         storedRecords.stream()
-            .filter(record -> getLastAcknowledgementNanos(record) < age.getCoveredNanos())
+            .filter(record -> getLastAppendNanos(record) < age.getCoveredNanos())
             .filter(record -> !record.mayBeExpired(lossNanos))
             .collect(
                 Collectors.groupingBy(
@@ -126,12 +126,12 @@ public record FinalRestore(
   }
 
   /** An earlier incident may have dropped the record, whose resend has then stored it again. */
-  private static long getLastAcknowledgementNanos(SentRecord record) {
+  private static long getLastAppendNanos(SentRecord record) {
     return record.getSends().stream()
-        .filter(send -> send.outcome().isAcknowledgement())
+        .filter(send -> send.outcome() == SentRecord.Outcome.APPENDED)
         .mapToLong(SentRecord.Send::endNanos)
         .max()
-        .orElse(History.NEVER);
+        .orElse(record.getAcknowledgedNanos());
   }
 
   /** Returns a client of the restored cluster. */
