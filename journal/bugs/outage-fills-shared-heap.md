@@ -30,3 +30,4 @@ until their outage has ended. The repetition of the refused request then fits. W
 In that case, ten requests got 44 refusals and six were given up. With the fix, they got two, and all were stored.
 
 **Cost.** The first request is still refused, and so are those in the 3 s before a key counts as unavailable. Waiting for room instead would keep the refused bodies of the stalled tokens in memory too.
+`ProduceBudgetTest#bodyOfTwoMebibytesIsAdmittedBesideAStalledOwnerInASmallHeap` shows that first refusal, and is expected to fail.

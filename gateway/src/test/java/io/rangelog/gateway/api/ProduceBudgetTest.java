@@ -8,6 +8,7 @@ import io.rangelog.runtime.SharedHeapBudget;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProduceBudgetTest {
   private static final long MEBIBYTE = 1 << 20;
@@ -72,6 +73,16 @@ class ProduceBudgetTest {
   void stalledOwnerAndOtherBuffersLeaveRoomInASmallHeap(long requestMebibytes) {
     fillSmallHeap(requestMebibytes * MEBIBYTE);
     assertThat(tryReserve("invoices", 4 * MEBIBYTE)).isTrue();
+  }
+
+  /** A body of 2 MiB in lines of 200 bytes reserves almost 8 MiB. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/outage-fills-shared-heap.md",
+      withExceptions = AssertionError.class)
+  void bodyOfTwoMebibytesIsAdmittedBesideAStalledOwnerInASmallHeap() {
+    fillSmallHeap(15 * MEBIBYTE);
+    assertThat(tryReserve("invoices", 8 * MEBIBYTE)).isTrue();
   }
 
   private void fillSmallHeap(long stalledRequestBytes) {
