@@ -196,8 +196,9 @@ final class ConsumeConnection implements ConnectionHandler {
     nanosSinceReceipt += DataPlaneConfig.TICK_NANOS;
     if (quotaPauseNanos > 0) {
       quotaPauseNanos -= DataPlaneConfig.TICK_NANOS;
-      resumeSubscriptions();
     }
+    // The delivery of a read that was already running can also have ended the pause.
+    resumeSubscriptions();
     if (!skipsHeartbeatTick) {
       heartbeat.onTick();
     }
