@@ -16,3 +16,6 @@ They now take at most an eighth of the time, so a pass is longer on a slow link 
 **The limit.** The age is too low until a check arrives: for 40 s after a lost upload, and for up to one pass after damage to an extent. A pass grows with the unarchived records.
 No fix removes that: the store can lose an object after the last check and just before the site, and then no copy of its records exists. Each key must keep a prefix of its history, so their topics return to the time before that object.
 The restore prints that time, and `DATA_LOST` covers the rest, as `RestoreCheckTest#damagedExtentTakesOnlyItsTopicBack` shows.
+
+**A regression of that pacing.** An independent model tester showed that one read which timed out suspended the samples for 210 s, in which a restore lost 107 s of records. The delay is now at most 30 s.
+`ExtentChecksTest#auditContinuesSoonAfterOneVerySlowSample` failed without that.

@@ -38,6 +38,9 @@ final class ExtentAudit {
    */
   private static final int SAMPLE_PERIOD_FACTOR = 8;
 
+  /** A sample may have been slow for one unanswered request, which says nothing about the link. */
+  private static final long MAX_SAMPLE_DELAY_NANOS = 30_000_000_000L;
+
   private static final int MIN_SAMPLED_OBJECT_COUNT = 4;
   private static final int MAX_SAMPLED_OBJECT_COUNT = 64;
   private static final long MIN_LISTING_INTERVAL_NANOS = 30_000_000_000L;
@@ -132,10 +135,13 @@ final class ExtentAudit {
     }
     return readObjects(selectSample(extentsByObjectId, store.objectBytes()), store::checkExtents)
         .whenComplete(
-            (_, _) ->
-                nextSampleNanos =
-                    nowNanos
-                        + SAMPLE_PERIOD_FACTOR * (store.loop().getMonotonicNanos() - nowNanos));
+            (_, _) -> {
+              long endNanos = store.loop().getMonotonicNanos();
+              nextSampleNanos =
+                  Math.min(
+                      nowNanos + SAMPLE_PERIOD_FACTOR * (endNanos - nowNanos),
+                      endNanos + MAX_SAMPLE_DELAY_NANOS);
+            });
   }
 
   /** Takes twice as many objects as the point has added, up to the size of a few full ones. */

@@ -119,6 +119,35 @@ class ExtentChecksTest {
 
   @Test
   void auditYieldsASlowLinkToTheUploads() {
+    Runnable round = startAudit();
+    objects.setDelayNanos(2_000_000_000L, 2_000_000_001L);
+
+    assertThat(countRequests(round, 24)).isBetween(4L, 12L);
+  }
+
+  @Test
+  void auditContinuesSoonAfterOneVerySlowSample() {
+    Runnable round = startAudit();
+    countRequests(round, 1);
+    objects.setDelayNanos(25_000_000_000L, 25_000_000_001L);
+    countRequests(round, 1);
+    objects.setDelayNanos(0, 1);
+    countRequests(round, 30);
+
+    assertThat(countRequests(round, 40)).isGreaterThan(20);
+  }
+
+  /** Each round takes a second. */
+  private long countRequests(Runnable round, int roundCount) {
+    long earlierRequestCount = objects.getRequestCount();
+    for (int index = 0; index < roundCount; index++) {
+      round.run();
+    }
+    return objects.getRequestCount() - earlierRequestCount;
+  }
+
+  /** Runs the first round of an audit of four objects, and returns the action for each next one. */
+  private Runnable startAudit() {
     writeObjects(4);
     BackupTail.Builder tail = BackupTail.newBuilder();
     extents.forEach(extent -> tail.addPartsBuilder().setExtent(extent));
@@ -127,14 +156,7 @@ class ExtentChecksTest {
         () ->
             audit.findLostObjects(store, RestorePoint.getDefaultInstance(), List.of(tail.build()));
     assertThat(runTask(round)).isCompleted();
-    objects.setDelayNanos(2_000_000_000L, 2_000_000_001L);
-    long earlierRequestCount = objects.getRequestCount();
-
-    for (int second = 0; second < 24; second++) {
-      assertThat(runTask(round)).isCompleted();
-    }
-
-    assertThat(objects.getRequestCount() - earlierRequestCount).isBetween(4L, 12L);
+    return () -> assertThat(runTask(round)).isCompleted();
   }
 
   private void writeObjects(int objectCount) {
