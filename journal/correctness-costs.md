@@ -204,3 +204,15 @@ belong to the newer commit, so a regression is neither established nor excluded.
 | p99, ms | 5.7, 5.1, 4.9 | 4.9, 5.1, 4.7 |
 
 The main path shows no cost. Both series fall from run to run, so the difference is not counted as a gain.
+
+## The third batch of fixes for 0.4.0
+
+The same scenario ran alternately on `2f7a52a3` and `ca1219cb`.
+
+| | Before | After |
+|---|---|---|
+| Broker CPU seconds | 66.6, 65.9, 65.5 | 67.3, 66.9, 68.4 |
+| p99, ms | 4.8, 4.8, 4.8 | 4.8, 4.7, 4.9 |
+| Longest delay, ms | 13.8, 11.5, 10.7 | 15.6, 12.7, 15.4 |
+
+The brokers use about 2% more CPU time, and the p99 is unchanged. The cause of that difference was not examined.

@@ -554,10 +554,10 @@ class RevocationTest(FaultTestCase):
         ca_path = self.directory / "trusted"
         ca_text, list_text = [(self.directory / n).read_text() for n in ("ca.pem", "list.pem")]
 
-        def start_broker() -> str:
+        def start_broker(invalid_text: str) -> str:
             """An invalid file, which must change nothing, precedes the revocation by 3 s."""
             ca_path.write_text(ca_text)
-            pending_texts = [ca_text + list_text, *[None] * 60, ca_text[:200]]
+            pending_texts = [ca_text + list_text, *[None] * 60, invalid_text]
 
             def select_reply(_: str, body: bytes) -> Reply:
                 if body and pending_texts and (text := pending_texts.pop()):
@@ -568,7 +568,9 @@ class RevocationTest(FaultTestCase):
             key_path = self.directory / "direct.key"
             return self.start_routing_server(select_reply, key_path, keeps_connections=True)
 
-        self.assert_result("reload", start_broker, "TLS_FAILED NOT_STORED", str(ca_path))
+        for invalid_text in ("invalid", ca_text[:200]):
+            start = partial(start_broker, invalid_text)
+            self.assert_result("reload", start, "TLS_FAILED NOT_STORED", str(ca_path))
 
     def test_revoked_broker_gets_no_request(self) -> None:
         self.assert_only_revoked_is_refused("direct", refused="direct", accepted="indirect")

@@ -11,3 +11,6 @@
 **Test.** `SaturatedLeaderTest#healthNamesTheSaturatedInboundLinkOfALeaderThatKeepsItsKeys` fails without the fix. It reaches the race only through its seed.
 
 **Cost.** A health request that meets a change of leader takes up to 300 ms longer.
+
+**Still open.** An independent model tester saw `unavailable` in 39 of 19,024 responses during rolling restarts. A leader that has already accepted the request answers "lost its coordinator during the request", which the router does not repeat.
+`cases/outages/health-unavailable-during-planned-transfer` is expected to fail.

@@ -28,3 +28,5 @@ The Python and TypeScript clients needed no change. A record with the outcome `U
 ## Cost
 
 A line that fails now takes the unsent lines of its key with it, as `PRODUCER_STOPPED`. That includes `RECORD_TOO_LARGE` and `STALE_SEQUENCE`. A failed line keeps 96 bytes of the produce budget until the response. No format changes.
+
+**Brokers of 0.3.0 keep this bug.** An independent model tester showed that an outage of 11 s suffices while one of them is the gateway, with old and new clients. `cases/field/abandoned-request-reorders-keys-during-upgrade` is expected to fail.

@@ -15,3 +15,7 @@ Failures are logged, and the flush at exit no longer takes an error away from a 
 The tests are `test_exit_handler_that_precedes_the_flush_sends_in_batches` and `test_late_send_waits_in_a_batch_that_a_daemon_has_started`.
 
 **Cost.** Each such send of the main thread takes one round trip, so a handler that sends many records should be registered after `import rangelog`. Each batch has one more check.
+
+**Still open.** An independent model tester found three gaps, for which no fix was tried.
+A send is dropped if its `atexit` handler imports the client before `threading` is loaded, or if a late handler's thread sends it (`cases/field/handler-that-imports-client-drops-sends`).
+If `multiprocessing.Pool` is first used after `atexit.register`, its finalizer counts as the client's own exit, and each send of the handler waits for its commit (`cases/field/exit-handler-slow-with-multiprocessing`).
