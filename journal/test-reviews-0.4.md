@@ -176,3 +176,62 @@ A model that wrote none of them read the diffs. It ran none of these tests. File
 
 - No test runs a coordinator of this release beside real brokers of 0.3.0 and checks the backup's age (`fixoperator-01`).
 - No test limits the bandwidth to the store (`fixoperator-03` and `fixoperator-04`).
+
+## Later fixes of the produce path, at `ca1219cb`
+
+**No.** This is from reading their diffs. I ran no JUnit test and no mutation.
+
+| Change | Verdict |
+|---|---|
+| `LowBandwidthTest`, two tests of `ReplicationBacklogTest`, and `SparsePathTest` lose `@ExpectedToFail`. | Stronger. Their assertions are unchanged, and `SparsePathTest` now takes seeds. |
+| `mutations/refusal-blocks-later-records.patch` follows the changed line. | Equivalent. All patches in `mutations/` still apply at ca1219cb. |
+| `PacedUploadTest` moves `VirtualLoop` to its own file. | Equivalent. |
+| 03945c6f makes the new `ChunkReaderTest#diskReadOfALiveConsumerDoesNotWaitForLaggingOnes` pass `isLive` itself. | Narrower than in e7f95fac, as the journal says. No test names `hasCaughtUp`. No older test is affected. |
+| `SaturatedLeaderTest` and `ScopeReplayTest` each gain an expected failure. | New tests of open bugs, which are both in the known issues. |
+
+No checker was changed.
+
+**Gaps.**
+
+- `SlowCommitTest#steadyLoadIsStoredOnSlowDisksAndDistantLinks` offers 100 KB/s, which is below the new minimum window, so it misses lastcore-01. No test names `ReplicationWindow`.
+- No test names `RelaySelector`, `needs_relay` or `allows_relay`. `SparsePathTest` sends one record, and has no broker of 0.3.0 and no failure of the relay.
+- `SlowHandshakeTest` does not cover the TLS step.
+- The new test in `RefusalOrderTest` does not send a new record after the duplicate. By reading, that record is still rejected.
+
+## Later fixes of the clients, at `ca1219cb`
+
+This review is model-written. It covers the existing tests that these commits change. I ran no JUnit test, and did not read the new `HttpWorkerTest`, `KafkaServerTest`, `RefusedSubscriptionTest` or the additions of `b7597259` to `GatewayCallTest`.
+
+**Verdict: one existing test became weaker. No checker changed.**
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `ccef573c` | `RevocationTest` writes `ca_text[:200]` instead of `"invalid"`. | **Weaker.** No test reloads a file without a certificate any more. With `certificates.length === 0` disabled in a copy of `agents.ts`, the class passes, and it fails with the old input. Keep both inputs. |
+| `b7597259` | `JsonBodyTest`: two expected failures now pass, and a larger one is added. | Stronger. |
+| `afe90eda` | `QuotaTest` limits all its scenarios to 1,000 producer IDs. `RangelogSourceIT` is only formatted. | No assertion changed. |
+| `1970bdd8` | It replaces a test of `GatewayCallTest` that, by its message, passed without the fix. | Not weaker. |
+| `5fefe94b` | `CursorEnumeratorTest` adds a failing supplier, and still requires the reconnection. | Stronger. |
+
+Gaps in the new tests, by reading:
+
+- No test imports the client inside an `atexit` handler, which is the only purpose of the initial value of `_has_run_callbacks` (find 02).
+- The test of an early handler does not load `multiprocessing.util` after the handler's registration (find 01).
+- The throttled replies arrive at once, so no test shows that the time beyond 30 s is still excluded.
+
+## Later fixes of the backup, at `ca1219cb`
+
+A model that wrote none of the product read the changes. It ran no simulation, and did not rerun the seeds that the commits name.
+
+| Commit | Verdict | Reason |
+|---|---|---|
+| ee8d2075 | **Weaker, with a reason, but wider than that reason.** | `SiteLoss` lets the reported age be too low by twice `maxClockSkewNanos`, which is up to 2 s. The reason is real: `BackupAge` compares a new coordinator's wall clock with its predecessor's, and `known-issues.md` names wrong clocks. But the allowance applies to every run with faults (three of four), also if no coordinator has changed. Points are 3 s apart, so an age that is too low by part of one interval can now pass. Runs without faults and `FinalRestore` have no allowance. It should apply only after a change of coordinator. The new scripted test only adds a check. |
+| 7fde4b7a | **Slightly weaker, justified.** | If the archive has several branches, the final restore now names the running cluster's branch, which it finds from the key of the next point. It therefore no longer checks that the times in the command's error lead an operator to the right branch. Seed 38700014 shows that they do not after a backward clock step, and an operator cannot watch the store's writes after a site loss. The check of the records is unchanged. It also replaces the put listener of `ArchiveFaults`, so a rewritten object would stay unreadable; that can only cause a false failure. |
+| 3392bbc4 | **Stronger.** | A late `DUPLICATE` no longer exempts a record from the final restore's check. A record without any `APPENDED` counts from its first acknowledgement. If an incident dropped it, and its resend was stored with a lost response and then got `DUPLICATE`, that can cause a false failure, but no false pass. |
+| 5943b097 | **Not weaker in substance.** | More records count as archived. That removes excuses for a missing record in two places, and accepts `DUPLICATE` for such a record, which is the correct answer. `mayHaveErased` still allows a second copy after an expiry. `isArchived` only tests for a manifest, as before. |
+| afe90eda, 1970bdd8 | **Neutral over the range.** | The second removes the first's `commitThatRacesWithAStopReportsTheReasonOfTheStop`, and adds the same race with `PERMISSION_DENIED`. A commit that races with a topic's deletion is no longer tested. The first also limits `QuotaTest` to 1,000 producer IDs for a new expected failure. |
+| e7f95fac | **Stronger.** | Four expected failures become regular tests, one of them with several seeds. Two new tests are expected to fail, and replace no passing one. |
+| 79d84697, 6247bb8f, b7597259 | **Not weaker.** | They only add lines under simulator/. Only their line counts were checked. |
+
+No other commit of the range changes simulator/.
+
+After that review, the test of the CA reload got both inputs. The allowance of twice the clock skew in `SiteLoss` remains.

@@ -119,3 +119,72 @@ Not run: regrouped retries (Sarama), librdkafka, kafka-python and aiokafka, a re
 
 Snapshots with memory and so `RollbackDetector`'s true positives, two owners, tombstones of a stalled backup, the stored commit position of da84d048, forged generations (0ed008e3), clock steps with `--at`,
 an intact row group between two damaged ones in Parquet objects, and Amazon S3.
+
+## Later fixes of the produce path, at `ca1219cb`
+
+The tester's scripts are not in the repository. They ran on four shared cores, so the delays are approximate.
+
+| Lead | Evidence | Script |
+|---|---|---|
+| When all disks slow down, the client's window collapses for about 10 s. | A step from 0 to 200 ms per fsync cut 1,000 records/s to about 50, with a delay of 9 s. Brokers of 0.3.0 give the same with the new client. By reading, `CongestionWindow` keeps the old base delay for two periods of 5 s. Losing the only fast follower may do that too, which I did not run. | `run_slow_disks.py` |
+| A stream without a quorum delays its leader's other streams more than in 0.3.0. | A healthy key took 380 ms instead of 40 ms in 2 of 2 pauses, and 785 ms instead of 120 ms beside slow followers. By reading, the blocked stream consumes the reserve too. The journal states this cost, and it is within A14. | `run_shared_leader.py` |
+| The search for two forwarders is slow, even among five brokers. | It took 6 to 16 s in 12 cuts, and 8 to 25 s in 7 cuts with two brokers of 0.3.0. With mixed releases, TLS and further pauses, it found no path within 35 s in 2 of 2 cuts. Larger clusters may exceed the send timeout. The known issues do not say so. | `run_single_relay.py`, `run_two_hops.py --control` |
+| A slow inbound link may count as impaired later than in 0.3.0. | In one run at 1.2 Mbit/s, with checkers just below the busy rate, 0.3.0 reported it after 55 s, and 0.4.0 not within 70 s. Checked bytes now count as load. The filter's burst of 16 KB exceeds the small check, so this may be noise. | `run_slow_inbound.py` |
+| A handoff on saturated links of 5 Mbit/s can still be slow. | In one run, a retry and a `latest` took 9 s during it, against 4.3 s and 1.3 s on 0.3.0. No send failed. The fix otherwise held: no needless recovery and no impairment, against three and one on 0.3.0. | `run_slow_outbound.py` |
+| One record of 1 MB can leave the reserve negative for 12 s. | From reading `ReplicationWindow`. | |
+
+Not run: long round trips for 5415e7e4, since this kernel has no netem; live reads beside lagging consumers; clients of 0.3.0.
+
+## Later fixes of the clients, at `ca1219cb`
+
+The finds are `lastclients-01` to `04`. This list is model-written.
+
+**Seen, but not settled.**
+
+1. With a heap of 256 MiB, all 72 JSON bodies of 3.6 to 4 MB got `OVERLOADED`, while 24 ran at once. limits.md says only that a body has at most 4 MiB. A single request did not run.
+2. After two restores, 74 of 146 groups got three different `DATA_LOST` messages, and the others two. I did not compare the texts. No group missed a record.
+
+**By reading only.**
+
+3. **Quotas (ccef573c).** A throttled response with any failure, even `RECORD_TOO_LARGE`, counts up to 30 s of the quota's delay against the queued batches. python.md says that this delay counts toward no timeout.
+4. **`HttpWorker.pollBatchAfterLoss`.** If `pollNow` throws anything but `DataLostException`, `uncommittedLoss` is never set. A later empty poll might then commit past an unreported loss.
+5. **Large bodies.** A body of 4 MiB reserves 80 MiB before it is parsed, and can evict other tokens' idle workers that have large cursors.
+
+Not run: Flink (5fefe94b), the reason of a stopped commit (afe90eda, 1970bdd8), refused subscriptions, MirrorMaker, the limits of groups, claims with many resets, and `CreatePartitions` during an upgrade.
+
+**Runs without a violation.**
+
+| Run | Size |
+|---|---|
+| The cases `fixclients-01` to `05`, with their default options | All five pass |
+| `http_producer_load.py --upgrade`: Python and TypeScript under kills, pauses and partitions, starting on 0.3.0 | 314,864 records in 170 s |
+| An upgraded gateway with four brokers of 0.3.0, in three outages | 1,680 records, in order |
+| `lastclients-lib/loss_and_limits.py`: Python workers join and leave after two restores | 146 groups, each with all 3,000 records and at least two losses |
+| The same with `--limits`: eight concurrent `CreatePartitions` requests through three brokers | 60 rounds, no lower count |
+| The same with `--limits --large-heap`: a cursor of 65,536 steps and 1.5 MB is split and resolved, and large malformed bodies are refused | The broker stays ready |
+
+## Later fixes of the backup, at `ca1219cb`
+
+A model that wrote none of the product tested unchanged brokers as separate processes, for about ten minutes.
+
+**What held.**
+
+- 187e1640: the scripts of `fixoperator-01`, `03` and `04` pass, once each.
+- 6d9b06fb: the script of `fixcore-02` passes, once.
+- ee8d2075: 12 times, one broker, mostly the coordinator, used a copy of the store for 2 to 7 s under load. Each restore from the store as it was at the next counted point had every record that the age covered.
+  This did not run on an older build, so it is not known to reach the fixed race.
+- 50b3c1e8: 25 bursts of up to 90 concurrent creations on three brokers, with 1 to 40 of 1,170 topics free. In six bursts, a broker was paused. None exceeded the limit, and those with distinct names took every free topic.
+
+**Leads.**
+
+- Seen once: with one free topic, one of three concurrent creations of the same name got `RESOURCE_EXHAUSTED` instead of `TOPIC_ALREADY_EXISTS`.
+  By reading, a creation that waits in `RangeReservation` is not in `pendingCreations`, so its own retry could be refused although the topic is then created. That predates 50b3c1e8.
+- Seen twice, with 1,140 topics: around a restart after SIGTERM, single health responses named keys as unavailable. The cause was not examined.
+- By reading: `RangeReservation` ignores a shard whose `ListTopics` fails. Since 50b3c1e8, a broker may then have up to 15 creations in flight instead of one, so a partition could exceed the limit by more. Pauses did not show it.
+- By reading: in `UploadBackoffs`, streams that fail for good, such as those of a denied prefix, lengthen the delay of every other stream that has failed five times.
+  With 100 of them, a stream whose own fault has ended waits up to 45 minutes.
+- Since 187e1640, a lost response to an upload above 64 KiB stalls the backup until its timeout again. The journal says so, but `known-issues.md` does not.
+
+**Not run.**
+
+The topic limit on more than three brokers or with a partition, incomplete points in a copy of the store, and Amazon S3.
