@@ -4,6 +4,7 @@ import json
 import socket
 import ssl
 import subprocess
+import textwrap
 import threading
 import time
 import unittest
@@ -69,7 +70,7 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
     client = rangelog.Client(urls, ca_file=ca_file or None, retry_timeout=retry_timeout)
     try:
         with client:
-            if call == "send":
+            if call in ("send", "send-with-ca-file"):
                 return client.create_producer("parcels").send("k", "v").wait_for_result()
             if call in ("key-to-end", "slice-to-end"):
                 selection: Any = {"key": b"k"} if call == "key-to-end" else {"cursor": "c"}
@@ -571,6 +572,23 @@ class RevocationTest(FaultTestCase):
         for invalid_text in ("invalid", ca_text[:200]):
             start = partial(start_broker, invalid_text)
             self.assert_result("reload", start, "TLS_FAILED NOT_STORED", str(ca_path))
+
+    def test_ca_file_can_have_comments_a_byte_order_mark_and_crlf(self) -> None:
+        command = "ca -config ca.cnf -cert ca.pem -keyfile ca.key"
+        self.run_openssl(f"{command} -revoke direct.pem")
+        self.run_openssl(f"{command} -gencrl -crldays 1 -out list.pem")
+        ca_text, list_text = [(self.directory / n).read_text() for n in ("ca.pem", "list.pem")]
+        comment = textwrap.indent(ca_text + list_text, "# ")
+        url = self.start_server(lambda _: STORED, self.directory / "direct.key")
+        ca_path = self.directory / "trusted"
+        for text, expected in [
+            (comment + ca_text, "APPENDED"),
+            (comment + ca_text + list_text, "TLS_FAILED NOT_STORED"),
+            ("\ufeff" + ca_text.replace("\n", "\r\n"), "APPENDED"),
+            ("\ufeff" + (list_text + ca_text).replace("\n", "\r\n"), "TLS_FAILED NOT_STORED"),
+        ]:
+            ca_path.write_text(text, "utf-8")
+            self.assert_result("send-with-ca-file", lambda: url, expected, str(ca_path))
 
     def test_revoked_broker_gets_no_request(self) -> None:
         self.assert_only_revoked_is_refused("direct", refused="direct", accepted="indirect")

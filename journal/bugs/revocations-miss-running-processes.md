@@ -17,5 +17,4 @@ A client reads its CA file once a second while it sends requests. It uses a chan
 A broker with refused files completes the handshake with a revoked peer before it closes the connection. If all brokers share a certificate and you revoke it before you replace it, they now disconnect from each other.
 Kubernetes does not update a file that is mounted by its subpath, so a pod needs a replacement for a renewed certificate. The chart's test emulates the kubelet.
 
-**An open regression.** An independent model tester showed that `PEM_CERTIFICATE` in `agents.ts` also matches a certificate that is commented out. A new TypeScript client then fails, and a running one ignores later revocations.
-`cases/field/commented-certificate-breaks-typescript-ca-file` is expected to fail.
+This fix caused [a regression with comments in the CA file](commented-pem-breaks-ca-file.md).

@@ -5,15 +5,16 @@ import { Agent } from "undici";
 import { createRevocationOptions } from "./revocation.js";
 
 const CHECK_INTERVAL_MILLIS = 1000;
-// It also matches an incomplete certificate, which must not be ignored.
-const PEM_CERTIFICATE = /-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-]*(-----END \1-----)?/g;
+// As in OpenSSL, each delimiter is a whole line. An incomplete certificate must not be ignored.
+const PEM_CERTIFICATE = /^-----BEGIN ([A-Z0-9 ]*CERTIFICATE)-----[^-]*(-----END \1-----(?!\S))?/gm;
 
 function createAgent(ca: string | Buffer | undefined): Agent {
   return new Agent({ connect: { ca, ...createRevocationOptions(ca) } });
 }
 
 function readCaFile(file: string): string {
-  const text = readFileSync(file, "latin1");
+  // Each of several concatenated files can start with a byte order mark.
+  const text = readFileSync(file, "utf8").replaceAll("\uFEFF", "");
   // Node.js would ignore what it cannot parse, and then trust no broker, or its own CAs.
   const certificates = [...text.matchAll(PEM_CERTIFICATE)].map(([pem]) => new X509Certificate(pem));
   if (certificates.length === 0) {

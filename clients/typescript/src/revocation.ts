@@ -8,6 +8,7 @@ import { Certificate, CertificateList, type Name } from "@peculiar/asn1-x509";
 
 // It also matches an incomplete list, which must not be ignored.
 const PEM_LIST = /-----BEGIN X509 CRL-----([^-]*)/g;
+const COMMENT_LINE = /^[\uFEFF \t]*#.*/gm;
 
 /**
  * Returns the options that refuse a server if a revocation list of `ca` names any certificate of its
@@ -17,8 +18,9 @@ const PEM_LIST = /-----BEGIN X509 CRL-----([^-]*)/g;
 export function createRevocationOptions(
   ca: string | Buffer | undefined,
 ): ConnectionOptions & { maxCachedSessions?: number } {
+  const text = `${ca}`.replace(COMMENT_LINE, "");
   const revokedIds = new Set(
-    [...`${ca}`.matchAll(PEM_LIST)].flatMap(([, base64]) => listRevokedIds(base64 ?? "")),
+    [...text.matchAll(PEM_LIST)].flatMap(([, base64]) => listRevokedIds(base64 ?? "")),
   );
   if (revokedIds.size === 0) {
     return {};

@@ -6,9 +6,10 @@ import pg from "pg";
 import { Client, PostgresStore, RangelogError, SendError } from "rangelog";
 
 const [call, urls = "", caFile, retryTimeoutSeconds, connectionString] = process.argv.slice(2);
+const usesCaFile = call === "reload" || call === "send-with-ca-file";
 const client = new Client(urls, {
   retryTimeoutMillis: 1000 * Number(retryTimeoutSeconds),
-  ...(call === "reload" ? { caFile } : { ca: caFile && readFileSync(caFile) }),
+  ...(usesCaFile ? { caFile } : { ca: caFile && readFileSync(caFile) }),
 });
 
 async function commitBatch(pool: pg.Pool): Promise<string> {
@@ -29,7 +30,7 @@ async function commitBatch(pool: pg.Pool): Promise<string> {
 }
 
 async function makeCall(): Promise<string> {
-  if (call === "send") {
+  if (call === "send" || call === "send-with-ca-file") {
     return await client.createProducer("parcels").send("k", "v");
   }
   if (call === "three") {

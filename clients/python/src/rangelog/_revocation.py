@@ -11,13 +11,15 @@ from cryptography import x509
 
 # It also matches an incomplete list, which must not be ignored.
 _PEM_LIST = re.compile(rb"-----BEGIN X509 CRL-----[^-]*(?:-----END X509 CRL-----)?")
+_COMMENT_LINE = re.compile(rb"^(?:\xef\xbb\xbf)?[ \t]*#[^\r\n]*", re.MULTILINE)
 
 
 def apply_revocation_lists(context: ssl.SSLContext, ca_text: bytes) -> None:
     """Makes each handshake fail if any certificate of the server's chain is revoked."""
+    pem_lists = _PEM_LIST.findall(_COMMENT_LINE.sub(b"", ca_text))
     revoked_ids = {
         (revocation_list.issuer, entry.serial_number)
-        for revocation_list in map(x509.load_pem_x509_crl, _PEM_LIST.findall(ca_text))
+        for revocation_list in map(x509.load_pem_x509_crl, pem_lists)
         for entry in revocation_list
     }
 

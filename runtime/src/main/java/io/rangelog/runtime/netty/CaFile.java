@@ -37,6 +37,8 @@ final class CaFile {
   private static final Pattern PEM_OBJECT =
       Pattern.compile("-----BEGIN (X509 CRL|[A-Z0-9 ]*CERTIFICATE)-----[^-]*(-----END \\1-----)?");
 
+  private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[\\uFEFF \\t]*#.*");
+
   private record CertificateId(X500Principal issuer, BigInteger serialNumber) {}
 
   private final List<X509CRL> revocationLists = new ArrayList<>();
@@ -53,7 +55,7 @@ final class CaFile {
   CaFile(Path file, String text) {
     try {
       CertificateFactory factory = CertificateFactory.getInstance("X.509");
-      Matcher matcher = PEM_OBJECT.matcher(text);
+      Matcher matcher = PEM_OBJECT.matcher(COMMENT_LINE.matcher(text).replaceAll(""));
       while (matcher.find()) {
         InputStream pem =
             new ByteArrayInputStream(matcher.group().getBytes(StandardCharsets.UTF_8));

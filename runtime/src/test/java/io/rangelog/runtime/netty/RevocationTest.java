@@ -241,6 +241,20 @@ class RevocationTest {
         .hasMessageContaining(caFile.toString());
   }
 
+  @Test
+  void commentedObjectsAreIgnored() throws Exception {
+    Node broker = new Node("broker");
+    Node revoked = new Node("revoked");
+    Path caFile = directory.resolve("ca.pem");
+    String caText = Files.readString(caFile);
+    revokeCertificate("broker");
+    String comment = Files.readString(caFile).replaceAll("(?m)^", "# ");
+    Files.writeString(directory.resolve("index"), "");
+    Files.writeString(caFile, "\ufeff" + (comment + caText).replace("\n", "\r\n"));
+
+    assertRevocation(broker, revoked, "revoked", "is revoked");
+  }
+
   /** The list's next update is overdue, which must neither void it nor refuse other brokers. */
   private void revokeCertificate(String name) throws Exception {
     String command = "ca -config ca.cnf -cert ca.pem -keyfile ca.key ";
