@@ -9,25 +9,24 @@ An independent model reviewer found this. The second command printed success, an
 
 ## Fix
 
-A snapshot has all of the broker's memory, so only time can tell the two commands apart. Each member counts the time for which it has run since the last restore (`ResumeDetector`).
-If its wall clock or the client's has advanced by over 3 s more or less than that, the command declares a new restore. That covers hypervisors that advance both clocks of the machine, one, or none.
+A snapshot has all of the broker's memory, so no broker can tell the two commands apart. The operator can, with `cluster restore --name`. Once a Raft group has applied a named restore, the cluster's declarations record that pair.
+A group without such a record restores again, whatever the clocks show.
 
-Treating every completed command as a new restore would need no clock. But it would break the promise that a repetition changes nothing, and a repetition after `TIMEOUT` could then restart the rebuild without end.
+Without a name, each member compares the time for which it has run since the last restore with its wall clock and the client's (`ResumeDetector`). If they differ by over 3 s, the command fails and asks for `--name` or `--repeat`.
+That covers hypervisors that advance both clocks of the machine, one, or none.
+
+The first fix declared a new restore in that case, which [broke the promise about repetitions](repeated-restore-reports-new-loss.md).
+Treating every completed command as a new restore would break it too, and a repetition after `TIMEOUT` could then restart the rebuild without end.
 
 ## Test
 
-`ClusterRestoreTest#secondCommandIsAppliedIfTheBrokersMayHaveResumedFromSnapshots` fails without the fix in all three variants. It imitates what resumed brokers see. No real machine was resumed from a snapshot.
+`ClusterRestoreTest#eachNameIsAppliedOnceWhateverTheClocksShow` and `#secondCommandIsRefusedIfTheBrokersMayHaveResumedFromSnapshots` imitate what resumed brokers see. No real machine was resumed from a snapshot.
 
 ## Cost
 
-Two fields of the request, which older brokers ignore. A repeated command reports another `DATA_LOST`, and loses nothing, if a shard's leader was paused or a clock was stepped in between.
+Five fields of the request, which brokers of 0.3.0 ignore. Each name adds 8 bytes per Raft group to the declarations, for good.
 
 ## What remains
 
-If the command runs on a resumed machine, and neither its clock nor the brokers' has been corrected, everything that the command can see equals a repetition at the time of the snapshot. No fix can then tell them apart.
+If the operator omits the name that the manual demands, and no clock has been corrected, everything that the command can see equals a repetition at the time of the snapshot. No fix can then tell them apart.
 `ClusterRestoreTest#repeatedCommandChangesNothing` shows that input.
-
-## What remains
-
-An independent model tester showed that cost on real processes, after a pause of 5 s. It breaks the promise that a repeated command changes nothing. The fix stays, because the old bug lost records silently.
-The tester proposed to refuse such a repetition unless the operator states that the brokers have resumed. `cases/restores/repeated-restore-after-pause-reports-new-loss` is expected to fail.

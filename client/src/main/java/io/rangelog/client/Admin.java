@@ -6,6 +6,7 @@ import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.SealList;
@@ -121,16 +122,32 @@ public interface Admin {
    * Declares that the brokers run on restored data directories, and accepts the loss of everything
    * that was written after their backup. Each consumer gets {@link ErrorCode#DATA_LOST} once. The
    * call returns when lost records can be resent. Repeating it changes nothing unless a broker has
-   * restarted since, or the clocks show that one may have resumed from a snapshot.
+   * restarted since.
    *
    * <p>It fails with {@link ErrorCode#TIMEOUT} and without effect if a broker does not answer that
-   * is neither decommissioned nor declared lost. After any other timeout, repeat it.
+   * is neither decommissioned nor declared lost. After any other timeout, repeat it. It fails with
+   * {@link ErrorCode#INVALID_ARGUMENT} if a pause or a clock difference hides whether it is a
+   * repetition, or the brokers have resumed from snapshots. Then use {@link
+   * #restoreCluster(RestoreCluster)}.
    */
   default void restoreCluster() {
     awaitResult(restoreClusterAsync());
   }
 
-  CompletableFuture<Void> restoreClusterAsync();
+  /**
+   * Restores like {@link #restoreCluster()}, without relying on clocks. Give {@code request} a
+   * {@code name} that is new for each restore and equal for its repetitions, or set {@code
+   * is_repetition} to repeat a call without a name.
+   */
+  default void restoreCluster(RestoreCluster request) {
+    awaitResult(restoreClusterAsync(request));
+  }
+
+  default CompletableFuture<Void> restoreClusterAsync() {
+    return restoreClusterAsync(RestoreCluster.getDefaultInstance());
+  }
+
+  CompletableFuture<Void> restoreClusterAsync(RestoreCluster request);
 
   /**
    * Fills a cluster that has never had a topic from another cluster's backup. Each consumer gets

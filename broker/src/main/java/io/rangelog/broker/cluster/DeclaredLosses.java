@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.storage.DiskGeneration;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -62,6 +63,11 @@ public record DeclaredLosses(LossDeclarations declarations) {
    */
   public static long computeRestoreId(long incarnation) {
     return computeDamageId(/* streamId= */ 0, incarnation / DiskGeneration.MAX_PROCESS_COUNT);
+  }
+
+  /** Returns the damage ID that records that {@code group} has applied the restore {@code name}. */
+  public static long computeNamedRestoreId(String name, int group) {
+    return computeDamageId(Hashes.hashKey(name.getBytes(StandardCharsets.UTF_8)), group);
   }
 
   /**

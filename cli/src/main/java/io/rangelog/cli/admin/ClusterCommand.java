@@ -14,6 +14,7 @@ import io.rangelog.localcluster.LocalCluster;
 import io.rangelog.localcluster.LocalCredentials;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.RestoreProgress;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -109,11 +110,18 @@ public final class ClusterCommand {
       description =
           "Fills a new cluster from an archive, or without --from declares that the brokers run on restored data directories. It accepts the loss of everything that was written after the backup, and cannot be undone.")
   void restoreCluster(
-      @ArgGroup(exclusive = false) @Nullable RestoreOptions source, @Mixin ClusterOptions cluster)
+      @ArgGroup(exclusive = false) @Nullable RestoreOptions source,
+      @ArgGroup @Nullable RepetitionOptions repetition,
+      @Mixin ClusterOptions cluster)
       throws IOException {
+    if (source != null && repetition != null) {
+      throw new IllegalArgumentException("--name and --repeat cannot be combined with --from");
+    }
+    RestoreCluster request =
+        repetition == null ? RestoreCluster.getDefaultInstance() : repetition.createRequest();
     try (RangelogClient client = RangelogClient.connect(cluster.createConfig())) {
       if (source == null) {
-        client.getAdmin().restoreCluster();
+        client.getAdmin().restoreCluster(request);
       } else {
         RestoreProgress result = client.getAdmin().restoreFromArchive(source.createRequest());
         if (result.getHasDamagedRecords()) {

@@ -168,11 +168,11 @@ public final class AdminClient implements Admin {
   }
 
   @Override
-  public CompletableFuture<Void> restoreClusterAsync() {
+  public CompletableFuture<Void> restoreClusterAsync(RestoreCluster request) {
     return submitRequest(
         ControlRequest.newBuilder()
             .setRestoreCluster(
-                RestoreCluster.newBuilder().setWallClockNanos(context.loop().getWallClockNanos())),
+                request.toBuilder().setWallClockNanos(context.loop().getWallClockNanos())),
         response -> null);
   }
 

@@ -218,16 +218,16 @@ public final class RaftNode<R> {
    * again, with a first entry that reports lost entries. Another member may win, so the host
    * repeats the call on each leader until it returns true.
    *
-   * @param mayHaveResumed whether this process may have resumed from a snapshot since the restore
-   *     of {@link #getRestoreTerm}. Nothing else restores a disk under a running process.
+   * @param hasResumed whether this process has resumed from a snapshot since the restore of {@link
+   *     #getRestoreTerm}. Nothing else restores a disk under a running process.
    * @return whether this member leads, and the group has committed a restore since the start or
    *     resumption of this process. The call then has no effect.
    */
-  public boolean declareRestore(boolean mayHaveResumed) {
+  public boolean declareRestore(boolean hasResumed) {
     if (leader == null || !leader.equals(announcedLeader)) {
       return false;
     }
-    if (!mayHaveResumed && log.getRestoreTerm() >= durableState.getFirstVoteTerm()) {
+    if (!hasResumed && log.getRestoreTerm() >= durableState.getFirstVoteTerm()) {
       return true;
     }
     clock.updateTime();

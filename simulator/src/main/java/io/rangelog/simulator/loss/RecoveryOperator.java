@@ -4,6 +4,7 @@ import io.rangelog.client.Admin;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.cluster.SimulatedCluster;
@@ -34,7 +35,7 @@ record RecoveryOperator(
     pollUntilHealthy(_ -> {});
   }
 
-  /** Repeats {@code cluster restore} until it succeeds. */
+  /** Repeats {@code cluster restore} until it succeeds, with {@code --repeat} once it asks. */
   void declareRestore() {
     long deadlineNanos = getScheduler().getNowNanos() + RECOVERY_TIMEOUT_NANOS;
     history.addRestoreRequest();
@@ -42,11 +43,15 @@ record RecoveryOperator(
     if (Draws.drawChance(random, 0.2)) {
       restartRandomBroker();
     }
-    while (!waitForCall(call, ErrorCode.TIMEOUT)) {
+    RestoreCluster.Builder request = RestoreCluster.newBuilder();
+    while (!waitForCall(call, ErrorCode.TIMEOUT, ErrorCode.INVALID_ARGUMENT)) {
       if (getScheduler().getNowNanos() > deadlineNanos) {
         throw new Violation(Property.CONVERGENCE, "the restore fails: %s", call.exceptionNow());
       }
-      call = getAdmin().restoreClusterAsync();
+      if (ClientSession.hasCode(call.exceptionNow(), ErrorCode.INVALID_ARGUMENT)) {
+        request.setIsRepetition(true);
+      }
+      call = getAdmin().restoreClusterAsync(request.build());
     }
   }
 

@@ -7,11 +7,13 @@ import static io.rangelog.simulator.scripted.UncheckedCluster.takeSnapshots;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.client.Admin;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
@@ -58,12 +60,47 @@ class ClusterRestoreTest {
 
   /** A hypervisor may advance both clocks of a resumed machine, its wall clock, or neither. */
   @ParameterizedTest
-  @ValueSource(strings = {"both", "wall", "neither"})
-  void secondCommandIsAppliedIfTheBrokersMayHaveResumedFromSnapshots(String advancedClocks) {
+  @ValueSource(strings = {"both", "wall", "client"})
+  void secondCommandIsRefusedIfTheBrokersMayHaveResumedFromSnapshots(String advancedClocks) {
+    UncheckedCluster cluster = createRestoredCluster();
+    Admin admin = advanceClocks(cluster, advancedClocks);
+
+    assertThatThrownBy(() -> cluster.await(admin.restoreClusterAsync()))
+        .hasMessageContainingAll("INVALID_ARGUMENT", "--name", "--repeat");
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.await(
+        admin.restoreClusterAsync(RestoreCluster.newBuilder().setIsRepetition(true).build()));
+    cluster.sendRecord(2, Keys.LOWER);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).endsWith("0", "1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"both", "wall", "client", "none"})
+  void eachNameIsAppliedOnceWhateverTheClocksShow(String advancedClocks) {
+    UncheckedCluster cluster = createRestoredCluster();
+
+    int sequence = 1;
+    for (String name : List.of("first", "first", "second", "second", "first")) {
+      Admin admin = advanceClocks(cluster, advancedClocks);
+      cluster.await(admin.restoreClusterAsync(RestoreCluster.newBuilder().setName(name).build()));
+      cluster.sendRecord(sequence++, Keys.LOWER);
+    }
+
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .endsWith("0", DATA_LOST, "1", "2", DATA_LOST, "3", "4", "5");
+  }
+
+  private static UncheckedCluster createRestoredCluster() {
     UncheckedCluster cluster = new UncheckedCluster(1, 4);
     cluster.declareRestore();
     cluster.sendRecord(0, Keys.LOWER);
     cluster.runForSeconds(3);
+    return cluster;
+  }
+
+  /** Imitates a resumption from snapshots that are 30 s old, and returns the operator's client. */
+  private static Admin advanceClocks(UncheckedCluster cluster, String advancedClocks) {
     long lostNanos = Duration.ofSeconds(30).toNanos();
     ClientHost operator = cluster.createHost();
     if (advancedClocks.equals("both")) {
@@ -72,16 +109,10 @@ class ClusterRestoreTest {
       cluster.getBrokers().forEach(broker -> broker.getProcess().resume());
     } else if (advancedClocks.equals("wall")) {
       cluster.getBrokers().forEach(broker -> broker.stepClock(lostNanos));
-    } else {
+    } else if (advancedClocks.equals("client")) {
       operator.getProcess().setWallClockOffsetNanos(lostNanos);
     }
-
-    for (int count = 0; count < 2; count++) {
-      cluster.await(operator.getSession().client().getAdmin().restoreClusterAsync());
-      cluster.sendRecord(1 + count, Keys.LOWER);
-    }
-
-    assertThat(cluster.readToEnd(StartPosition.earliest())).endsWith("0", DATA_LOST, "1", "2");
+    return operator.getSession().client().getAdmin();
   }
 
   @SeededTest

@@ -15,16 +15,19 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.RestoreCluster;
+import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +36,8 @@ import java.util.stream.Stream;
  * <ol>
  *   <li>Once every broker has answered, it accepts the rollback of each one's disk generation. The
  *       Raft groups that have detected the rollback then elect a leader.
- *   <li>It has the leader of every other group declare the restore.
+ *   <li>It has the leader of every other group declare the restore. If the restore has a name, the
+ *       declarations record each group that has applied it, so that a repetition skips that group.
  *   <li>It accepts whatever else the shards await from these processes, such as the blocks that
  *       backups from different times lack, until every shard has applied its losses.
  * </ol>
@@ -122,11 +126,41 @@ public final class RestoreHandler {
           ClusterView.ROOT_GROUP,
           ControlRequest.newBuilder()
               .setRestoreCluster(
-                  RestoreCluster.newBuilder()
+                  request.toBuilder()
+                      .clearAppliedGroups()
+                      .addAllAppliedGroups(listAppliedGroups())
                       .setWallClockNanos(request.getWallClockNanos() + ageNanos)
                       .setCommandAgeNanos(ageNanos))
               .build(),
-          responsesByGroup ->
+          this::onGroupResponses);
+    }
+
+    private List<Integer> listAppliedGroups() {
+      return IntStream.range(ClusterView.ROOT_GROUP, environment.store().getView().getShardCount())
+          .filter(group -> local.getLosses().isKnownDamage(computeNamedRestoreId(group)))
+          .boxed()
+          .toList();
+    }
+
+    private long computeNamedRestoreId(int group) {
+      return DeclaredLosses.computeNamedRestoreId(request.getName(), group);
+    }
+
+    private void onGroupResponses(SortedMap<Integer, ControlResponse> responsesByGroup) {
+      LossDeclarations.Builder declarations = LossDeclarations.newBuilder();
+      for (Map.Entry<Integer, ControlResponse> entry : responsesByGroup.entrySet()) {
+        Failure failure = entry.getValue().getFailure();
+        if (failure.getCode() == StatusCode.INVALID_ARGUMENT) {
+          responder.accept(ControlResponse.newBuilder().setFailure(failure).build());
+          return;
+        }
+        if (!request.getName().isEmpty() && entry.getValue().getRestoreApplied()) {
+          declarations.addAcceptedDamageIds(computeNamedRestoreId(entry.getKey()));
+        }
+      }
+      addDeclarations(
+          declarations.build(),
+          () ->
               requests.routeRequest(
                   ControlRequest.newBuilder().setGetHealth(GetHealth.getDefaultInstance()).build(),
                   report -> onProgress(responsesByGroup, report.getHealth())));

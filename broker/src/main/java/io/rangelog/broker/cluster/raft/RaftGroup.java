@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.proto.GroupMessage;
 import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Sender;
+import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.Watermarks;
@@ -19,6 +20,8 @@ import io.rangelog.consensus.raft.RaftStatus;
 import io.rangelog.consensus.raft.RaftStore;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
+import io.rangelog.protocol.proto.RestoreCluster;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.DiskGeneration;
@@ -146,11 +149,8 @@ final class RaftGroup<R> implements RaftHost {
     }
     if (message.getRequest().hasRestoreCluster()) {
       ControlResponse.Builder response =
-          ControlResponse.newBuilder()
-              .setRequestId(message.getRequest().getRequestId())
-              .setRestoreApplied(
-                  node.declareRestore(
-                      resumeDetector.mayHaveResumed(message.getRequest().getRestoreCluster())));
+          declareRestore(message.getRequest().getRestoreCluster()).toBuilder()
+              .setRequestId(message.getRequest().getRequestId());
       environment
           .directory()
           .sendResponse(sender, PeerFrame.newBuilder().setControlResponse(response));
@@ -158,6 +158,25 @@ final class RaftGroup<R> implements RaftHost {
       leadership.role().onMessage(sender, message);
     }
     return true;
+  }
+
+  private ControlResponse declareRestore(RestoreCluster request) {
+    boolean mayHaveResumed = resumeDetector.mayHaveResumed(request);
+    boolean hasName = !request.getName().isEmpty();
+    boolean hasResumed =
+        hasName
+            && !request.getAppliedGroupsList().contains(group)
+            && !resumeDetector.isRestoreCausedBy(request);
+    boolean isApplied = node.declareRestore(hasResumed);
+    if (isApplied && mayHaveResumed && !hasName && !request.getIsRepetition()) {
+      return Failures.createResponse(
+          StatusCode.INVALID_ARGUMENT,
+          "these broker processes have applied a restore before, and a pause or a clock difference"
+              + " hides whether they have resumed from snapshots since. If they have, run 'rangelog"
+              + " cluster restore --name NAME' with a new name; otherwise run 'rangelog cluster"
+              + " restore --repeat'");
+    }
+    return ControlResponse.newBuilder().setRestoreApplied(isApplied).build();
   }
 
   void onBrokersChanged() {

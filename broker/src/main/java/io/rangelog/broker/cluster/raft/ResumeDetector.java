@@ -8,7 +8,8 @@ import java.util.function.LongSupplier;
 /**
  * Tells a repeated {@code cluster restore} from one that follows a snapshot of this process. A
  * snapshot has all memory of the earlier restore, so the only evidence is time that has passed
- * while the process did not run. A false detection costs one more {@code DATA_LOST}, and no record.
+ * while the process did not run. A pause or a clock step gives the same evidence, so a detection
+ * only makes the command ask the operator.
  */
 final class ResumeDetector {
   /** No machine is stopped, restored and resumed this fast. */
@@ -42,13 +43,19 @@ final class ResumeDetector {
     }
   }
 
+  /** Returns whether the last restore was committed while the command of {@code request} ran. */
+  boolean isRestoreCausedBy(RestoreCluster request) {
+    onTick();
+    return runClock.getNanos() - restoreRunNanos <= request.getCommandAgeNanos();
+  }
+
   /** Returns whether the process may have resumed between the last restore and {@code request}. */
   boolean mayHaveResumed(RestoreCluster request) {
     onTick();
     long offsetNanos =
         Math.max(loop.getWallClockNanos(), request.getWallClockNanos()) - runClock.getNanos();
-    if (runClock.getNanos() - restoreRunNanos <= request.getCommandAgeNanos()) {
-      // This command has caused the restore. Its repetition will have the same client's clock.
+    if (isRestoreCausedBy(request)) {
+      // Its repetition will have the same client's clock.
       restoreOffsetNanos = offsetNanos;
     }
     return Math.abs(offsetNanos - restoreOffsetNanos) > MAX_MISSED_NANOS;
