@@ -84,6 +84,12 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
                 producer = client.create_producer("parcels")
                 deliveries = [producer.send("k", bytes(700_000)) for _ in range(2)]
                 return ",".join(delivery.wait_for_result() for delivery in deliveries)
+            if call == "last-of-backlog":
+                producer = client.create_producer("parcels")
+                deliveries = [producer.send("k", bytes(700_000)) for _ in range(2)]
+                with suppress(rangelog.SendError):
+                    producer.flush()
+                return deliveries[1].wait_for_result()
             if call == "rejoin":
                 return f"generation {client.join_group('parcels', 'billing').poll().generation}"
             records = client.create_consumer("parcels", cursor="c").poll().records
@@ -263,6 +269,13 @@ class SlowBrokerTest(FaultTestCase):
         delayed = Reply(200, {**STORED.body, "throttled": True}, keepalive_count=12)
         start_broker = partial(self.start_broker, [delayed, self.OVERLOADED, STORED])
         self.assert_result("backlog", start_broker, "APPENDED,APPENDED", retry_timeout=4)
+
+    def test_quota_delay_of_a_refused_batch_counts_against_no_later_batch(self) -> None:
+        failure = {"lines": [1], "code": "RECORD_TOO_LARGE", "message": "", "outcome": "NOT_STORED"}
+        body = {**failure, **STORED.body, "failures": [failure], "throttled": True}
+        replies = [Reply(413, body, keepalive_count=12), self.OVERLOADED, STORED]
+        start_broker = partial(self.start_broker, replies)
+        self.assert_result("last-of-backlog", start_broker, "APPENDED", retry_timeout=4)
 
     def test_refusals_of_a_throttled_token_count_toward_no_timeout(self) -> None:
         refusal = Reply(503, {**self.OVERLOADED.body, "throttled": True})

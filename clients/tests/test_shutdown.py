@@ -190,6 +190,59 @@ class ShutdownTest(FaultTestCase):
         self.assertEqual(len(self.values), 200)
         self.assertLess(len(bodies), 200)
 
+    def test_python_stores_the_sends_of_any_exit_handler_in_batches(self) -> None:
+        bodies: list[bytes] = []
+
+        def record_request(body: bytes) -> Reply:
+            # A process that does not wait has ended before it gets the topic's ID.
+            time.sleep(0 if body else 0.3)
+            bodies.append(body)
+            return self.store_lines(body)
+
+        url = self.start_server(record_request)
+        header = (
+            "import atexit, sys\n"
+            "def create():\n"
+            "  import rangelog; return rangelog.Client(sys.argv[1]).create_producer('parcels')\n"
+            "def send(producer):\n"
+            "  for _ in range(200): producer.send('k', 'v')\n"
+            "def send_in_thread():\n"
+            "  import threading; thread = threading.Thread(target=send, args=[producer])\n"
+            "  thread.start(); thread.join()\n"
+        )
+        statements = [
+            "atexit.register(lambda: send(producer)); producer = create()",
+            "import multiprocessing, rangelog; atexit.register(lambda: send(producer))\n"
+            "multiprocessing.Pool(1).terminate(); producer = create()",
+        ]
+        # Python 3.12 refuses a new thread in an exit handler, with a RuntimeError.
+        if sys.version_info[:2] != (3, 12):
+            statements += [
+                "atexit.register(lambda: send(create()))",
+                "atexit.register(send_in_thread); producer = create()",
+            ]
+        for statement in statements:
+            with self.subTest(statement):
+                self.values.clear()
+                bodies.clear()
+                stderr = self.read_stderr([sys.executable, "-c", header + statement, url])
+                self.assertEqual((stderr, len(self.values)), ("", 200))
+                self.assertLess(len(bodies), 200)
+
+    def test_send_during_the_finalization_of_the_interpreter_is_refused(self) -> None:
+        statement = (
+            "class Sender:\n"
+            "  producer = rangelog.Client(sys.argv[1]).create_producer('parcels')\n"
+            "  def __del__(self): self.producer.send('k', 'v')\n"
+            "sender = Sender()"
+        )
+        stderr = self.run_python(self.start_server(self.store_lines), statement)
+        self.assertIn("the interpreter is finalizing", stderr)
+
+    def test_failure_at_exit_is_logged_once(self) -> None:
+        url = self.start_server(lambda _: Reply(403, {"code": "PERMISSION_DENIED", "message": ""}))
+        self.assertEqual(self.run_python(url, "send()").count("were not acknowledged"), 1)
+
     def test_late_send_waits_in_a_batch_that_a_daemon_has_started(self) -> None:
         def store_lines_slowly(body: bytes) -> Reply:
             time.sleep(0.5)

@@ -14,8 +14,12 @@ Failures are logged, and the flush at exit no longer takes an error away from a 
 **Two mistakes of the first version,** which an independent model tester found: it took every `atexit` handler for a late one, and only a batch's first send waited, even if that was a daemon's.
 The tests are `test_exit_handler_that_precedes_the_flush_sends_in_batches` and `test_late_send_waits_in_a_batch_that_a_daemon_has_started`.
 
-**Cost.** Each such send of the main thread takes one round trip, so a handler that sends many records should be registered after `import rangelog`. Each batch has one more check.
+**Three gaps of the second version,** which an independent model tester found. A send was dropped if its `atexit` handler imported the client before `threading` was loaded, or if a late handler's thread sent it.
+If `multiprocessing.Pool` was first used after `atexit.register`, each send of the handler waited for its commit, so a service was killed before it had sent its buffer.
 
-**Still open.** An independent model tester found three gaps, for which no fix was tried.
-A send is dropped if its `atexit` handler imports the client before `threading` is loaded, or if a late handler's thread sends it (`cases/field/handler-that-imports-client-drops-sends`).
-If `multiprocessing.Pool` is first used after `atexit.register`, its finalizer counts as the client's own exit, and each send of the handler waits for its commit (`cases/field/exit-handler-slow-with-multiprocessing`).
+All came from guessing whether the flush had already run. The client now flushes again after the last `atexit` handler, from the destructor of its own handler's argument. CPython releases those arguments before it stops daemon threads.
+Only an exiting child of `multiprocessing`, which ends with `os._exit`, still waits for each late batch. A send during the interpreter's finalization used to hang, and now raises `CLOSED`.
+
+The tests are `test_python_stores_the_sends_of_any_exit_handler_in_batches`, `test_send_during_the_finalization_of_the_interpreter_is_refused` and `test_failure_at_exit_is_logged_once`. The exit tests have passed on CPython 3.11 to 3.14.
+
+**Cost.** The second flush relies on CPython's reference counting. If a daemon thread keeps sending during an outage, each flush at exit can take the retry timeout.

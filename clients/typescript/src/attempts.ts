@@ -13,6 +13,10 @@ export interface ProduceResponse {
 /** A line that has failed with one of these codes may succeed in a repeat. */
 const TEMPORARY_CODES = ["BUFFER_FULL", "CLOSED", "INTERNAL", "KEY_UNAVAILABLE", "TIMEOUT"];
 
+export function findTemporaryFailure(response: ProduceResponse): Failure | undefined {
+  return response.failures.find(({ code }) => TEMPORARY_CODES.includes(code));
+}
+
 /** Combines the responses to the repeats of one request. A line is stored once any says so. */
 export class BatchAttempts {
   /** Set by an attempt that may have stored any line, without a response that says which. */
@@ -40,7 +44,7 @@ export class BatchAttempts {
       }
     }
     // The repeat of a stored line can fail too, and then stops the later lines of its key.
-    const temporary = response.failures.find(({ code }) => TEMPORARY_CODES.includes(code));
+    const temporary = findTemporaryFailure(response);
     // A broker of release 0.3, which names no topic ID, may store a key's later lines instead.
     if (temporary && response.topicId && this.#failures.length > 0) {
       const { code, message } = temporary;

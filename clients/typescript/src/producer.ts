@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { setImmediate } from "node:timers/promises";
 import { types } from "node:util";
-import { BatchAttempts, type ProduceResponse } from "./attempts.js";
+import { BatchAttempts, findTemporaryFailure, type ProduceResponse } from "./attempts.js";
 import { type ErrorResponse, hasCode, RangelogError, SendError } from "./errors.js";
 import { unreportedSends } from "./exit.js";
 import type { Request, Transport } from "./transport.js";
@@ -279,7 +279,7 @@ export class Producer {
         attempts.hasUnknownAttempt ||= !hasCode(error, ...NOT_STORED_CODES);
         throw error;
       });
-      if (response.throttled && response.failures.length > 0) {
+      if (response.throttled && findTemporaryFailure(response)) {
         // The lines have also waited for their keys, or the repeats would never end.
         excludeQuotaDelay(false, maxSilentEndMillis - timeoutMillis + BROKER_SEND_TIMEOUT_MILLIS);
       } else {

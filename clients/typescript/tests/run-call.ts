@@ -50,6 +50,11 @@ async function makeCall(): Promise<string> {
     const producer = client.createProducer("parcels");
     return (await Promise.all([0, 1].map(() => producer.send("k", Buffer.alloc(700_000))))).join();
   }
+  if (call === "last-of-backlog") {
+    const producer = client.createProducer("parcels");
+    producer.send("k", Buffer.alloc(700_000));
+    return await producer.send("k", Buffer.alloc(700_000));
+  }
   if (call === "key-to-end" || call === "slice-to-end") {
     const selection = call === "key-to-end" ? { key: "k" } : { cursor: "c" };
     const consumer = await client.createConsumer("parcels", { ...selection, stopAtEnd: true });

@@ -9,6 +9,10 @@ from rangelog.errors import RangelogError, SendError, UnavailableError
 _TEMPORARY_CODES = {"BUFFER_FULL", "CLOSED", "INTERNAL", "KEY_UNAVAILABLE", "TIMEOUT"}
 
 
+def find_temporary_failure(response: Mapping[str, Any]) -> Mapping[str, Any] | None:
+    return next((each for each in response["failures"] if each["code"] in _TEMPORARY_CODES), None)
+
+
 class BatchAttempts:
     """A line is stored once any response says so. Line numbers count from 1."""
 
@@ -37,9 +41,8 @@ class BatchAttempts:
         if "topicId" not in response:
             return
         # The repeat of a stored line can fail too, and then stops the later lines of its key.
-        for entry in entries:
-            if self._failures_by_line and entry["code"] in _TEMPORARY_CODES:
-                raise UnavailableError(entry["code"], entry["message"], response)
+        if self._failures_by_line and (temporary := find_temporary_failure(response)):
+            raise UnavailableError(temporary["code"], temporary["message"], response)
 
     def add_final_error(self, error: RangelogError) -> None:
         """Fails the lines that are not stored, unless `error` is that of `add_response`."""

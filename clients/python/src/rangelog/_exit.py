@@ -1,4 +1,7 @@
-"""Runs callbacks at the normal end of a process, while its daemon threads still run."""
+"""Runs callbacks at the normal end of a process, while its daemon threads still run.
+
+They run in an atexit handler, and again after all atexit handlers.
+"""
 
 import atexit
 import sys
@@ -9,25 +12,29 @@ from types import ModuleType
 
 from rangelog._process import ProcessLocal
 
+_has_run_callbacks = False
 
-# An atexit handler that imports this module is too late to register another.
-_has_run_callbacks = not threading.main_thread().is_alive() and (
-    threading.current_thread() is threading.main_thread()
-)
+
+class _FinalRun:
+    """CPython releases the arguments of its atexit handlers after the last handler has returned,
+    and before it stops the daemon threads. That includes a handler that another has registered."""
+
+    def __del__(self) -> None:
+        _call_callbacks()
 
 
 def is_process_exiting() -> bool:
-    """Returns whether the exit callbacks may not run after the caller's next step."""
+    return _has_run_callbacks or is_child_exiting()
+
+
+def is_child_exiting() -> bool:
+    """Returns whether this is a child of multiprocessing whose callbacks may not run again."""
     util = sys.modules.get("multiprocessing.util")
-    # In the parent, multiprocessing exits in a handler of its own, before that of this module.
-    is_child_exiting = (
-        util is not None and util.is_exiting() and util.process.parent_process() is not None
-    )
-    return _has_run_callbacks or is_child_exiting
+    return util is not None and util.is_exiting() and util.process.parent_process() is not None
 
 
 def run_before_exit(callback: Callable[[], None]) -> bool:
-    """Keeps an exiting process alive until `callback` has returned, unless a daemon calls this.
+    """Keeps an exiting child alive until `callback` has returned, unless a daemon calls this.
 
     Returns whether it has started a thread for that.
     """
@@ -51,16 +58,19 @@ def _create_callback_set() -> set[Callable[[], None]]:
 
 
 def _add_finalizer(util: ModuleType) -> None:
-    util.Finalize(None, _run_callbacks, exitpriority=0)
+    util.Finalize(None, _call_callbacks, exitpriority=0)
 
 
-def _run_callbacks() -> None:
+def _run_exit_handler(_: _FinalRun) -> None:
     global _has_run_callbacks
     _has_run_callbacks = True
+    _call_callbacks()
+
+
+def _call_callbacks() -> None:
     for callback in list(get_exit_callbacks()):
-        get_exit_callbacks().discard(callback)
         callback()
 
 
 get_exit_callbacks = ProcessLocal(_create_callback_set).get_value
-atexit.register(_run_callbacks)
+atexit.register(_run_exit_handler, _FinalRun())

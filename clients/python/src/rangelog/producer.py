@@ -3,6 +3,7 @@
 import itertools
 import json
 import operator
+import sys
 import threading
 import time
 import uuid
@@ -10,11 +11,10 @@ from binascii import b2a_base64
 from collections import deque
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from functools import partial
 from typing import Any, Literal, Self
 
-from rangelog._attempts import BatchAttempts
-from rangelog._exit import get_exit_callbacks, is_process_exiting, run_before_exit
+from rangelog._attempts import BatchAttempts, find_temporary_failure
+from rangelog._exit import get_exit_callbacks, is_child_exiting, is_process_exiting, run_before_exit
 from rangelog._process import ProcessKey, describe_inheritance, get_process_key
 from rangelog._transport import LOGGER, Transport, format_path
 from rangelog.errors import RangelogError, SendError
@@ -78,7 +78,7 @@ class _Batch:
     # Set when the request is built. Later lines are not part of it.
     sent_line_count: int | None = None
     # No exit callback waits for it, so its sends must.
-    is_late: bool = field(default_factory=is_process_exiting)
+    is_late: bool = field(default_factory=is_child_exiting)
     has_waiting_thread: bool = False
 
 
@@ -127,6 +127,7 @@ class Producer:
         self._has_sender_ended = False
         self._batches: deque[_Batch] = deque()
         self._unreported_error: SendError | None = None
+        self._logged_error: BaseException | None = None
         self._is_closed = False
         self._lock = threading.RLock()
         self._condition = threading.Condition(self._lock)
@@ -145,6 +146,9 @@ class Producer:
         if (sequence is None) != self._has_own_sequences:
             raise ValueError("sequence must be passed exactly if the producer has a producer_id")
         _require_process(self._process_key, "NOT_STORED")
+        if sys.is_finalizing():
+            # The sender's thread no longer runs.
+            raise SendError("CLOSED", "the interpreter is finalizing", {"outcome": "NOT_STORED"})
         # Formatting would truncate a float, and so give different records one sequence.
         if sequence is not None and not 0 <= operator.index(sequence) <= _MAX_SEQUENCE:
             raise ValueError(f"sequence must be from 0 to {_MAX_SEQUENCE}, but is {sequence}")
@@ -170,7 +174,7 @@ class Producer:
                 elif line_number <= batch.sent_line_count:
                     break
         if batch.is_late and not batch.has_waiting_thread:
-            if run_before_exit(partial(self._wait_for_late_batch, batch.outcomes)):
+            if run_before_exit(batch.outcomes.wait_for_completion):
                 batch.has_waiting_thread = True
         return Delivery(batch.outcomes, line_number)
 
@@ -216,19 +220,18 @@ class Producer:
     def _flush_at_exit(self) -> None:
         try:
             self.flush()
-        except (SendError, KeyboardInterrupt) as error:
+        except SendError as error:
             self._log_failure(error)
             # Later code may still flush.
-            if isinstance(error, SendError):
-                self._unreported_error = self._unreported_error or error
-
-    def _wait_for_late_batch(self, outcomes: _Outcomes) -> None:
-        outcomes.wait_for_completion()
-        if error := next(iter(outcomes.errors_by_line.values()), None):
+            self._unreported_error = self._unreported_error or error
+        except KeyboardInterrupt as error:
             self._log_failure(error)
+            get_exit_callbacks().discard(self._flush_at_exit)
 
     def _log_failure(self, error: BaseException) -> None:
-        LOGGER.error("Records for topic %r were not acknowledged: %r", self._topic, error)
+        if error is not self._logged_error:
+            self._logged_error = error
+            LOGGER.error("Records for topic %r were not acknowledged: %r", self._topic, error)
 
     def _read_timeout_clock(self) -> float:
         return time.monotonic() - self._throttled_duration
@@ -261,8 +264,10 @@ class Producer:
                 batch.sent_line_count = len(batch.lines)
                 lines = list(batch.lines)
             self._send_batch(lines, batch.deadline, batch.outcomes)
+            first_error = next(iter(batch.outcomes.errors_by_line.values()), None)
+            if first_error and is_process_exiting():
+                self._log_failure(first_error)
             with self._condition:
-                first_error = next(iter(batch.outcomes.errors_by_line.values()), None)
                 self._unreported_error = self._unreported_error or first_error
                 if self._batches.popleft() is self._open_batch:
                     self._open_batch = None
@@ -317,7 +322,7 @@ class Producer:
                     exclude_quota_delay(response, max_silent_end_time)
                     attempts.has_unknown_attempt |= error.code not in _NOT_STORED_CODES
                     raise
-            if response.get("failures") and response.get("throttled"):
+            if response.get("throttled") and find_temporary_failure(response):
                 # The lines have also waited for their keys, or the repeats would never end.
                 exclude_quota_delay({}, max_silent_end_time - timeout + _BROKER_SEND_TIMEOUT)
             else:

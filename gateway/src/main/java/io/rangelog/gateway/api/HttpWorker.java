@@ -210,8 +210,8 @@ final class HttpWorker {
       if (batch.isEmpty()) {
         return batch;
       }
-    } catch (DataLostException laterLoss) {
-      // The rewind repeats it.
+    } catch (RuntimeException e) {
+      // The caller must still get the first loss. The rewind repeats a later one.
     }
     consumer.rewind();
     return null;

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.http.Request;
 import io.rangelog.gateway.http.TestRequests;
 import io.rangelog.protocol.HashInterval;
@@ -19,6 +21,7 @@ import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -58,6 +61,37 @@ class HttpWorkerTest {
     worker.commitBatch("1", /* recordCount= */ null);
 
     assertThat(calls).endsWith("pollNow", hasRecords ? "rewind" : "commit");
+  }
+
+  @Test
+  void lossIsReportedAlthoughTheFollowingPollFails() {
+    GroupConsumer consumer =
+        createFake(
+            GroupConsumer.class,
+            name -> {
+              if (name.startsWith("poll")) {
+                calls.add(name);
+                throw calls.size() == 1
+                    ? createLoss()
+                    : new RangelogException(ErrorCode.TIMEOUT, "the poll has failed");
+              }
+              if (name.equals("commit") || name.equals("rewind")) {
+                calls.add(name);
+              }
+              return name.equals("getPrefetchedBytes") ? 0L : null;
+            });
+    HttpWorker worker = new HttpWorker(consumer, /* store= */ null);
+    Request request = TestRequests.createEmpty();
+    PollSettings settings = PollSettings.readRequest(request, Duration.ZERO);
+    EncodingBudget budget = new EncodingBudget(1 << 20, new SharedHeapBudget());
+
+    for (int pollIndex = 0; pollIndex < 2; pollIndex++) {
+      assertThatThrownBy(() -> worker.pollBatch(budget, settings, request))
+          .hasMessageContaining("lost");
+    }
+    worker.commitBatch("1", /* recordCount= */ null);
+
+    assertThat(calls).hasSize(3).endsWith("pollNow", "rewind");
   }
 
   private static DataLostException createLoss() {
