@@ -216,3 +216,20 @@ The same scenario ran alternately on `2f7a52a3` and `ca1219cb`.
 | Longest delay, ms | 13.8, 11.5, 10.7 | 15.6, 12.7, 15.4 |
 
 The brokers use about 2% more CPU time, and the p99 is unchanged. The cause of that difference was not examined.
+
+## The Kafka listener in 0.4.0
+
+One idempotent Java producer of Kafka 4.4.0, with default settings, offered 100,000 records/s of about 210 bytes for 60 s, over 100,000 keys of one topic.
+The cluster came from `cluster up --kafka --cores-per-broker 4`, on an otherwise idle machine of 32 cores. The figure is the CPU time of all three brokers during the second half, divided by its 3 million records.
+`1071f3f4` and `3c996f6e` ran alternately, in two sets on different machines.
+
+| Broker CPU per record, µs | Before | After |
+|---|---|---|
+| First set | 24.0, 25.7, 25.0 | 26.4, 23.6, 22.6 |
+| Second set | 25.5, 37.8, 22.3 | 22.8, 29.2, 24.9 |
+
+The medians are 25.3 µs and 24.3 µs, and the ranges overlap, so these runs show no cost. The host was contended during the second pair of the second set.
+The figure includes replication and the fsyncs of small batches, so a cost of up to about 2 µs in the listener would not show.
+
+That rate is near the limit of one such producer, which has five requests of 16 KB in flight. In the five undisturbed pairs, the new commit ended 0 to 4.6 s behind its schedule, and the old one had always caught up.
+The mean request latency was 3.4 and 3.6 ms against 3.3 and 3.5 ms in the two of those pairs that measured it. A cost of a few percent in one producer's highest rate is therefore likely.

@@ -46,7 +46,7 @@ KafkaJS 2.2.4 (`sendMessages.js`) takes back the sequences of all partitions aft
 
 ## Cost
 
-Counted, not timed.
+[Timed runs](../correctness-costs.md#the-kafka-listener-in-040) of a Java producer gave 25.3 µs of broker CPU time per record before and 24.3 µs after, which is within their noise. The table counts the added work.
 
 | | Before | After |
 |---|---|---|
