@@ -91,6 +91,8 @@ final class GroupTable {
 
   List<Outcome> applyCommand(GroupCommand command) {
     remembersSlices = command.getRemembersSlices();
+    // Every command of feature version 0.4 has that flag, and no earlier one has.
+    usage.setAdmitsCommitsAboveLimit(remembersSlices);
     usage.setMaxStateBytes(command.getMaxStateBytes());
     loss.observeClock(command.getWallClockMillis());
     generations.observeClock(command.getWallClockMillis());

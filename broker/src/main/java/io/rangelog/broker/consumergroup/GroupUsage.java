@@ -29,10 +29,19 @@ final class GroupUsage {
   private int stepCount;
   private long skipBytes;
   private long maxStateBytes;
+  private boolean admitsCommitsAboveLimit = true;
 
   /** {@code groups} is a live view of the shard's groups. */
   GroupUsage(Collection<Group> groups) {
     this.groups = groups;
+  }
+
+  /**
+   * Release 0.3.0 refuses every commit that leaves the shard above its limit on steps, and all
+   * members must apply a command alike. So this comes with each command.
+   */
+  void setAdmitsCommitsAboveLimit(boolean isAdmitted) {
+    admitsCommitsAboveLimit = isAdmitted;
   }
 
   /** The budget comes with each command, so that members with different heaps agree. 0 is none. */
@@ -127,7 +136,7 @@ final class GroupUsage {
           GroupLimits.MAX_CURSOR_STEPS_PER_GROUP, "cursor steps per group");
     }
     // A reserve that is in use must not refuse the commits that add nothing.
-    if (addedCount > 0
+    if ((addedCount > 0 || !admitsCommitsAboveLimit)
         && exceedsLimit(ownerId, stepCount + addedCount, GroupLimits.MAX_CURSOR_STEPS_PER_SHARD)) {
       return Outcome.createLimitExceeded(
           GroupLimits.MAX_CURSOR_STEPS_PER_SHARD, "cursor steps per shard");

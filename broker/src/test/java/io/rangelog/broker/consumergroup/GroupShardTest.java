@@ -7,6 +7,7 @@ import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.broker.consumergroup.proto.GroupCommand;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
 import io.rangelog.broker.coordinator.RangeBudget;
@@ -49,6 +50,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that the client library never sends, against a shard with one Raft member. */
@@ -384,6 +386,47 @@ class GroupShardTest {
     }
     assertThat(joinGroup("excess").getMessage()).isEqualTo("the limit is 1024 groups per shard");
     assertThat(joinGroup("group").hasAssignment()).isTrue();
+  }
+
+  /** An import and the start of a group after a loss add steps without a check. */
+  @ParameterizedTest
+  @EnumSource(names = {"V0_3", "V0_4"})
+  void commitAboveTheLimitOnStepsIsRefusedAsInRelease03UntilTheFinalization(
+      FeatureVersion version) {
+    featureVersion = version;
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, 1L);
+    for (long hash = 0; hash < GroupLimits.MAX_CURSOR_STEPS_PER_GROUP - 1; hash++) {
+      positionMap.put(new HashInterval(hash, hash), 2 + hash % 2);
+    }
+    WorkerAssignment worker = joinGroup("group").getAssignment();
+    GroupSnapshot.Builder source = GroupSnapshot.newBuilder();
+    int groupCount =
+        GroupLimits.MAX_CURSOR_STEPS_PER_SHARD / GroupLimits.MAX_CURSOR_STEPS_PER_GROUP;
+    for (int index = 0; index < groupCount; index++) {
+      source
+          .addGroupsBuilder()
+          .setTopicName(TOPIC)
+          .setName("imported" + index)
+          .setCursor(encodePositions(positionMap));
+    }
+    GroupCommand.Builder command = GroupCommand.newBuilder();
+    command.addChangesBuilder().setImportGroups(source);
+    byte[] commandBytes = command.build().toByteArray();
+    shard.apply(
+        ByteBuffer.allocate(2 * Integer.BYTES + 1 + commandBytes.length)
+            .put(shard.createSnapshot(), 0, Integer.BYTES + 1)
+            .putInt(commandBytes.length)
+            .put(commandBytes)
+            .array());
+
+    GroupResponse response = sendHeartbeat(createHeartbeat(worker).setCursor(createCursor(5)));
+
+    assertThat(response.getMessage())
+        .isEqualTo(
+            version == FeatureVersion.V0_3 ? "the limit is 262144 cursor steps per shard" : "");
+    assertThat(readSnapshot().getGroups(0).getCursor())
+        .isEqualTo(createCursor(version == FeatureVersion.V0_3 ? 1 : 5));
   }
 
   @Test
