@@ -1,12 +1,19 @@
-# One token can use up a topic's producer IDs (open)
+# One token could use up a topic's producer IDs
 
-An independent model tester found this by reading, as the same mistake as in [groups](one-token-uses-up-all-groups.md). No fix was built.
+**Found by** an independent model tester, by reading, as the same mistake as in [groups](one-token-uses-up-all-groups.md).
 
-**How it shows.** A service makes up a million named producer IDs within a week. New producers of every other token on that topic then get `TOO_MANY_PRODUCERS`. Existing producers and smaller topics continue.
+**How it showed.** A service makes up a million named producer IDs within a week. New producers of every other token on that topic then got `TOO_MANY_PRODUCERS`.
 
-**Cause.** The limit is per broker and topic, and a row of the producer table has no owner.
+**Cause.** The limit was per broker and topic, and a row of the producer table has no owner.
 
-**What a fix needs.** The reserve of the groups does not carry over, because a namespace encrypts the whole ID, so no broker can count a token's rows after a restart or a handoff.
-Either each row and snapshot gets an owner, or a leader admits new IDs between the first and the second limit at a low rate per token.
+**Fix.** Each broker counts the new IDs that its leaders have admitted per token name (`ProducerOwners`). The count decays as the IDs expire: over 7 days for named ones, and over two minutes for automatic ones.
+A full topic still admits an ID of a token whose count is below an eighth of the free space, divided among the brokers. The free space ends at the second limit, so the reserve shrinks as it is used, and no token can take all of it.
+It is closed while the table could not double in the heap of the leader or of a follower.
 
-**Test.** `QuotaTest.tokenThatFillsATopicWithProducerIdsLeavesRoomForAnother` is expected to fail.
+An owner in each row was rejected: it would change the producer log, the pages between brokers and the backup, and a namespace encrypts the whole ID, so existing rows could not get one.
+
+**Tests.** `QuotaTest.tokenThatFillsATopicWithProducerIdsLeavesRoomForAnother`, which was expected to fail, `tokenGetsOnlyItsShareOfTheReserveOfProducerIds`, `ProducerOwnersTest` and `FreeHeapProducerBudgetTest`.
+
+**Cost and limits.** A follower's heartbeat has one more flag, which is set only while its heap is exhausted. No stored format changes, and a cluster without tokens behaves as before.
+After a restart, or when its keys move to a broker that has not led them, the large token gets one more share. A leader of release 0.3.0 has no reserve.
+A client that falsely reports acknowledged sequences still passes the first limit, as the IDs of moved keys must. The project's clients do not do that.

@@ -156,7 +156,18 @@ public final class AccessControl {
   }
 
   private TopicAccess createAccess(Grant grant) {
-    return (type, topicId) -> allowsFrame(grant, type, topicId);
+    long ownerId = grant.computeOwnerId();
+    return new TopicAccess() {
+      @Override
+      public boolean allowsFrame(FrameType type, long topicId) {
+        return AccessControl.this.allowsFrame(grant, type, topicId);
+      }
+
+      @Override
+      public long getOwnerId() {
+        return ownerId;
+      }
+    };
   }
 
   private Network.Admission acceptControlConnection(Grant grant) {

@@ -1,5 +1,8 @@
 package io.rangelog.broker.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.rangelog.protocol.Hashes;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,11 @@ public record Grant(
       boolean clusterAdmin,
       Isolation isolation) {
     this(name, patternsByRight, clusterAdmin, isolation, Quotas.NONE);
+  }
+
+  /** Returns what the shares of limits are counted by. It is never 0, and survives a rotation. */
+  long computeOwnerId() {
+    return Hashes.hashKey(name.getBytes(UTF_8)) | 1;
   }
 
   /** Returns whether version 1 of the tokens file can state this grant. */

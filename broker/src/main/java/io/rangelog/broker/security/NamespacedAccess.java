@@ -13,6 +13,11 @@ record NamespacedAccess(TopicAccess rights, UnaryOperator<ProducerId> idMapper)
     return rights.allowsFrame(type, topicId);
   }
 
+  @Override
+  public long getOwnerId() {
+    return rights.getOwnerId();
+  }
+
   /** An automatic ID has 80 random bits that no other client learns, so it needs no namespace. */
   @Override
   public ProducerSummary applyNamespace(ProducerSummary section) {

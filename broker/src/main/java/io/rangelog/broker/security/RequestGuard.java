@@ -1,9 +1,6 @@
 package io.rangelog.broker.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.rangelog.broker.cluster.routing.Failures;
-import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.StatusCode;
@@ -51,14 +48,12 @@ record RequestGuard(
         finishRequest);
   }
 
-  /** The owner is never 0, and is the same through a rotation of the token. */
   private ControlRequest addOwner(ControlRequest request) {
     if (!request.hasGroupRequest()) {
       return request;
     }
-    long ownerId = Hashes.hashKey(grant.name().getBytes(UTF_8)) | 1;
     return request.toBuilder()
-        .setGroupRequest(request.getGroupRequest().toBuilder().setOwnerId(ownerId))
+        .setGroupRequest(request.getGroupRequest().toBuilder().setOwnerId(grant.computeOwnerId()))
         .build();
   }
 

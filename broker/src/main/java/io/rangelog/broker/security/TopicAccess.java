@@ -13,6 +13,11 @@ public interface TopicAccess {
    */
   boolean allowsFrame(FrameType type, long topicId);
 
+  /** Identifies the token's name, or is 0 in a cluster without tokens. */
+  default long getOwnerId() {
+    return 0;
+  }
+
   /** Returns a request's {@code section} with the producer ID under which it is deduplicated. */
   default ProducerSummary applyNamespace(ProducerSummary section) {
     return section;

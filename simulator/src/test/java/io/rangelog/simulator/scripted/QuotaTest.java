@@ -30,10 +30,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token gets its rate on one broker: no less, and no more than the burst above it. */
 class QuotaTest {
@@ -128,9 +126,6 @@ class QuotaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/one-token-uses-up-producer-ids.md",
-      withExceptions = CompletionException.class)
   void tokenThatFillsATopicWithProducerIdsLeavesRoomForAnother() {
     createTopic("parcels");
     int producerCount = 0;
@@ -139,6 +134,25 @@ class QuotaTest {
     }
 
     assertThat(sendWithId(limited, "billing").join()).isEqualTo(SendResult.APPENDED);
+  }
+
+  @Test
+  void tokenGetsOnlyItsShareOfTheReserveOfProducerIds() {
+    createTopic("parcels");
+
+    assertThat(countAdmittedIds(unlimited, "run-")).isEqualTo(MAX_PRODUCER_COUNT);
+    // On one broker, the share is a 24th of the free space.
+    assertThat(countAdmittedIds(limited, "billing-")).isBetween(39, 41);
+    assertThat(countAdmittedIds(unlimited, "later-run-")).isZero();
+    assertThat(sendWithId(limited, "billing-0").join()).isEqualTo(SendResult.DUPLICATE);
+  }
+
+  private int countAdmittedIds(RangelogClient client, String prefix) {
+    int producerCount = 0;
+    while (!sendWithId(client, prefix + producerCount).isCompletedExceptionally()) {
+      assertThat(++producerCount).isLessThan(4 * MAX_PRODUCER_COUNT);
+    }
+    return producerCount;
   }
 
   private CompletableFuture<SendResult> sendWithId(RangelogClient client, String producerId) {

@@ -16,6 +16,7 @@ public final class IncomingRecord {
   private static final int LOOKUPS_PER_SECTION = 3;
 
   final ProducerSummary producer;
+  final long ownerId;
   final long lossEpoch;
   final long firstUseSeconds;
   final long precedingLossId;
@@ -43,11 +44,13 @@ public final class IncomingRecord {
 
   public IncomingRecord(
       ProducerSummary producer,
+      long ownerId,
       long lossEpoch,
       long firstUseSeconds,
       long precedingLossId,
       boolean established,
       byte[] requestPayload) {
+    this.ownerId = ownerId;
     this.firstUseSeconds = firstUseSeconds;
     this.precedingLossId = precedingLossId;
     this.established = established;
@@ -112,6 +115,7 @@ public final class IncomingRecord {
     IncomingRecord copy =
         new IncomingRecord(
             producer,
+            ownerId,
             lossEpoch,
             firstUseSeconds,
             precedingLossId,

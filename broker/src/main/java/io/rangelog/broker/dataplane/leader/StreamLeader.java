@@ -227,6 +227,15 @@ public final class StreamLeader implements ReplicaRole {
       nextBlockActions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
       requestFlush(record.lingerNanos);
     } else {
+      if (status == SequenceStatus.UNKNOWN_PRODUCER
+          && !record.established
+          && !pendingSequences.containsProducer(section.producerId())) {
+        services
+            .producerStates()
+            .getBudget()
+            .getOwners()
+            .addProducer(record.ownerId, section.producerId(), context.loop().getMonotonicNanos());
+      }
       appendUnstoredRecord(sender, record, section);
     }
     return true;
@@ -482,7 +491,8 @@ public final class StreamLeader implements ReplicaRole {
         && !canAdmitProducer(
             /* established= */ record.established
                 || producerTable.containsProducer(record.getProducerId()))
-        && !pendingSequences.containsProducer(section.producerId())) {
+        && !pendingSequences.containsProducer(section.producerId())
+        && !canAdmitFromReserve(record.ownerId)) {
       return ProduceOutcome.TOO_MANY_PRODUCERS;
     }
     return null;
@@ -510,6 +520,12 @@ public final class StreamLeader implements ReplicaRole {
             .allMatch(
                 follower ->
                     follower.getAdmission().admitsProducer(replica.getTopicId(), established));
+  }
+
+  /** Returns whether a full topic admits a new ID, because its token has added few. */
+  private boolean canAdmitFromReserve(long ownerId) {
+    return producerTable.admitsFromReserve(ownerId, context.loop().getMonotonicNanos())
+        && followers.stream().allMatch(follower -> follower.getAdmission().hasReserve());
   }
 
   private boolean isNextBlockFull() {

@@ -99,6 +99,7 @@ final class PendingRequest {
     IncomingRecord record =
         new IncomingRecord(
             summary,
+            connection.getOwnerId(),
             request.getLossEpoch(),
             request.getFirstUseSeconds(),
             request.getPrecedingLossId(),

@@ -435,6 +435,10 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     return router != null && access.allowsFrame(type, topicId) ? router : null;
   }
 
+  long getOwnerId() {
+    return access.getOwnerId();
+  }
+
   ProducerSummary applyNamespace(ProducerSummary section) {
     return access.applyNamespace(section);
   }

@@ -11,14 +11,18 @@ import java.util.List;
  *     acknowledged sequences, so that another broker has their ID already
  * @param exhausted whether no ID is admitted at all
  * @param spansExhausted whether the producers with the most spans may add no more
+ * @param heapExhausted whether some topic is full because its table could not grow in the heap
  */
 public record ProducerAdmission(
-    List<Long> fullTopicIds, boolean exhausted, boolean spansExhausted) {
-  public static final ProducerAdmission ALL = new ProducerAdmission(List.of(), false, false);
+    List<Long> fullTopicIds, boolean exhausted, boolean spansExhausted, boolean heapExhausted) {
+  public static final ProducerAdmission ALL = new ProducerAdmission(List.of(), false, false, false);
 
   public static ProducerAdmission fromProto(ProducerLimits limits) {
     return new ProducerAdmission(
-        limits.getFullTopicIdsList(), limits.getExhausted(), limits.getSpansExhausted());
+        limits.getFullTopicIdsList(),
+        limits.getExhausted(),
+        limits.getSpansExhausted(),
+        limits.getHeapExhausted());
   }
 
   public ProducerLimits toProto() {
@@ -26,7 +30,13 @@ public record ProducerAdmission(
         .addAllFullTopicIds(fullTopicIds)
         .setExhausted(exhausted)
         .setSpansExhausted(spansExhausted)
+        .setHeapExhausted(heapExhausted)
         .build();
+  }
+
+  /** Returns whether the full topics still admit the new IDs of tokens that have added few. */
+  public boolean hasReserve() {
+    return !exhausted && !heapExhausted;
   }
 
   public boolean admitsProducer(long topicId, boolean established) {

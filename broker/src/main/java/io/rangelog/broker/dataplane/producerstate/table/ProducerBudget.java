@@ -48,11 +48,16 @@ public final class ProducerBudget {
   /** A smaller table gets new IDs even if the heap is exhausted. */
   private static final int MIN_LARGE_TABLE_ROW_COUNT = 64;
 
+  /** In full topics, one token's IDs can reach the free space divided by this. */
+  private static final int OWNER_SHARE_DIVISOR = 8;
+
   private final SharedHeapBudget heapBudget;
   private final long maxProducerCount;
   private final SpanBudget spanBudget;
   private final ProducerIdSketch sketch = new ProducerIdSketch();
   private final Set<Long> fullTopicIds = new TreeSet<>();
+  private final Set<Long> heapLimitedTopicIds = new TreeSet<>();
+  private final ProducerOwners owners = new ProducerOwners();
   private long producerCount;
   // After a data loss, a producer has a second row. It takes memory, but is not another ID.
   private long repeatedRowCount;
@@ -73,21 +78,48 @@ public final class ProducerBudget {
     return spanBudget;
   }
 
+  public ProducerOwners getOwners() {
+    return owners;
+  }
+
   public long getProducerCount() {
     return producerCount;
   }
 
   public ProducerAdmission getAdmission() {
     return new ProducerAdmission(
-        List.copyOf(fullTopicIds), isExhausted(), spanBudget.isExhausted());
+        List.copyOf(fullTopicIds),
+        isExhausted(),
+        spanBudget.isExhausted(),
+        !heapLimitedTopicIds.isEmpty());
   }
 
-  void setTopicFull(long topicId, boolean full) {
-    if (full) {
+  void publishRowCount(long topicId, long rowCount) {
+    removeTopic(topicId);
+    if (isTableFull(rowCount)) {
       fullTopicIds.add(topicId);
-    } else {
-      fullTopicIds.remove(topicId);
     }
+    if (exceedsFreeHeap(rowCount)) {
+      heapLimitedTopicIds.add(topicId);
+    }
+  }
+
+  void removeTopic(long topicId) {
+    fullTopicIds.remove(topicId);
+    heapLimitedTopicIds.remove(topicId);
+  }
+
+  /**
+   * Compares a token's IDs with the space that all tables leave free, so that no token can take it
+   * all. Each broker counts only what its own leaders have admitted, and so grants only its part.
+   */
+  boolean admitsFromReserve(long rowCount, long ownerId, long nowNanos) {
+    if (ownerId == 0 || isExhausted() || exceedsFreeHeap(rowCount)) {
+      return false;
+    }
+    double ownedCount = owners.estimateProducerCount(ownerId, nowNanos) + 1;
+    return ownedCount * OWNER_SHARE_DIVISOR * replicaSetCount * BROKERS_PER_REPLICA_SET
+        < getFreeCount();
   }
 
   boolean isExhausted() {
@@ -124,10 +156,14 @@ public final class ProducerBudget {
    */
   private boolean exceedsFreeSpace(long rowCount) {
     long usedCount = Math.max(producerCount, clusterProducerCount);
-    long freeCount = maxProducerCount * ESTABLISHED_LIMIT_FACTOR - usedCount;
     double clusterFactor =
         Math.min(replicaSetCount, (double) usedCount / Math.max(1, producerCount));
-    return rowCount * clusterFactor >= freeCount;
+    return rowCount * clusterFactor >= getFreeCount();
+  }
+
+  private long getFreeCount() {
+    return maxProducerCount * ESTABLISHED_LIMIT_FACTOR
+        - Math.max(producerCount, clusterProducerCount);
   }
 
   private boolean exceedsFreeHeap(long rowCount) {

@@ -130,6 +130,11 @@ public final class ProducerTable {
     return !budget.isExhausted() && (established || !budget.isTableFull(getProducerCount()));
   }
 
+  /** Returns whether this broker has room for an unknown ID of a token that has added few. */
+  public boolean admitsFromReserve(long ownerId, long nowNanos) {
+    return budget.admitsFromReserve(getProducerCount(), ownerId, nowNanos);
+  }
+
   /**
    * Returns whether {@code sequence} extends a set that exceeds its share of the span budget. A
    * sequence between the set's spans may be that of a waiting send, so it counts only if it adds a
@@ -145,7 +150,7 @@ public final class ProducerTable {
 
   /** Updates what {@link ProducerBudget#getAdmission} says about this topic. */
   public void publishAdmission() {
-    budget.setTopicFull(topicId, budget.isTableFull(getProducerCount()));
+    budget.publishRowCount(topicId, getProducerCount());
   }
 
   long getSendTimeFloorSeconds() {
@@ -454,7 +459,7 @@ public final class ProducerTable {
       countProducer(row, -1);
     }
     sequenceSets.releaseBudget();
-    budget.setTopicFull(topicId, false);
+    budget.removeTopic(topicId);
   }
 
   ProducerId getProducerId(int row) {

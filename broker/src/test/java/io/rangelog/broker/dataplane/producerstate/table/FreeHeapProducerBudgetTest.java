@@ -25,4 +25,19 @@ class FreeHeapProducerBudgetTest {
     assertThat(budget.isTableFull(100_000)).isTrue();
     assertThat(budget.isTableFull(10)).isFalse();
   }
+
+  @Test
+  void reserveIsClosedWhileATableCannotDouble() {
+    SharedHeapBudget heapBudget = new SharedHeapBudget();
+    ProducerBudget budget = new ProducerBudget(DataPlaneConfig.createDefault(), heapBudget);
+    for (long liveBytes : new long[] {HEAP_BYTES, HEAP_BYTES / 3}) {
+      heapBudget.setMeasurement(HEAP_BYTES, liveBytes);
+      budget.publishRowCount(/* topicId= */ 1, 100_000);
+
+      assertThat(budget.admitsFromReserve(100_000, /* ownerId= */ 1, /* nowNanos= */ 0))
+          .isEqualTo(liveBytes < HEAP_BYTES);
+      assertThat(ProducerAdmission.fromProto(budget.getAdmission().toProto()).hasReserve())
+          .isEqualTo(liveBytes < HEAP_BYTES);
+    }
+  }
 }

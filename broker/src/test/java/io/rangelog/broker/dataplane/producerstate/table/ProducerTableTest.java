@@ -142,7 +142,8 @@ class ProducerTableTest {
     budget.addProducer(/* idHash= */ 0, 2 * CONFIG.maxProducerCount() - 1);
     addSequence(0, 0, 0);
     table.publishAdmission();
-    assertThat(budget.getAdmission()).isEqualTo(new ProducerAdmission(List.of(1L), true, false));
+    assertThat(budget.getAdmission())
+        .isEqualTo(new ProducerAdmission(List.of(1L), true, false, false));
 
     table.releaseBudget();
 
