@@ -42,14 +42,19 @@ public final class ClusterMemory {
         .build();
   }
 
-  /** A broker that is down will return, but its last free bytes would never be updated. */
+  /**
+   * A broker that is down will return unless it is declared lost, but its last free bytes would
+   * never be updated.
+   */
   public void setBrokers(List<BrokerInfo> brokers) {
     minHeapBytes = ownBudgets.heapBytes();
     minStoredStateBytes = ownBudgets.storedStateBytes();
     minPeerFreeBytes = Long.MAX_VALUE;
     for (BrokerInfo broker : brokers) {
       MemoryLimits limits = broker.load().memory();
-      if (limits.getHeapMebibytes() <= 0 || broker.mode() == BrokerMode.DECOMMISSIONED) {
+      if (limits.getHeapMebibytes() <= 0
+          || broker.mode() == BrokerMode.DECOMMISSIONED
+          || (!broker.alive() && broker.losses().isLost(broker.diskId()))) {
         continue;
       }
       if (limits.getStoredStateMebibytes() < toMebibytes(minStoredStateBytes)) {

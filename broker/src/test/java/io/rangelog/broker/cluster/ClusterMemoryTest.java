@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class ClusterMemoryTest {
   private static final int SHARD_COUNT = 16;
+  private static final long DISK_ID = 1;
 
   private final MemoryBudgets small = createBudgets(128 << 20);
   private final MemoryBudgets large = createBudgets(4L << 30);
@@ -53,6 +55,19 @@ class ClusterMemoryTest {
         .isEqualTo(RangeBudget.createWithin(large).getFreeRangeCount());
   }
 
+  @Test
+  void peerThatIsDeclaredLostLimitsNothing() {
+    BrokerLoad smallLoad = describeBroker(small, true).load();
+    DeclaredLosses losses =
+        new DeclaredLosses(LossDeclarations.newBuilder().addLostDiskIds(DISK_ID).build());
+
+    memory.setBrokers(List.of(describeBroker(smallLoad, BrokerMode.ACTIVE, false, losses)));
+
+    assertThat(memory.getStoredStateBytes()).isEqualTo(large.storedStateBytes());
+    assertThat(memory.computeGroupBytesPerShard(SHARD_COUNT))
+        .isEqualTo(large.computeGroupBytesPerShard(SHARD_COUNT));
+  }
+
   private static MemoryBudgets createBudgets(long heapBytes) {
     MemoryBudgets budgets = MemoryBudgets.createForSizes(heapBytes, heapBytes);
     budgets.sharedHeap().setMeasurement(heapBytes, 0);
@@ -65,15 +80,12 @@ class ClusterMemoryTest {
   }
 
   private static BrokerInfo describeBroker(BrokerLoad load, BrokerMode mode, boolean isAlive) {
+    return describeBroker(load, mode, isAlive, DeclaredLosses.NONE);
+  }
+
+  private static BrokerInfo describeBroker(
+      BrokerLoad load, BrokerMode mode, boolean isAlive, DeclaredLosses losses) {
     return new BrokerInfo(
-        BrokerEndpoint.getDefaultInstance(),
-        1,
-        1,
-        isAlive,
-        0,
-        load,
-        mode,
-        DeclaredLosses.NONE,
-        List.of());
+        BrokerEndpoint.getDefaultInstance(), DISK_ID, 1, isAlive, 0, load, mode, losses, List.of());
   }
 }

@@ -23,7 +23,9 @@ import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +45,9 @@ public final class AdminRequests {
   private final DeletionDriver deletions;
   private final InitialPlacement placement;
   private final Map<String, Change.CreateTopic> pendingCreations = new HashMap<>();
+
+  /** By the name of each running {@link RangeReservation}, the later creations of that name. */
+  private final Map<String, List<Runnable>> waitersByReservedName = new HashMap<>();
 
   public AdminRequests(
       CoordinatorContext services, TopicDescriber describer, DeletionDriver deletions) {
@@ -159,6 +164,12 @@ public final class AdminRequests {
     }
     int rangeCount = Math.max(1, request.getCreateTopic().getRangeCount());
     // A retry must not be refused because of its original's reservation. Only one of them applies.
+    List<Runnable> waiters = waitersByReservedName.get(request.getTopicName());
+    if (waiters != null) {
+      waiters.add(
+          () -> createAfterLeases(request, expiredTopicId, /* isReserved= */ false, responder));
+      return;
+    }
     boolean isPending = pendingCreations.containsKey(request.getTopicName());
     if (!isPending
         && (refuseIfOverBudget(rangeCount, responder) || refuseIfOverTopicBudget(responder))) {
@@ -172,12 +183,7 @@ public final class AdminRequests {
       return;
     }
     if (!isPending && !isReserved && RangeReservation.isRequired(services, rangeCount)) {
-      // The name may have been created and deleted by the time that the other shards answer.
-      RangeReservation.reserveRanges(
-          services,
-          rangeCount,
-          () -> createAfterLeases(request, expiredTopicId, /* isReserved= */ true, responder),
-          responder);
+      reserveAndCreate(request, expiredTopicId, rangeCount, responder);
       return;
     }
     Change.CreateTopic.Builder change =
@@ -215,6 +221,29 @@ public final class AdminRequests {
               pendingCreations.remove(request.getTopicName());
               responder.accept(findCreateOutcome(request, topicId).orElse(unavailable));
             });
+  }
+
+  private void reserveAndCreate(
+      ControlRequest request,
+      long expiredTopicId,
+      int rangeCount,
+      Consumer<ControlResponse> responder) {
+    List<Runnable> waiters = new ArrayList<>();
+    waitersByReservedName.put(request.getTopicName(), waiters);
+    RangeReservation.reserveRanges(
+        services,
+        rangeCount,
+        () -> {
+          waitersByReservedName.remove(request.getTopicName());
+          // The name may have been created and deleted by the time that the other shards answer.
+          createAfterLeases(request, expiredTopicId, /* isReserved= */ true, responder);
+          waiters.forEach(Runnable::run);
+        },
+        refusal -> {
+          waitersByReservedName.remove(request.getTopicName());
+          responder.accept(refusal);
+          waiters.forEach(Runnable::run);
+        });
   }
 
   private boolean refuseIfOverBudget(int addedRangeCount, Consumer<ControlResponse> responder) {

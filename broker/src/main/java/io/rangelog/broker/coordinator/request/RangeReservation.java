@@ -26,7 +26,7 @@ import java.util.function.ToLongFunction;
  * both give up, their clients retry after different delays.
  *
  * <p>Near the limit on topics, a small topic reserves its slot in the same way. It ignores the
- * shards that are unavailable, because those create no topics.
+ * shards that have no coordinator, because those create no topics.
  */
 final class RangeReservation {
   /** A topic of this size is created without asking, also while another shard is unavailable. */
@@ -130,8 +130,9 @@ final class RangeReservation {
     if (responsesByShard.size() < otherShards.size()) {
       return;
     }
-    for (ControlResponse response : responsesByShard.values()) {
-      if (isLarge && response.hasFailure()) {
+    for (ClusterStatus.Shard other : otherShards) {
+      ControlResponse response = Objects.requireNonNull(responsesByShard.get(other.getShard()));
+      if (response.hasFailure() && (isLarge || other.hasCoordinatorBrokerId())) {
         refuse(
             StatusCode.UNAVAILABLE,
             "cannot check that %d more ranges fit: %s"

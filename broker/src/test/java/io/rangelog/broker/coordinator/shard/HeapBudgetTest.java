@@ -20,7 +20,9 @@ import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicList;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -245,6 +247,50 @@ class HeapBudgetTest {
     cluster.createTopic(1);
 
     assertThat(cluster.getMetadata().getTopics()).hasSize(1);
+  }
+
+  @Test
+  void smallCreationNearTheLimitOnTopicsNeedsTheAnswerOfEachKnownCoordinator() {
+    addOtherShard(1, MAX_TOPIC_COUNT - 1, 0);
+    ClusterStatus.Builder status = ClusterStatus.newBuilder();
+    status.addShardsBuilder().setShard(3).addMemberBrokerIds(0);
+    status.addShardsBuilder().setShard(4).addMemberBrokerIds(0).setCoordinatorBrokerId(1);
+    cluster.rangeBudget.setRequestSender(
+        (request, responder) ->
+            responder.accept(
+                request.hasGetClusterStatus()
+                    ? ControlResponse.newBuilder().setClusterStatus(status).build()
+                    : Failures.createResponse(StatusCode.UNAVAILABLE, "")));
+
+    ControlResponse response =
+        cluster.executeRequest(
+            cluster.createRequest().setCreateTopic(CreateTopic.getDefaultInstance()));
+
+    assertThat(response.getFailure().getCode()).isEqualTo(StatusCode.UNAVAILABLE);
+    assertThat(cluster.getMetadata().getTopics()).isEmpty();
+  }
+
+  @Test
+  void creationsOfAReservedNameWaitForItsReservation() {
+    addOtherShard(1, MAX_TOPIC_COUNT - 1, 0);
+    List<Consumer<ControlResponse>> responders = new ArrayList<>();
+    addRemoteShard(responders::add);
+    ControlRequest.Builder request =
+        cluster.createRequest().setCreateTopic(CreateTopic.getDefaultInstance());
+    Map<String, ControlResponse> responses = new HashMap<>();
+    cluster.sendRequest(request.setIdempotencyKey(1), each -> responses.put("original", each));
+    cluster.waitUntil(() -> !responders.isEmpty(), 1);
+    cluster.sendRequest(request.setIdempotencyKey(1), each -> responses.put("retry", each));
+    cluster.sendRequest(request.setIdempotencyKey(2), each -> responses.put("other", each));
+    cluster.runForSeconds(1);
+
+    responders.getFirst().accept(ControlResponse.getDefaultInstance());
+    cluster.waitUntil(() -> responses.size() == 3, 1);
+
+    assertThat(responses.get("original").hasTopicState()).isTrue();
+    assertThat(responses.get("retry").hasTopicState()).isTrue();
+    assertThat(responses.get("other").getFailure().getCode())
+        .isEqualTo(StatusCode.TOPIC_ALREADY_EXISTS);
   }
 
   /**
