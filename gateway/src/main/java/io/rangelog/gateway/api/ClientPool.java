@@ -140,7 +140,8 @@ final class ClientPool implements AutoCloseable {
         budget == null
             ? handler
             : (request, session) -> {
-              try (var _ = budget.reserveBytes(session, StateSizes.estimateBodyBytes(request))) {
+              try (var _ =
+                  budget.reserveRequestBytes(session, StateSizes.estimateBodyBytes(request))) {
                 return handler.handleRequest(request, session);
               }
             });

@@ -70,7 +70,8 @@ final class ConsumeEndpoints {
 
   private Response pollRecords(Request request, Session session) {
     long parsedBytes = StateSizes.estimateParsedBytes(request);
-    try (Reservation reservation = consumers.getStateBudget().reserveBytes(session, parsedBytes)) {
+    try (Reservation reservation =
+        consumers.getStateBudget().reserveRequestBytes(session, parsedBytes)) {
       return pollRecords(
           request, session, heldBytes -> reservation.tryResize(parsedBytes + heldBytes));
     }

@@ -41,7 +41,8 @@ final class CursorEndpoints {
 
   private static Response resolveCursor(Request request, Session session, StateBudget stateBudget) {
     // The lookup may wait for a coordinator, and holds the cursor and its rebased copy.
-    try (var _ = stateBudget.reserveBytes(session, 2 * StateSizes.estimateParsedBytes(request))) {
+    try (var _ =
+        stateBudget.reserveRequestBytes(session, 2 * StateSizes.estimateParsedBytes(request))) {
       return createResponse(
           session
               .getClient()

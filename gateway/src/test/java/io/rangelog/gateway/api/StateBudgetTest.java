@@ -90,6 +90,42 @@ class StateBudgetTest {
   }
 
   @Test
+  void largestBodyIsAdmittedInASmallHeapWithoutEvictingConsumers() throws Exception {
+    heapBudget.setMeasurement(/* heapBytes= */ 256 << 20, /* unchargedBytes= */ 64 << 20);
+    clients.setBodyBudget(pool.getStateBudget());
+    pool.releaseLease(openLeases(session, 1).getFirst(), "idle", LARGE_CURSOR);
+    long idleBytes = heapBudget.getChargedBytes();
+    String body = "x".repeat(JsonBody.MAX_BYTES);
+    Route.Handler secondHandler =
+        clients.wrapHandler((_, _) -> Response.createText(200, "text/plain", ""));
+    Route.Handler firstHandler =
+        clients.wrapHandler(
+            (_, _) -> {
+              assertThatThrownBy(
+                      () -> secondHandler.handleRequest(TestRequests.createWithBody(body)))
+                  .hasMessageContaining("fill the limit");
+              return secondHandler.handleRequest(TestRequests.createWithBody("{}"));
+            });
+
+    firstHandler.handleRequest(TestRequests.createWithBody(body));
+
+    assertThat(heapBudget.getChargedBytes()).isEqualTo(idleBytes);
+    assertThat(pool.takeIdleLease(session, "idle")).isNotNull();
+  }
+
+  @Test
+  void largeRequestLeavesItsTokenRoomForItsConsumerAndNeedsFreeHeap() {
+    Session token = clients.acquireSession("token");
+    heapBudget.setMeasurement(/* heapBytes= */ 256 << 20, /* unchargedBytes= */ 64 << 20);
+    try (var _ = pool.getStateBudget().reserveRequestBytes(token, 2L * CAPACITY_BYTES)) {
+      assertThat(openLeases(token, 3)).hasSize(3);
+    }
+
+    heapBudget.setMeasurement(/* heapBytes= */ 256 << 20, /* unchargedBytes= */ 250 << 20);
+    assertOverloaded(() -> pool.getStateBudget().reserveRequestBytes(token, 2L * CAPACITY_BYTES));
+  }
+
+  @Test
   void startThatResolvesToALargeCursorIsRefused() {
     List<Lease> leases = openLeases(session, 4);
 
