@@ -9,13 +9,13 @@ groups:
         annotations:
           summary: No broker answers.
       - alert: RangelogBrokerDown
-        expr: up{job="rangelog"} == 0
+        expr: up{job="rangelog"} == 0 or (rangelog_ready unless on(instance) rangelog_mode)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Broker {{ $labels.instance }} does not answer.
+          summary: Broker {{ $labels.instance }} does not answer, or has joined no cluster.
       - alert: RangelogOutage
-        expr: sum(rangelog_unavailable) > 0 or max(rangelog_shards_without_coordinator) > 0 or sum(rangelog_registry_leader) == 0
+        expr: sum(rangelog_unavailable) > 0 or max(rangelog_shards_without_coordinator) > 0 or sum(rangelog_registry_leader) == 0 or (count(rangelog_ready) unless count(rangelog_registry_leader))
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -32,6 +32,25 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="RangelogOutage",alertstate="firing"})', eval_time: 1200s}
       - {expr: 'count(ALERTS{alertname="RangelogOutage",alertstate="firing"})', eval_time: 1230s, exp_samples: [{value: 1}]}
+  # A broker that has joined no cluster exports neither its mode nor registry_leader.
+  - interval: 1m
+    input_series:
+      - {series: 'rangelog_ready{instance="a"}', values: 1x19 0x20}
+      - {series: 'rangelog_registry_leader{instance="a"}', values: 1x19 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="RangelogOutage",alertstate="firing"})', eval_time: 1200s}
+      - {expr: 'count(ALERTS{alertname="RangelogOutage",alertstate="firing"})', eval_time: 1230s, exp_samples: [{value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'rangelog_ready{instance="a"}', values: 1x19 0x20}
+      - {series: 'rangelog_mode{instance="a",mode="active"}', values: 1x19 stale}
+      - {series: 'rangelog_ready{instance="b"}', values: 0x39}
+      - {series: 'rangelog_mode{instance="b",mode="drained"}', values: 1x39}
+      - {series: 'rangelog_registry_leader{instance="b"}', values: 1x39}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="RangelogBrokerDown",alertstate="firing"})', eval_time: 1470s}
+      - {expr: 'count(ALERTS{alertname="RangelogBrokerDown",alertstate="firing"})', eval_time: 1500s, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname="RangelogOutage"})', eval_time: 1500s}
   - interval: 1m
     input_series:
       - {series: 'rangelog_under_replicated', values: 0x19 1x20}
