@@ -13,10 +13,9 @@
 **Failed attempt.** With only the smaller window, the leader of 4 Mbit/s was still recovered after 7 s, as soon as its large checks began.
 The window used to infer the commits from decreases of the uncommitted bytes, which misses most of them unless it is full. With the smaller rounds, `OverloadTest` then lost a fifth of its throughput, so leaders now count their commits.
 
-**Cost.** A burst of 2 MiB on an idle broker takes three more commits. A broker whose commits take over a second admits 256 KiB per commit instead of 2 MiB.
+**Cost.** A burst of 2 MiB on an idle broker takes three more commits.
 A stream that loses its quorum now fills the window of a quiet broker too. Until it counts as stalled, usually after a second, that broker's other streams then share a reserve of 80 KiB/s. Without the reserve, `ForwarderFailureTest` showed them waiting.
 
 **What remains.** A single record that takes [about 2 s](large-block-causes-recovery.md) still causes a recovery. An uplink that several brokers share was not tested, because the simulated network limits each host separately.
 
-**An open regression.** An independent model tester showed that the smaller minimum of `ReplicationWindow` limits a leader to about 230 KB/s once every commit takes over a second, as with an fsync delay of 1 s on all disks.
-At 700 KB/s, sends then time out, which release 0.3.0 acknowledges. The window counts the commits of the last second, and cannot tell a slow disk from a saturated link. No fix was tried. `cases/outages/slow-disks-cap-leader-throughput` is expected to fail.
+**A regression.** The smaller minimum [limited leaders with slow disks](slow-disks-cap-leader-throughput.md).

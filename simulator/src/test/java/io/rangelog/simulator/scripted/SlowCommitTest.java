@@ -78,6 +78,31 @@ class SlowCommitTest {
         .isZero();
   }
 
+  /** With a replication window of 256 KiB, the burst would take five commits or more. */
+  @ParameterizedTest
+  @CsvSource({"1100, 1100", "0, 1100"})
+  void burstOfTwoMebibytesNeedsNoLargerWindowOnSlowDisks(
+      int leaderDelayMillis, int followerDelayMillis) {
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start();
+    List<Integer> replicaIds = run.selectReplicas(0);
+    run.handOff(Keys.UPPER, replicaIds);
+    TestProducer firstProducer = run.startProducer("first");
+    TestProducer producer = run.startProducer("burst");
+    producer.setValueBytes(16_000);
+    setSyncDelay(run, Duration.ofMillis(followerDelayMillis));
+    run.getBroker(replicaIds.getFirst())
+        .getDisk()
+        .setSyncDelayNanos(Duration.ofMillis(leaderDelayMillis).toNanos());
+    for (int index = 0; index < 5; index++) {
+      firstProducer.sendAndWait(Keys.UPPER);
+    }
+
+    IntStream.range(0, 120).forEach(_ -> producer.send(Keys.UPPER));
+    producer.waitForSends();
+
+    assertThat(producer.getMaxAcknowledgementDelay()).isLessThan(Duration.ofMillis(3500));
+  }
+
   private static void setSyncDelay(ScriptedRun run, Duration delay) {
     for (int brokerId = 0; brokerId < 3; brokerId++) {
       run.getBroker(brokerId).getDisk().setSyncDelayNanos(delay.toNanos());

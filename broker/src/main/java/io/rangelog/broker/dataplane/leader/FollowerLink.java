@@ -41,6 +41,7 @@ final class FollowerLink implements ConnectionHandler {
   private @Nullable PositionBatch commits;
   private ProducerAdmission admission = ProducerAdmission.ALL;
   private long catchUpBytesPerSecond;
+  private long diskCommitNanos;
   private boolean open;
   private final TickDeadline silenceDeadline;
   private final TickDeadline redialDeadline =
@@ -98,6 +99,10 @@ final class FollowerLink implements ConnectionHandler {
 
   long getCatchUpBytesPerSecond() {
     return isSilent() ? 0 : catchUpBytesPerSecond;
+  }
+
+  long getDiskCommitNanos() {
+    return isSilent() ? 0 : diskCommitNanos;
   }
 
   boolean isOpen() {
@@ -175,6 +180,7 @@ final class FollowerLink implements ConnectionHandler {
   private void onHeartbeat(FollowerHeartbeat heartbeat) {
     admission = ProducerAdmission.fromProto(heartbeat.getProducerLimits());
     catchUpBytesPerSecond = heartbeat.getCatchUpBytesPerSecond();
+    diskCommitNanos = heartbeat.getDiskCommitNanos();
   }
 
   private void onAcknowledgements(StreamPositions acknowledgements) {

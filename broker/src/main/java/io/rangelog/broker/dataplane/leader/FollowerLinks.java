@@ -27,6 +27,10 @@ public final class FollowerLinks {
             .mapToLong(FollowerLink::getCatchUpBytesPerSecond)
             .max()
             .orElse(0);
+    totals.diskCommitNanos =
+        linksByEndpoint.values().stream()
+            .mapToLong(FollowerLink::getDiskCommitNanos)
+            .reduce(context.storage().getLastCommitNanos(), Math::max);
   }
 
   /** A descriptor keeps the address that its follower had when the stream was created. */

@@ -7,6 +7,7 @@ public final class LeaderTotals {
   long appendedRecordCount;
   int leaderCount;
   long catchUpBytesPerSecond;
+  long diskCommitNanos;
   private final CommitDelayMonitor commitDelays = new CommitDelayMonitor();
 
   public CommitDelayMonitor getCommitDelays() {
@@ -27,6 +28,11 @@ public final class LeaderTotals {
    */
   public long getCatchUpBytesPerSecond() {
     return catchUpBytesPerSecond;
+  }
+
+  /** Returns the longest duration of the latest disk commits of this broker and its followers. */
+  public long getDiskCommitNanos() {
+    return diskCommitNanos;
   }
 
   public int getLeaderCount() {

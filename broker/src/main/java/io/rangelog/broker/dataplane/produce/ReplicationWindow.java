@@ -11,6 +11,16 @@ final class ReplicationWindow {
   /** A burst on an idle broker starts with this, and each commit then doubles the window. */
   private static final long MIN_SIZE_BYTES = 256 << 10;
 
+  /**
+   * The commits of the last second cannot enlarge the window if each takes that long. The minimum
+   * therefore rises with the disks' commit duration, up to this size at {@link
+   * #SLOW_DISK_COMMIT_NANOS}.
+   */
+  private static final long SLOW_DISK_MIN_SIZE_BYTES = 2 << 20;
+
+  /** A block waits for up to two disk commits. */
+  private static final long SLOW_DISK_COMMIT_NANOS = 400_000_000;
+
   /** A block that took the whole window would leave a stream without a commit for a second. */
   private static final int MIN_BLOCK_COUNT = 4;
 
@@ -44,10 +54,17 @@ final class ReplicationWindow {
   long computeAllowedBytes() {
     long sizeBytes =
         Math.max(
-            MIN_SIZE_BYTES, totals.getCommittedBytes() - committedBytesByTick[oldestTickIndex]);
+            computeMinSizeBytes(),
+            totals.getCommittedBytes() - committedBytesByTick[oldestTickIndex]);
     long freeBytes = sizeBytes - totals.getUncommittedBytes();
     usesReserve = freeBytes <= 0 && totals.getUncommittedBytes() < MAX_RESERVE_END_BYTES;
     return usesReserve ? reserveBytes : Math.min(freeBytes, sizeBytes / MIN_BLOCK_COUNT);
+  }
+
+  private long computeMinSizeBytes() {
+    long commitNanos = Math.clamp(totals.getDiskCommitNanos(), 0, SLOW_DISK_COMMIT_NANOS);
+    return Math.max(
+        MIN_SIZE_BYTES, SLOW_DISK_MIN_SIZE_BYTES * commitNanos / SLOW_DISK_COMMIT_NANOS);
   }
 
   /** Takes the bytes that were admitted since {@link #computeAllowedBytes}. */

@@ -229,6 +229,7 @@ public final class LeaderConnection implements ConnectionHandler {
           FollowerHeartbeat.newBuilder()
               .setProducerLimits(services.producerStates().getBudget().getAdmission().toProto())
               .setCatchUpBytesPerSecond(services.catchUpMonitor().getCatchUpBytesPerSecond())
+              .setDiskCommitNanos(context.storage().getLastCommitNanos())
               .build());
     }
   }
