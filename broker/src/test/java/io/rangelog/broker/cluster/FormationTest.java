@@ -358,6 +358,30 @@ class FormationTest {
 
   /** The new process also answers at its old address, which its peers dial before it can move. */
   @Test
+  void joinerWhoseRegistryHasOnlyOutdatedAddressesAsksItsSeeds() {
+    TestCluster cluster = TestCluster.startFounders(3);
+    TestBroker seed = cluster.getBroker(0);
+    cluster.brokers.forEach(TestBroker::crash);
+    List<String> seeds = List.of(seed.host + ":7500", "host-1:7500");
+    TestBroker joiner = cluster.addBroker(3);
+    for (TestBroker broker : cluster.brokers) {
+      broker.config =
+          ClusterConfig.createDefault(
+                  broker.getBrokerId(), broker.config.rack(), broker.host + ":7500", seeds)
+              .withClusterId(seed.clusterId);
+    }
+    seed.startProcess();
+    cluster.runFor(1_000);
+    joiner.startProcess();
+    // The joiner's idle links to its seeds close meanwhile.
+    cluster.runFor(35_000);
+
+    cluster.brokers.subList(1, 3).forEach(TestBroker::startProcess);
+
+    cluster.waitUntil(joiner::isServing, 10_000);
+  }
+
+  @Test
   void brokerMovesToAnAliasOfItsRegisteredAddress() {
     TestCluster cluster = TestCluster.startFounders(3);
     TestBroker broker = cluster.getBroker(2);

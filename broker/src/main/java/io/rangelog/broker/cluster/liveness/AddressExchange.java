@@ -25,11 +25,13 @@ public final class AddressExchange {
     this.directory = directory;
   }
 
-  /** Asks the seeds for as long as {@code view} has another address for this broker. */
+  /**
+   * Asks the seeds for as long as {@code view} lacks this broker's address. No peer dials such a
+   * broker, and all addresses in its {@code view} may be outdated.
+   */
   public void tick(ClusterView view) {
     Registration own = view.findBroker(local.getBrokerId());
-    if (own != null
-        && !own.getEndpoint().getAddress().equals(local.getSender().getAddress())
+    if ((own == null || !own.getEndpoint().getAddress().equals(local.getSender().getAddress()))
         && local.isIntervalDue(REQUEST_INTERVAL_NANOS)) {
       for (String seed : local.getConfig().seeds()) {
         links.send(
