@@ -10,7 +10,8 @@
 
 **Test.** `SaturatedLeaderTest#healthNamesTheSaturatedInboundLinkOfALeaderThatKeepsItsKeys` fails without the fix. It reaches the race only through its seed.
 
-**Cost.** A health request that meets a change of leader takes up to 300 ms longer.
+**Cost.** A health request that meets a change of leader waits for the next one, for up to 2 s.
 
-**Still open.** An independent model tester saw `unavailable` in 39 of 19,024 responses during rolling restarts. A leader that has already accepted the request answers "lost its coordinator during the request", which the router does not repeat.
-`cases/outages/health-unavailable-during-planned-transfer` is expected to fail.
+**A second cause.** An independent model tester saw `unavailable` in 39 of 19,024 responses during rolling restarts. A leader that had already accepted the request answered "lost its coordinator during the request", which the router did not repeat.
+A new coordinator also holds a health request for a while, so the limit of 300 ms was too short. The router now repeats the request after either answer, for 2 s.
+`RoutingTest#healthRequestsSurviveAPlannedChangeOfCoordinator` fails without that.

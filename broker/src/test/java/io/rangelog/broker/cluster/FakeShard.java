@@ -27,6 +27,7 @@ final class FakeShard implements ShardStateMachine<Integer> {
   int restoreCount;
   int brokerChangeCount;
   int unansweredCount;
+  boolean ignoresHealthRequests;
 
   FakeShard(List<String> history) {
     this.history = history;
@@ -73,7 +74,7 @@ final class FakeShard implements ShardStateMachine<Integer> {
           context.propose(request.getTopicName().getBytes(UTF_8), _ -> answer.run());
         } else if (request.hasListTopics()) {
           context.confirmLeadership(answer);
-        } else if (request.hasGetHealth()) {
+        } else if (request.hasGetHealth() && !ignoresHealthRequests) {
           Health.Builder health = Health.newBuilder();
           health.addShardsBuilder().setShard(request.getShard());
           context.confirmLeadership(

@@ -6,6 +6,7 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.ListTopics;
 import io.rangelog.protocol.proto.Locate;
@@ -97,6 +98,22 @@ class RoutingTest {
     assertThat(client.responses)
         .map(response -> response.getFailure().getCode())
         .containsExactly(StatusCode.UNAVAILABLE);
+  }
+
+  @Test
+  void healthRequestsSurviveAPlannedChangeOfCoordinator() {
+    ControlClient client = cluster.connectClient(other);
+    ControlRequest.Builder request =
+        ControlRequest.newBuilder().setShard(0).setGetHealth(GetHealth.getDefaultInstance());
+    coordinator.shards.get(0).ignoresHealthRequests = true;
+    client.sendRequest(request);
+    cluster.runFor(600);
+
+    coordinator.node.transferLeaderships(() -> {});
+    cluster.waitUntil(() -> !client.responses.isEmpty(), 1_000);
+
+    assertThat(client.responses.getFirst().getFailure().getMessage()).isEmpty();
+    assertThat(client.responses.getFirst().hasHealth()).isTrue();
   }
 
   @Test

@@ -232,8 +232,7 @@ final class ShardService<R> implements GroupService<R> {
     }
 
     private void failCall(Consumer<ControlResponse> call) {
-      answerCall(
-          call, Failures.createUnavailable(shard, "lost its coordinator during the request"));
+      answerCall(call, Failures.createCoordinatorLoss(shard));
     }
 
     private ControlResponse addRaftHealth(ControlRequest request, ControlResponse response) {

@@ -25,4 +25,15 @@ public final class Failures {
   public static ControlResponse createCoordinatorChange(int group) {
     return createUnavailable(group, "is changing its coordinator");
   }
+
+  /** Returns the answer to a request that the former leader of {@code group} may have applied. */
+  public static ControlResponse createCoordinatorLoss(int group) {
+    return createUnavailable(group, "lost its coordinator during the request");
+  }
+
+  /** Returns whether {@code failure} only says that its sender does not lead {@code group} now. */
+  static boolean isCoordinatorChange(int group, Failure failure) {
+    return failure.equals(createCoordinatorChange(group).getFailure())
+        || failure.equals(createCoordinatorLoss(group).getFailure());
+  }
 }

@@ -165,10 +165,8 @@ public final class RequestRouter {
     Call call = callsById.get(response.getRequestId());
     if (call != null
         && call.message.getRequest().hasGetHealth()
-        && response
-            .getFailure()
-            .equals(Failures.createCoordinatorChange(call.message.getGroup()).getFailure())
-        && local.getUptimeNanos() - call.createdNanos < LEADER_TIMEOUT_NANOS) {
+        && Failures.isCoordinatorChange(call.message.getGroup(), response.getFailure())
+        && local.getUptimeNanos() - call.createdNanos < HEALTH_LEADER_TIMEOUT_NANOS) {
       // The next tick or change of leader sends it again.
       call.sentTerm = 0;
       sentTerms.add(new SentTerm(call.message.getGroup(), call.sentTerm));
@@ -297,7 +295,9 @@ public final class RequestRouter {
       failCall(call, "did not answer within " + RESPONSE_TIMEOUT_NANOS / 1_000_000 + " ms");
     } else if (call.sentTerm != 0) {
       if (isLeaderLost) {
-        failCall(call, "lost its coordinator during the request");
+        completeCall(
+            call.message.getRequest().getRequestId(),
+            Failures.createCoordinatorLoss(call.message.getGroup()));
       }
     } else if (leader != null) {
       call.sentTerm = leader.getTerm();
