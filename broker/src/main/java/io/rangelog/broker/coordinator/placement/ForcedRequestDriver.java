@@ -59,11 +59,18 @@ public final class ForcedRequestDriver {
     return findHeldOperations(services, topic).anyMatch(operations -> operations.getKind() == kind);
   }
 
-  /** Returns whether a recent forced handoff named exactly the stream's brokers. */
+  /**
+   * Returns whether a recent forced handoff named all of the stream's brokers, or at least two. A
+   * replacement for a better rack spread keeps a single target, which is the leader.
+   */
   static boolean isChosenByOperator(CoordinatorContext services, OpenStream stream) {
     Set<Integer> brokerIds = Set.copyOf(stream.getBrokerIds());
     return findHeldOperations(services, stream.getTopic())
-        .anyMatch(operations -> Set.copyOf(operations.getTargetBrokerIdsList()).equals(brokerIds));
+        .map(operations -> Set.copyOf(operations.getTargetBrokerIdsList()))
+        .anyMatch(
+            targetIds ->
+                targetIds.size() >= Math.min(2, brokerIds.size())
+                    && brokerIds.containsAll(targetIds));
   }
 
   private static Stream<ForceOperations> findHeldOperations(

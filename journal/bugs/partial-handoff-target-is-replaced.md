@@ -1,0 +1,13 @@
+# A handoff to two brokers of one rack was undone at once
+
+**Found by** an independent model tester, once on real processes.
+
+**How it showed.** After `handoff --to 0,3`, the range was on the brokers 0, 2 and 1 at once. The manual says that the named brokers keep it for 5 minutes.
+
+**Cause.** The replacement for a better rack spread spared only a stream whose whole replica set the handoff had named.
+
+**Fix.** It also spares a stream that has all named brokers, if they are at least two. A single named broker is the leader, which that replacement keeps.
+
+**Test.** `PartialHandoffTargetTest`.
+
+**Cost.** Other streams of the topic on those brokers also keep a poor rack spread for the 5 minutes. The health reports it.
