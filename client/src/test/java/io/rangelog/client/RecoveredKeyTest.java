@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One key returns from its outage, while the records of another fill half of the send buffer. */
 class RecoveredKeyTest {
@@ -24,6 +25,7 @@ class RecoveredKeyTest {
   private final ClientSimulation simulation =
       new ClientSimulation(1, builder -> builder.setSendBufferBytes(1 << 20));
   private final Producer producer = simulation.createProducer();
+  private int streamedValueBytes = 10 * VALUE_BYTES;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -35,7 +37,7 @@ class RecoveredKeyTest {
     simulation.topic.stalledIntervals.put(keyInterval, true);
     // This record is too large to remain as a probe.
     CompletableFuture<SendResult> firstSend =
-        producer.trySend(toBytes(UPPER_KEY), new byte[40 * VALUE_BYTES]);
+        producer.trySend(toBytes(UPPER_KEY), new byte[270 * VALUE_BYTES]);
     simulation.runForMillis(5000);
     // The buffer fills up, and only its oldest half remains, which has no record of this key.
     sendRecords(UPPER_KEY, 50);
@@ -71,8 +73,10 @@ class RecoveredKeyTest {
             send -> assertThat(simulation.awaitResult(send)).isEqualTo(SendResult.APPENDED));
   }
 
-  @Test
-  void secondUnavailableKeyDoesNotFillTheBufferAgain() {
+  @ParameterizedTest
+  @ValueSource(ints = {10 * VALUE_BYTES, 40 * VALUE_BYTES})
+  void secondUnavailableKeyDoesNotFillTheBufferAgain(int valueBytes) {
+    streamedValueBytes = valueBytes;
     long keyHash = Hashes.hashKey(toBytes(UPPER_KEY));
     simulation.topic.stalledIntervals.put(LOWER_HALF, true);
     sendWithoutPause(10_000);
@@ -82,14 +86,31 @@ class RecoveredKeyTest {
     assertThat(sendWithoutPause(15_000)).doesNotContain(ErrorCode.BUFFER_FULL).isNotEmpty();
   }
 
-  /** Sends 500 KB/s to each of both keys, and returns the codes of the failed sends. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/second-outage-blocks-healthy-keys.md",
+      withExceptions = AssertionError.class)
+  void recordsAboveAQuarterOfTheBufferDoNotFillItAgain() {
+    secondUnavailableKeyDoesNotFillTheBufferAgain(270 * VALUE_BYTES);
+  }
+
+  @Test
+  void unavailableKeyIsShedDuringQuotaPauses() {
+    simulation.cluster.quotaPauseMillis = 100;
+    simulation.topic.stalledIntervals.put(LOWER_HALF, true);
+    sendWithoutPause(10_000);
+
+    assertThat(sendWithoutPause(15_000)).doesNotContain(ErrorCode.BUFFER_FULL).isNotEmpty();
+  }
+
+  /** Sends 50 records/s to each of both keys, and returns the codes of the failed sends. */
   private Set<ErrorCode> sendWithoutPause(int durationMillis) {
     Set<ErrorCode> codes = new HashSet<>();
     for (int millis = 0; millis < durationMillis; millis += 10) {
       var unused =
           producer
               .trySend(
-                  toBytes(millis % 20 == 0 ? LOWER_KEY : UPPER_KEY), new byte[10 * VALUE_BYTES])
+                  toBytes(millis % 20 == 0 ? LOWER_KEY : UPPER_KEY), new byte[streamedValueBytes])
               .exceptionally(
                   error -> {
                     codes.add(((SendException) error).getCode());

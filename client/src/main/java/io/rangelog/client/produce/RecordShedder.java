@@ -16,7 +16,9 @@ final class RecordShedder {
   private static final int MIN_FREE_DIVISOR = 8;
 
   /** The records that probe unavailable routes keep at most this part of the buffer. */
-  private static final int PROBE_DIVISOR = 32;
+  private static final int PROBE_DIVISOR = 4;
+
+  private static final int PRESSURE_PROBE_DIVISOR = 32;
 
   private static final int PRESSURE_LIMIT_DIVISOR = 64;
 
@@ -106,10 +108,8 @@ final class RecordShedder {
 
   void shedRecords(long nowNanos) {
     boolean hasPressure = remainingPressureNanos > 0;
-    // A key whose probe waits for the quota only looks unavailable.
     shedding =
         !sheddableTopics.isEmpty()
-            && !timeoutClock.isStopped()
             && (hasPressure
                 || (availability.hasRecentCommit()
                     && (shedding || buffer.getFreeBytes() < capacityBytes / MIN_FREE_DIVISOR)));
@@ -119,10 +119,14 @@ final class RecordShedder {
     long excessBytes =
         sumWaitingBytes(sheddableTopics)
             - capacityBytes / (hasPressure ? PRESSURE_LIMIT_DIVISOR : 2);
+    long maxProbeBytes = capacityBytes / (hasPressure ? PRESSURE_PROBE_DIVISOR : PROBE_DIVISOR);
     for (TopicSender topic : sheddableTopics) {
       excessBytes -=
           topic.shedUnavailableRecords(
-              excessBytes, capacityBytes / PROBE_DIVISOR / sheddableTopics.size(), nowNanos);
+              excessBytes,
+              maxProbeBytes / sheddableTopics.size(),
+              timeoutClock.isStopped(),
+              nowNanos);
     }
   }
 

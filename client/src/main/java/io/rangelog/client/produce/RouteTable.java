@@ -78,6 +78,13 @@ final class RouteTable {
           && !failures.answered()
           && nowNanos - failures.firstNanos() > UNAVAILABLE_AFTER_NANOS;
     }
+
+    /** Returns whether the failures show an outage even if each attempt waits for a quota. */
+    boolean keepsFailing(long nowNanos) {
+      return needsProbe()
+          && failures.lastNanos() - failures.firstNanos() > UNAVAILABLE_AFTER_NANOS
+          && nowNanos - failures.lastNanos() <= FAILURE_MEMORY_NANOS;
+    }
   }
 
   private static final Route UNKNOWN = new Route("", Phase.SUSPENDED, Failures.NONE);

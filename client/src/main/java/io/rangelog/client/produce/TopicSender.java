@@ -346,8 +346,13 @@ final class TopicSender {
     return addresses;
   }
 
-  /** Fails the newest waiting records of unavailable intervals, and returns the bytes freed. */
-  long shedUnavailableRecords(long targetBytes, long maxProbeBytes, long nowNanos) {
+  /**
+   * Fails the newest waiting records of unavailable intervals, and returns the bytes freed.
+   *
+   * @param isThrottled whether a quota delays the probes, so that a key may only look unavailable
+   */
+  long shedUnavailableRecords(
+      long targetBytes, long maxProbeBytes, boolean isThrottled, long nowNanos) {
     if (targetBytes <= 0) {
       return 0;
     }
@@ -360,7 +365,10 @@ final class TopicSender {
     return waitingRecords.shedRecords(
         targetBytes,
         maxProbeBytes,
-        record -> routes.getRoute(record.keyHash).isUnavailable(nowNanos),
+        record -> {
+          Route route = routes.getRoute(record.keyHash);
+          return route.isUnavailable(nowNanos) && (!isThrottled || route.keepsFailing(nowNanos));
+        },
         record -> unresolvedRecords.failRecord(record, failure));
   }
 
