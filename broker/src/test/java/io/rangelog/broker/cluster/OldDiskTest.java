@@ -3,13 +3,17 @@ package io.rangelog.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.consensus.raft.RaftStatus;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +100,38 @@ class OldDiskTest {
     cluster.waitUntil(subject::isServing, 100);
     assertThat(subject.identity.getDiskId()).isEqualTo(diskId);
     assertThat(subject.identity.getIncarnation()).isNotEqualTo(incarnation);
+  }
+
+  @Test
+  void intactFounderThatHasKnownNoLeaderExcludesARestore() {
+    cluster = new TestCluster(/* seed= */ 1, 3, 4, ClusterTimeouts.createDefault());
+    TestBroker intact = cluster.getBroker(0);
+    TestBroker rolledBack = cluster.getBroker(1);
+    cluster.network.setInterceptor(
+        frame ->
+            frame.type() == FrameType.PEER_CONTROL
+                    && Messages.parse(PeerFrame.parser(), frame.payload()).hasRaft()
+                ? FrameInterceptor.Action.HOLD
+                : FrameInterceptor.Action.DELIVER);
+    cluster.brokers.forEach(TestBroker::startProcess);
+    cluster.requestFormation();
+    cluster.waitUntil(() -> cluster.brokers.stream().allMatch(TestBroker::isServing), 5_000);
+    cluster.isolate(intact);
+    cluster.network.setInterceptor(null);
+    cluster.network.resetConnections(_ -> true);
+    SimulatedDisk.Snapshot backup = rolledBack.disk.takeSnapshot();
+    cluster.runFor(5_000);
+    cluster.brokers.subList(1, 3).forEach(TestBroker::crash);
+    rolledBack.disk.restoreSnapshot(backup);
+    rolledBack.startProcess();
+    cluster.network.heal();
+    cluster.runFor(10_000);
+
+    assertAllGroupsWait(intact, /* needsDataLoss= */ true, 2);
+    assertThat(cluster.declareLost(intact, 2, true).hasBrokerLost()).isTrue();
+
+    cluster.waitUntilHealthy(5_000);
+    cluster.writeName(intact, "acknowledged");
   }
 
   @Test

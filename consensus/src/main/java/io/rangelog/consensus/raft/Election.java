@@ -300,11 +300,16 @@ final class Election {
     long diskGenerationId = context.getCommittedDiskGenerationId();
     DiskRegistry disks = context.host();
     disks.listWitnesses().forEach(witness -> response.addWitnesses(witness.toProto()));
+    // It has known no leader, like the emptied disk of a broker that is newer than a backup.
+    boolean isIntactFounder =
+        log.getLastTerm() == 0
+            && diskGenerationId != 0
+            && !disks.mayHaveBeenRestoredSince(diskGenerationId);
     return response
         .setRolledBack(disks.isRolledBackSince(diskGenerationId))
         .setPossiblyRestored(disks.mayHaveBeenRestoredSince(diskGenerationId))
         .setDamaged(disks.isRolledBackSince(diskGenerationId))
-        .setExcludedFromRestore(disks.isExcludedFromRestore())
+        .setExcludedFromRestore(disks.isExcludedFromRestore() || isIntactFounder)
         .setIdleSinceStop(disks.isIdleSinceStop())
         .setWatermarks(disks.getWatermarks())
         .setAnnouncedTerm(disks.getAnnouncedTerm())
