@@ -10,6 +10,6 @@ Independent model testers found these (`consumers/07` and `skip-backlog-fails-af
 
 By reading, a worker whose reads had not met an accepted loss would have ignored a later skip. It now looks up the timeline when a skip has another one than its own.
 
-**Tests.** `GroupRestoreTest.skipThatARestoreHasCancelledDoesNotHideItsRecord` and `skipOfABacklogPassesTheLostSpanOfARestore`.
+**Tests.** `GroupRestoreTest.skipThatARestoreHasCancelledDoesNotHideItsRecord` and `skipOfABacklogPassesTheLostSpanOfARestore`. `SkipAfterLossTest` fails without the worker's lookup.
 
 **Cost.** One response field. Until the group's next commit, cancelled skips still count toward its limit of 256.
