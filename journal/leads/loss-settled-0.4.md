@@ -10,6 +10,7 @@ A model fixer examined these leads of [the second testers](second-testers-of-0.4
 | A second rebuild before a pending truncation hides the tail. | [All series are read](../bugs/drill-hides-backup-from-accepted-loss.md). The test has a drill's series in place of the first rebuild's. |
 | A second `cluster restore` does nothing. | [Fixed](../bugs/second-restore-in-one-process.md). |
 | An acceptance beside a recreated topic ends with "no response", and omits a cost. | [Fixed](../bugs/acceptance-deletes-restored-topic.md). |
+| The best copy is on a decommissioned broker, so the acceptance waits. | [Fixed](../bugs/decommissioned-copy-blocks-acceptance.md). |
 | The manual omits when missing groups do not return. | It now says so. |
 
 ## Refuted
@@ -28,6 +29,8 @@ A model fixer examined these leads of [the second testers](second-testers-of-0.4
 | Lead | Why no fix exists |
 |---|---|
 | Q49: an outdated log or an imported group lacks a reset or a skip, or the expiry of an erased cursor. | The survivors equal those of a cluster in which the command never ran. The status shows `unacknowledgedLoss`, and the manual says to check the groups. |
+| A full or read-only store blocks an acceptance while an upload is pending. | Such a store equals a copy from before that upload, so giving the stream up could lose intact records. The wait ends with the first write (`BackedUpLossTest#finishedUploadIsKeptOnceTheStoreAcceptsWrites` and its unfinished variant). The log and the manual now name it. |
+| No acceptance is applied once the `archive` setting is removed for good. | That equals a forgotten setting, whose backup must be used. An empty store with the markers ends the wait (`BackedUpLossTest#lossIsAppliedOnceAnEmptyStoreWithMarkersReplacesARemovedSetting`), and the manual now says so. |
 
 ## Not settled
 

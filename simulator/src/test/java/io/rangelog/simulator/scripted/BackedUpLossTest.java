@@ -5,6 +5,7 @@ import static io.rangelog.simulator.scripted.BackupSteps.loseDisks;
 import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.GroupConsumer;
@@ -13,17 +14,21 @@ import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.scenario.ArchivePlan;
+import io.rangelog.simulator.scripted.RoutedObjectStore.Call;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -169,6 +174,80 @@ class BackedUpLossTest {
 
   @SeededTest
   void uploadThatFinishedJustBeforeTheLossKeepsItsRecords(long seed) {
+    finishUpload(seed);
+
+    cluster.destroyAndAccept(otherIds);
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readKey()).containsExactly("0", "1");
+  }
+
+  @SeededTest
+  void finishedUploadIsKeptOnceTheStoreAcceptsWrites(long seed) {
+    finishUpload(seed);
+    acceptLossWhileWritesFail();
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
+    assertThat(readKey()).containsExactly("0", "1");
+  }
+
+  @SeededTest
+  void unfinishedUploadIsAbandonedOnceTheStoreAcceptsWrites(long seed) {
+    finishUpload(seed);
+    cluster.getBrokers(otherIds).forEach(BrokerHost::crash);
+    cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
+    acceptLossWhileWritesFail();
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(readKey()).containsSubsequence(DATA_LOST, "1");
+  }
+
+  @SeededTest
+  void lossIsAppliedOnceAnEmptyStoreWithMarkersReplacesARemovedSetting(long seed) {
+    startCluster(seed);
+    backUpRecordsOn(otherIds);
+    cluster.getArchive().removeSetting();
+    restartOneByOne(memberIds);
+    loseDisks(cluster, otherIds);
+
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    store.listKeys("").stream()
+        .filter(key -> !key.matches(".*/brokers/\\d+"))
+        .forEach(store::deleteObject);
+    cluster.getArchive().addSetting();
+    restartOneByOne(Stream.concat(memberIds.stream(), otherIds.stream()).toList());
+
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+    assertThat(readKey()).containsSubsequence(DATA_LOST, "1");
+  }
+
+  /** A store without new markers may be a copy, so it decides no pending upload. */
+  private void acceptLossWhileWritesFail() {
+    cluster.getBrokers(otherIds).forEach(BrokerHost::destroy);
+    setFailingCalls((call, key) -> call == Call.PUT || key.contains("/manifests/"));
+    cluster.runForSeconds(40);
+    setFailingCalls((call, _) -> call == Call.PUT);
+    assertThatThrownBy(() -> cluster.destroyAndAccept(otherIds)).hasMessageContaining("TIMEOUT");
+    cluster.getArchive().endFaults();
+    cluster.destroyAndAccept(otherIds);
+  }
+
+  private void setFailingCalls(BiPredicate<Call, String> filter) {
+    RoutedObjectStore view =
+        new RoutedObjectStore(
+            (call, key) -> {
+              if (filter.test(call, key)) {
+                throw new IOException("injected failure of " + key);
+              }
+              return cluster.getArchive().getStore();
+            });
+    cluster
+        .getBrokers()
+        .forEach(broker -> cluster.getArchive().setView(broker.getBrokerId(), view));
+  }
+
+  /** Returns just after the upload of the only stream with records, whose backup is deleted. */
+  private void finishUpload(long seed) {
     startCluster(seed);
     backUpRecordsOn(otherIds);
     SimulatedObjectStore store = cluster.getArchive().getStore();
@@ -182,11 +261,6 @@ class BackedUpLossTest {
     cluster.startHandoff(Keys.LOWER, memberIds.subList(0, 3));
     cluster.await(manifestKey);
     BackupSteps.listKeys(cluster, "/data/").forEach(store::deleteObject);
-
-    cluster.destroyAndAccept(otherIds);
-
-    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
-    assertThat(readKey()).containsExactly("0", "1");
   }
 
   private void restartOneByOne(List<Integer> brokerIds) {
@@ -281,14 +355,32 @@ class BackedUpLossTest {
     assertThat(readKey()).containsSubsequence("0", DATA_LOST, "2");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/losses-before-finalization.md",
+      withExceptions = AssertionError.class)
+  void backedUpRecordsAreKeptBeforeTheFinalization() {
+    startCluster(/* seed= */ 1, FeatureVersion.V0_3);
+    backUpRecordsOn(otherIds);
+
+    cluster.destroyAndAccept(otherIds);
+
+    requireBackedUpRecords();
+  }
+
   private void startCluster(long seed) {
+    startCluster(seed, FeatureVersion.NEWEST);
+  }
+
+  private void startCluster(long seed, FeatureVersion version) {
     // A short local retention would close and archive the streams.
     cluster =
         new UncheckedCluster(
             new RunBuilder(ArchivePlan.FIRST_SEED + seed)
                 .setBrokerCount(8)
                 .setRepairDelay(Duration.ofSeconds(5)),
-            TopicSettings.getDefaultInstance());
+            TopicSettings.getDefaultInstance(),
+            version);
     memberIds = cluster.listShardMemberIds();
     otherIds = cluster.selectNonMemberIds();
   }

@@ -4,23 +4,35 @@ import static io.rangelog.simulator.scripted.ResumingConsumer.DATA_LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.SetBrokerMode;
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
+import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.scenario.ArchivePlan;
+import io.rangelog.simulator.workload.ClientHost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -94,26 +106,55 @@ class DamagedOpenStreamTest {
       boolean hasShortCopy,
       boolean isDetectedFirst) {
     cluster = new UncheckedCluster(ArchivePlan.FIRST_SEED + seed, 9);
-    SimulatedObjectStore store = cluster.getArchive().getStore();
 
+    acceptDamage(loseRecords(shardState, damage, hasShortCopy, isDetectedFirst, this::endBackup));
+
+    requireRecords(/* lostCount= */ 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DECOMMISSIONING", "DECOMMISSIONED"})
+  void damagedCopyOfALeavingBrokerIsRepairedFromTheBackup(BrokerMode mode) {
+    cluster = new UncheckedCluster(ArchivePlan.FIRST_SEED + 1, 9);
     BrokerHost holder =
-        loseRecords(
-            shardState,
-            damage,
-            hasShortCopy,
-            isDetectedFirst,
-            () -> {
-              cluster.runForSeconds(8);
-              store.setPutListener(
-                  key -> {
-                    if (key.contains("/points/")) {
-                      store.deleteObject(key);
-                    }
-                  });
-            });
+        loseRecords(ShardState.INTACT, Damage.TWO_BLOCKS, false, false, this::endBackup);
+    for (BrokerMode step : List.of(BrokerMode.DECOMMISSIONING, mode)) {
+      setMode(holder.getBrokerId(), step);
+    }
+
     acceptDamage(holder);
 
     requireRecords(/* lostCount= */ 0);
+  }
+
+  /** Unlike the command, it does not wait until the broker has no roles. */
+  private void setMode(int brokerId, BrokerMode mode) {
+    ClientHost host = cluster.createHost();
+    EventLoop loop = host.getProcess().createLoop("control");
+    ClientConfig config =
+        ClientConfig.createBuilder(List.of(Hosts.formatBrokerAddress(brokerId))).build();
+    ControlClient control =
+        new ControlClient(
+            LoopContext.create(config, loop, cluster.getNetwork().attach(host.getProcess())));
+    ControlRequest.Builder request =
+        ControlRequest.newBuilder()
+            .setSetBrokerMode(SetBrokerMode.newBuilder().setBrokerId(brokerId).setMode(mode));
+    CompletableFuture<ControlResponse> response = new CompletableFuture<>();
+    loop.execute(
+        () -> control.sendRequest(request, response::complete, response::completeExceptionally));
+    assertThat(cluster.await(response).getBrokerMode()).isEqualTo(mode);
+  }
+
+  /** No restore point has a record that is sent later. */
+  private void endBackup() {
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    cluster.runForSeconds(8);
+    store.setPutListener(
+        key -> {
+          if (key.contains("/points/")) {
+            store.deleteObject(key);
+          }
+        });
   }
 
   @Test

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TruncationDriver {
   private static final Logger LOG = LoggerFactory.getLogger(TruncationDriver.class);
+  private static final long WARNING_INTERVAL_NANOS = 10_000_000_000L;
 
   private static final Set<ReplicaStatus.State> SEARCH_REPLY_STATES =
       EnumSet.of(
@@ -50,6 +51,7 @@ public final class TruncationDriver {
   private final Map<Long, Set<ReplicaId>> shortReplicasByStreamId = new HashMap<>();
 
   private DeclaredLosses scannedLosses = DeclaredLosses.NONE;
+  private long nextWarningNanos;
 
   public TruncationDriver(
       CoordinatorContext services, LatestTails latestTails, TailCopyDriver tailCopies) {
@@ -254,6 +256,15 @@ public final class TruncationDriver {
         .isPresent();
   }
 
+  private void logUploadWait(ClosedStream stream) {
+    if (services.getElapsedNanos() >= nextWarningNanos) {
+      nextWarningNanos = services.getElapsedNanos() + WARNING_INTERVAL_NANOS;
+      LOG.warn(
+          "The accepted loss of stream {} waits for the check of an interrupted upload, which needs an archive that accepts writes",
+          Long.toHexString(stream.streamId()));
+    }
+  }
+
   private void truncateIfDecided(ClosedStream stream) {
     SurvivingCopies copies = getCopies(stream);
     long endPosition = copies.getEndPosition();
@@ -272,6 +283,7 @@ public final class TruncationDriver {
     }
     if (services.metadata().getArchiveLedger().findUpload(stream.streamId()) != null) {
       // It may have finished, and its check then ends the loss.
+      logUploadWait(stream);
       return;
     }
     if (tailCopies.isEnabled() && !copyBackupTail(stream, copies)) {

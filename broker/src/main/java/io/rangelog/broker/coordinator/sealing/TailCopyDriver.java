@@ -209,7 +209,9 @@ public final class TailCopyDriver {
   private TargetRank computeRank(ReplicaId disk, Copies copies) {
     PlacementView cluster = services.brokers().getView();
     int brokerId = disk.brokerId();
-    if (!isRunning(disk) || cluster.getMode(brokerId) == BrokerMode.DECOMMISSIONED) {
+    // A repair has only one candidate, which may still run after its decommission.
+    if (!isRunning(disk)
+        || (cluster.getMode(brokerId) == BrokerMode.DECOMMISSIONED && !copies.needsRepair())) {
       return TargetRank.UNUSABLE;
     }
     ArchiveCheck check = cluster.getLoad(brokerId).checks().getArchive();
