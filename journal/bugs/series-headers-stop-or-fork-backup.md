@@ -13,4 +13,4 @@ so a copy of the cluster that still runs stays a chain of its own.
 
 **Tests.** `BackupChainTest#unreadableObjectsOfEarlierSeriesStopNeitherTheBackupNorARestore` and `#seriesWithoutAHeaderDoesNotSplitTheChain` fail without the fix. `#acceptedLossWithAnOutdatedLogLeavesOneChain` passed before, and guards the new limit.
 
-**Cost and limits.** Such a series first lists and reads the last point of each retained series. If the latest series of a drill or of its original has an unreadable header, the later of the two is restored without a question, as with a damaged header.
+**Cost and limits.** Such a series first lists and reads the last point of each retained series. A faulty header of the latest series [needs an answer of the operator](faulty-header-hides-drill.md).

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.rangelog.runtime.ObjectStore;
+import io.rangelog.runtime.StoreUnavailableException;
 import io.rangelog.runtime.UnreadableObjectException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -99,8 +100,30 @@ class S3ResponseTest {
             Duration.ofSeconds(2));
 
     assertThatThrownBy(() -> store.getObject("object"))
-        .isExactlyInstanceOf(IOException.class)
+        .isExactlyInstanceOf(StoreUnavailableException.class)
         .hasMessageContaining("timeout");
+  }
+
+  @Test
+  void status503IsAnOutage() {
+    ObjectStore store = openStore(exchange -> sendError(exchange, 503, "ServiceUnavailable"));
+
+    assertThatThrownBy(() -> store.listKeys("")).isInstanceOf(StoreUnavailableException.class);
+  }
+
+  @Test
+  void refusedConnectionIsAnOutage() {
+    ObjectStore store = openStore(HttpExchange::close);
+    server.stop(0);
+
+    assertThatThrownBy(() -> store.listKeys("")).isInstanceOf(StoreUnavailableException.class);
+  }
+
+  @Test
+  void refusedListingIsNoOutage() {
+    ObjectStore store = openStore(exchange -> sendError(exchange, 403, "AccessDenied"));
+
+    assertThatThrownBy(() -> store.listKeys("")).isExactlyInstanceOf(IOException.class);
   }
 
   private ObjectStore openStore(HttpHandler handler) {

@@ -2,19 +2,25 @@ package io.rangelog.s3;
 
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
+import io.rangelog.runtime.StoreUnavailableException;
 import io.rangelog.runtime.UnreadableObjectException;
 import io.rangelog.runtime.file.ThreadedObjectStoreQueue;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -155,12 +161,24 @@ public final class S3ObjectStore implements ObjectStore {
       if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
         return new byte[0];
       }
-      throw TRANSIENT_STATUS_CODES.contains(e.statusCode()) || e.isThrottlingException()
+      throw isTransient(e)
           ? convertFailure(e)
           : new UnreadableObjectException(key, describeResponse(e));
     } catch (SdkException e) {
       throw convertFailure(e);
     }
+  }
+
+  private static boolean isTransient(SdkException failure) {
+    if (failure instanceof S3Exception response) {
+      return TRANSIENT_STATUS_CODES.contains(response.statusCode())
+          || response.isThrottlingException();
+    }
+    return failure instanceof ApiCallTimeoutException
+        || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+            .anyMatch(
+                cause ->
+                    cause instanceof SocketException || cause instanceof InterruptedIOException);
   }
 
   private String describeResponse(S3Exception response) {
@@ -171,17 +189,21 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** Omits the text of a response, in which a server may repeat the request's credentials. */
   private IOException convertFailure(SdkException failure) {
+    String message = describeFailure(failure);
+    return isTransient(failure) ? new StoreUnavailableException(message) : new IOException(message);
+  }
+
+  private String describeFailure(SdkException failure) {
     String subject = "S3 bucket " + location.bucket();
     if (failure instanceof NoSuchBucketException) {
-      return new IOException(subject + " does not exist");
+      return subject + " does not exist";
     }
     if (failure instanceof S3Exception response) {
-      return new IOException(
-          describeResponse(response)
-              + (response.statusCode() == FORBIDDEN
-                  ? "; check the credentials and their permissions"
-                  : ""));
+      return describeResponse(response)
+          + (response.statusCode() == FORBIDDEN
+              ? "; check the credentials and their permissions"
+              : "");
     }
-    return new IOException("request to " + subject + " failed: " + failure.getMessage());
+    return "request to " + subject + " failed: " + failure.getMessage();
   }
 }

@@ -236,7 +236,12 @@ public final class ArchiveService implements ArchivedBlockReader {
             command.getArchive());
     return ArchiveWriter.uploadStream(
             client, runtime.sizes(), header, reader::readBlocks, endPosition)
-        .<Object>thenApply(manifest -> manifest)
+        .<Object>thenApply(
+            _ ->
+                ArchiveStatus.newBuilder()
+                    .setState(ArchiveStatus.State.SUCCEEDED)
+                    .setUnreadable(reader.hasUnreadableObject())
+                    .build())
         .exceptionally(
             failure -> {
               ArchiveStatus.Builder status = JobQueue.describeFailure(failure);
@@ -245,7 +250,7 @@ public final class ArchiveService implements ArchivedBlockReader {
                   .ifPresent(
                       span -> {
                         reportIfDamaged(source, failure);
-                        status.setDamagedSpan(span);
+                        status.setDamagedSpan(span).setUnreadable(reader.hasUnreadableObject());
                       });
               return status.build();
             });

@@ -19,6 +19,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MissingObjectException;
 import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.ObjectStoreQueue;
+import io.rangelog.runtime.StoreUnavailableException;
 import io.rangelog.runtime.UnreadableObjectException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -386,10 +387,16 @@ public final class ArchiveStore {
     return cause instanceof InterruptedIOException || cause instanceof UnprovenStoreException;
   }
 
+  /** Returns whether {@code failure} shows that the store is unreachable or overloaded. */
+  public static boolean isOutage(Throwable failure) {
+    return unwrapFailure(failure) instanceof StoreUnavailableException;
+  }
+
   public static String describeFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
     return cause.getClass() == IOException.class
             || isTransient(cause)
+            || isOutage(cause)
             || isUnreadable(cause)
             || cause instanceof IllegalArgumentException
             || isDamage(cause)

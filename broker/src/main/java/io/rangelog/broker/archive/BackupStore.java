@@ -153,6 +153,22 @@ public record BackupStore(ArchiveStore archive, EventLoop loop, int shard, int o
     return ignoreIfUnreadable(readIfIntact(getIndexKey(series), SeriesHeader.parser()));
   }
 
+  /**
+   * Returns the key of a header that {@link #readHeader} has not returned, unless release 0.3.0 has
+   * written its single byte there.
+   */
+  public CompletableFuture<Optional<String>> findFaultyHeaderKey(Series series) {
+    String key = getIndexKey(series);
+    return createClient()
+        .submit(store -> store.getRange(key, 0, 2))
+        .thenApply(bytes -> Optional.of(key).filter(_ -> bytes.length != 1))
+        .exceptionallyCompose(
+            failure ->
+                ArchiveStore.isDamage(failure) || ArchiveStore.isUnreadable(failure)
+                    ? completedFuture(Optional.of(key))
+                    : failedFuture(failure));
+  }
+
   /** Returns an empty result if {@code read} fails because of an unreadable object. */
   public static <T> CompletableFuture<Optional<T>> ignoreIfUnreadable(
       CompletableFuture<Optional<T>> read) {

@@ -22,6 +22,7 @@ final class SourceArchiveReader {
   private final CompletableFuture<ArchiveReader> source;
   private final StreamCommand.Archive upload;
   private ArchiveStatus.@Nullable Span damagedSpan;
+  private boolean hasUnreadableObject;
 
   SourceArchiveReader(CompletableFuture<ArchiveReader> source, StreamCommand.Archive upload) {
     this.source = source;
@@ -33,7 +34,7 @@ final class SourceArchiveReader {
     return source
         .exceptionallyCompose(
             failure ->
-                isFaultOfObject(failure)
+                recordFault(failure)
                     ? recordDamage(0, upload.getClosure().getEndPosition(), failure)
                     : failedFuture(failure))
         .thenCompose(reader -> readRowGroup(reader, reader.findRowGroup(position)));
@@ -44,13 +45,18 @@ final class SourceArchiveReader {
     return Optional.ofNullable(damagedSpan);
   }
 
+  /** Returns whether the store has refused an object so far, whose bytes may be intact. */
+  boolean hasUnreadableObject() {
+    return hasUnreadableObject;
+  }
+
   private CompletableFuture<List<Block>> readRowGroup(ArchiveReader reader, int index) {
     RowGroupEntry entry = reader.getManifest().getRowGroups(index);
     return reader
         .readBlocks(index)
         .exceptionallyCompose(
             failure -> {
-              if (!isFaultOfObject(failure)) {
+              if (!recordFault(failure)) {
                 return failedFuture(failure);
               }
               return isGivenUp(entry)
@@ -71,9 +77,7 @@ final class SourceArchiveReader {
         .thenApply(_ -> endPosition)
         .exceptionallyCompose(
             failure ->
-                isFaultOfObject(failure)
-                    ? findDamageEnd(reader, index + 1)
-                    : failedFuture(failure));
+                recordFault(failure) ? findDamageEnd(reader, index + 1) : failedFuture(failure));
   }
 
   private <T> CompletableFuture<T> recordDamage(
@@ -100,7 +104,9 @@ final class SourceArchiveReader {
         Block.MIN_FILLER_BYTES);
   }
 
-  private static boolean isFaultOfObject(Throwable failure) {
+  /** Returns whether {@code failure} is the fault of an object. */
+  private boolean recordFault(Throwable failure) {
+    hasUnreadableObject |= ArchiveStore.isUnreadable(failure);
     return ArchiveStore.isDamage(failure) || ArchiveStore.isUnreadable(failure);
   }
 }

@@ -13,6 +13,7 @@ import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.UnreadableObjectException;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedLoop;
 import io.rangelog.simulated.SimulatedObjectStore;
@@ -32,9 +33,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses and restores after records have left the brokers. */
 class ArchiveLossTest {
+  private String lastObjectKey = "";
+
   @SeededTest
   void missingObjectGivesAnErrorUntilItReturns(long seed) throws IOException {
     UncheckedCluster cluster = startCluster(seed, 3);
@@ -125,6 +129,61 @@ class ArchiveLossTest {
     cluster.runForSeconds(30);
     assertThat(cluster.getHealth().getFindingsList()).isEmpty();
     assertThat(cluster.getHealth().getAdvisoriesList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void acceptanceGivesUpNoObjectThatOnlyOneBrokerCannotRead(int brokerId) {
+    UncheckedCluster cluster = startClusterWithoutSecondObject();
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    cluster
+        .getArchive()
+        .setView(
+            brokerId,
+            new RoutedObjectStore(
+                (call, key) -> {
+                  if (call == RoutedObjectStore.Call.GET && key.equals(lastObjectKey)) {
+                    throw new UnreadableObjectException(key, "permission denied");
+                  }
+                  return store;
+                }));
+
+    acceptDamage(cluster);
+
+    assertThat(List.of(0, 1, 2, 3))
+        .filteredOn(sequence -> sendLargeRecord(cluster, sequence) == SendResult.APPENDED)
+        .containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void archiveWithAMissingObjectIsDeletedOnlyIfNoOtherIsUnreadable(boolean isUnreadable) {
+    UncheckedCluster cluster = startClusterWithoutSecondObject();
+    cluster.getArchive().getStore().setUnreadable(lastObjectKey, isUnreadable);
+
+    acceptDamage(cluster);
+    cluster.runForSeconds(90);
+
+    assertThat(BackupSteps.listKeys(cluster, lastObjectKey)).hasSize(isUnreadable ? 1 : 0);
+  }
+
+  /** Returns a cluster whose health names a released stream of four objects as damaged. */
+  private UncheckedCluster startClusterWithoutSecondObject() {
+    UncheckedCluster cluster = startCluster(1, 3);
+    List.of(0, 1, 2, 3).forEach(sequence -> sendLargeRecord(cluster, sequence));
+    BackupSteps.releaseStreams(cluster);
+    lastObjectKey = BackupSteps.listKeys(cluster, "00003.parquet").getFirst();
+    BackupSteps.listKeys(cluster, "00001.parquet")
+        .forEach(cluster.getArchive().getStore()::deleteObject);
+    assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
+        .hasMessageContaining("ARCHIVE_DAMAGED");
+    cluster.runForSeconds(5);
+    return cluster;
+  }
+
+  private static void acceptDamage(UncheckedCluster cluster) {
+    int brokerId = cluster.getHealth().getFindings(0).getWait().getBrokerIds(0);
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true));
   }
 
   /** The value starts with the sequence, and exceeds a simulated object also when compressed. */

@@ -26,6 +26,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which series a restore from the archive follows. */
@@ -66,6 +68,58 @@ class BackupChainTest {
     cluster.replaceCluster(3);
     restoreCluster(cluster, request.setBranch(branches.getLast()));
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "2", DATA_LOST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void faultyHeaderDoesNotLetADrillPassForItsOriginal(boolean isOfDrill, boolean isUnreadable)
+      throws IOException {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    Runnable startDrill = takeMachineImages(cluster);
+    backUpRecord(cluster, 1);
+    cluster.runForSeconds(8);
+    List<String> originalKeys = listKeys(cluster, "/series/");
+    startDrill.run();
+    backUpRecord(cluster, 2);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    SimulatedObjectStore intactStore = store.createCopy();
+    List<String> faultyKeys =
+        listKeys(cluster, "/series/").stream()
+            .filter(key -> originalKeys.contains(key) != isOfDrill)
+            .toList();
+    faultyKeys.forEach(
+        isUnreadable ? key -> store.setUnreadable(key, true) : key -> store.damageObject(key, 10));
+
+    assertThatThrownBy(() -> restoreCluster(cluster, request))
+        .hasMessageContainingAll("/series/", "damaged or unreadable");
+
+    for (String key : faultyKeys) {
+      store.setUnreadable(key, false);
+      store.putObject(key, intactStore.getObject(key));
+    }
+    List<Long> branches =
+        listOfferedBranches(catchThrowable(() -> restoreCluster(cluster, request)));
+    restoreCluster(cluster, request.setBranch(branches.getFirst()));
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
+  void offeredBranchRestoresAClusterWhoseLatestHeaderIsUnreadable(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    cluster.getBrokers().forEach(StoreSteps::restartBroker);
+    backUpRecord(cluster, 1);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    listKeys(cluster, "/series/")
+        .forEach(key -> cluster.getArchive().getStore().setUnreadable(key, true));
+
+    List<Long> branches =
+        listOfferedBranches(catchThrowable(() -> restoreCluster(cluster, request)));
+    restoreCluster(cluster, request.setBranch(branches.getFirst()));
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
   }
 
   /** A needless restore keeps the disk generations, as a drill on snapshots with memory does. */

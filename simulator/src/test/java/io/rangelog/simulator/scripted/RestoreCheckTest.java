@@ -26,6 +26,7 @@ import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.runtime.StoreUnavailableException;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerHost;
@@ -66,6 +67,111 @@ class RestoreCheckTest {
 
     assertThat(cluster.getHealth().getFindingsList())
         .anyMatch(finding -> finding.getWait().getNeedsDataLoss());
+  }
+
+  /** Without its markers, the store of the earlier source counts as unreachable. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/topics/", "/"})
+  void repeatedRestoreSucceedsOnceAllObjectsAreBack(String keyPart) throws IOException {
+    UncheckedCluster cluster = startClusterWithOldHistory();
+    String firstPrefix = restoreAsOwner(cluster);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    SimulatedObjectStore intactStore = store.createCopy();
+    List<String> keys =
+        listKeys(cluster, firstPrefix).stream().filter(key -> key.contains(keyPart)).toList();
+    keys.forEach(store::deleteObject);
+    RestoreProgress first = runRestore(cluster, request);
+    assertThat(first.getHasDamagedRecords()).isTrue();
+    cluster.runForSeconds(15);
+    assertThat(runRestore(cluster, request)).isEqualTo(first);
+
+    for (String key : keys) {
+      store.putObject(key, intactStore.getObject(key));
+    }
+    cluster.runForSeconds(15);
+
+    assertThat(runRestore(cluster, request))
+        .isEqualTo(first.toBuilder().clearHasDamagedRecords().build());
+    assertThat(cluster.readToEnd(StartPosition.earliest())).startsWith("0");
+  }
+
+  @SeededTest
+  void repeatedRestoreReportsATimeBeforeTheRecordsOfAnAcceptedLoss(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    long sendNanos = cluster.getWallClockNanos();
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    cluster.runForSeconds(30);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    listKeys(cluster, "/topics/").forEach(cluster.getArchive().getStore()::deleteObject);
+    assertThat(runRestore(cluster, request).getHasDamagedRecords()).isTrue();
+    cluster.runForSeconds(5);
+    int brokerId =
+        cluster.getHealth().getFindingsList().stream()
+            .filter(finding -> finding.getWait().getNeedsDataLoss())
+            .findFirst()
+            .orElseThrow()
+            .getWait()
+            .getBrokerIds(0);
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true));
+
+    RestoreProgress result = runRestore(cluster, request);
+
+    assertThat(result.getHasDamagedRecords()).isFalse();
+    assertThat(result.getPointTimeNanos())
+        .isBetween(sendNanos - Duration.ofSeconds(20).toNanos(), sendNanos);
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+  }
+
+  @Test
+  void outageOfTheSourceFailsTheCommandWithATimeout() {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setUri(COPY_URI);
+    cluster
+        .getArchive()
+        .addSource(
+            COPY_URI,
+            new RoutedObjectStore(
+                (_, _) -> {
+                  throw new StoreUnavailableException("connection refused");
+                }));
+
+    assertThat(catchThrowable(() -> runRestore(cluster, request)))
+        .hasMessageContainingAll("TIMEOUT", "repeat the command: connection refused");
+  }
+
+  /** The streams have no key in common, so only their elapsed times order them. */
+  @SeededTest
+  void sizeLimitAppliesInAClusterThatHasRunLongerThanItsSource(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    cluster.handOff(Keys.LOWER, List.of(0, 1, 2));
+    cluster.handOff(Keys.UPPER, List.of(1, 2, 0));
+    backUpRecord(cluster, 0);
+    cluster.handOff(Keys.LOWER, List.of(1, 2, 0));
+    cluster.runForSeconds(8);
+    cluster.handOff(Keys.UPPER, List.of(2, 0, 1));
+    cluster.await(
+        cluster
+            .createProducer(cluster.createHost())
+            .trySend(1, Keys.UPPER.getBytes(StandardCharsets.UTF_8), new byte[100_000]));
+    cluster.runForSeconds(8);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    cluster.runForSeconds(200);
+    restoreCluster(cluster, request);
+    cluster.await(cluster.getAdmin().acknowledgeLossAsync());
+
+    cluster.await(
+        cluster
+            .getAdmin()
+            .alterTopicAsync(TOPIC, TopicSettings.newBuilder().setRetentionBytes(50_000).build()));
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .filteredOn(value -> !value.equals(DATA_LOST))
+        .map(String::length)
+        .containsExactly(100_000);
   }
 
   @SeededTest

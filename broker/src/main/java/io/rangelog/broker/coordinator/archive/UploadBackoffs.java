@@ -20,15 +20,27 @@ final class UploadBackoffs {
 
   private static final int MIN_PACED_FAILURE_COUNT = 5;
 
-  private final Map<Long, Backoff> backoffsByStreamId = new LinkedHashMap<>();
+  /** Streams whose first failures are this close always count as having the same fault. */
+  private static final long MIN_FAULT_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-  /** What each excess stream adds to the delay of a paced one. */
-  private final Map<Long, Long> addedNanosByStreamId = new LinkedHashMap<>();
+  /**
+   * The added delay of one stream.
+   *
+   * @param nanosPerStream what each excess stream adds
+   * @param maxExcessCount the excess streams that may share its fault
+   */
+  private record Pacing(long nanosPerStream, int maxExcessCount) {}
+
+  private final Map<Long, Backoff> backoffsByStreamId = new LinkedHashMap<>();
+  private final Map<Long, Long> firstFailureNanosByStreamId = new LinkedHashMap<>();
+  private final Map<Long, Pacing> pacingsByStreamId = new LinkedHashMap<>();
 
   /** The delay follows the present count of failing streams, so it falls when some are deleted. */
   Backoff getBackoff(long streamId) {
     Backoff backoff = backoffsByStreamId.getOrDefault(streamId, Backoff.NONE);
-    long addedNanos = addedNanosByStreamId.getOrDefault(streamId, 0L) * countExcessStreams();
+    Pacing pacing = pacingsByStreamId.getOrDefault(streamId, new Pacing(0, 0));
+    long addedNanos =
+        pacing.nanosPerStream() * Math.min(pacing.maxExcessCount(), countExcessStreams());
     return backoff.withRetryNanos(backoff.retryNanos() + addedNanos);
   }
 
@@ -42,23 +54,36 @@ final class UploadBackoffs {
 
   void retainStreams(Set<Long> streamIds) {
     backoffsByStreamId.keySet().retainAll(streamIds);
-    addedNanosByStreamId.keySet().retainAll(streamIds);
+    firstFailureNanosByStreamId.keySet().retainAll(streamIds);
+    pacingsByStreamId.keySet().retainAll(streamIds);
   }
 
   void addFailure(
       long streamId, int brokerId, String error, long nowNanos, RandomGenerator random) {
     Backoff backoff = getBackoff(streamId).addFailure(brokerId, error, nowNanos);
     backoffsByStreamId.put(streamId, backoff);
+    long firstNanos = firstFailureNanosByStreamId.computeIfAbsent(streamId, _ -> nowNanos);
     if (countExcessStreams() > 0 && backoff.failureCount() >= MIN_PACED_FAILURE_COUNT) {
-      addedNanosByStreamId.put(streamId, random.nextLong(MAX_DELAY_NANOS_PER_STREAM));
+      // Streams that have failed for over twice as long have another fault, which may be permanent.
+      long minFirstNanos = firstNanos - Math.max(nowNanos - firstNanos, MIN_FAULT_WINDOW_NANOS);
+      long streamCount =
+          firstFailureNanosByStreamId.values().stream()
+              .filter(nanos -> nanos >= minFirstNanos)
+              .count();
+      pacingsByStreamId.put(
+          streamId,
+          new Pacing(
+              random.nextLong(MAX_DELAY_NANOS_PER_STREAM),
+              (int) Math.max(0, streamCount - MAX_UNPACED_STREAM_COUNT)));
     }
   }
 
   /** The success of a stream that has long failed shows that the store works again. */
   void addSuccess(long streamId) {
-    if (addedNanosByStreamId.containsKey(streamId)) {
-      addedNanosByStreamId.clear();
+    if (pacingsByStreamId.containsKey(streamId)) {
+      pacingsByStreamId.clear();
     }
+    firstFailureNanosByStreamId.remove(streamId);
     backoffsByStreamId.remove(streamId);
   }
 

@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * before all copies were lost, so it is read also if its broker is silent or has restarted.
  *
  * <p>Once the damage of a released stream is accepted, any broker uploads it again from its
- * archive. Each attempt finds one span of damaged row groups, and only those are given up.
+ * archive. Each attempt finds one span of damaged row groups, and only those are given up, once a
+ * second broker has failed to read them too.
  */
 final class UploadDriver {
   private static final Logger LOG = LoggerFactory.getLogger(UploadDriver.class);
@@ -52,6 +53,12 @@ final class UploadDriver {
   private final Map<Long, Long> replyNanosByStreamId = new HashMap<>();
 
   private final UploadBackoffs backoffs = new UploadBackoffs();
+  private final DamageReports damageReports = new DamageReports();
+
+  /**
+   * The uploads that are known to have met no unreadable object in the archive that they replace.
+   */
+  private final Set<ArchiveRef> uploadsOfReadableSources = new HashSet<>();
 
   /** The uploads whose checks have ended without a result. */
   private final Map<ArchiveRef, Integer> failedCheckCounts = new HashMap<>();
@@ -88,6 +95,8 @@ final class UploadDriver {
   void onInterval() {
     replyNanosByStreamId.keySet().removeIf(streamId -> ledger.findUpload(streamId) == null);
     failedCheckCounts.keySet().removeIf(archive -> ledger.findUpload(archive.streamId()) == null);
+    uploadsOfReadableSources.removeIf(archive -> ledger.findUpload(archive.streamId()) == null);
+    damageReports.retainArchives(ledger.getDamage()::containsKey);
     backoffs.retainStreams(candidateIds);
     long nowNanos = services.getElapsedNanos();
     for (ArchiveUpload upload : ledger.getUploads()) {
@@ -108,6 +117,9 @@ final class UploadDriver {
       replyNanosByStreamId.put(upload.getStreamId(), services.getElapsedNanos());
     }
     if (status.getState() == ArchiveStatus.State.SUCCEEDED) {
+      if (!status.getUnreadable()) {
+        uploadsOfReadableSources.add(getArchive(upload));
+      }
       // The uploader repeats its status with each command, so a check that cannot start is retried.
       requestCheck(
           upload,
@@ -115,7 +127,7 @@ final class UploadDriver {
               ? brokers.listWorkingIds()
               : List.of(upload.getBrokerId()));
     } else if (status.hasDamagedSpan() && isDamageAccepted(getStream(upload))) {
-      giveUpSpan(upload, status.getDamagedSpan());
+      onDamageReported(upload, status);
     } else if (status.getState() != ArchiveStatus.State.RUNNING && !hasUploaderEnded(upload)) {
       failUpload(upload, status.getError());
     }
@@ -127,12 +139,32 @@ final class UploadDriver {
         && ArchiveFindings.isLossAccepted(services, stream);
   }
 
-  /** The change also abandons {@code upload}. */
-  private void giveUpSpan(ArchiveUpload upload, ArchiveStatus.Span span) {
-    ClosedStream stream = getStream(upload);
-    if (!endingUploads.add(getArchive(upload))) {
+  private void onDamageReported(ArchiveUpload upload, ArchiveStatus status) {
+    if (endingUploads.contains(getArchive(upload))) {
       return;
     }
+    ArchiveRef source = getStream(upload).getArchive();
+    int brokerId = upload.getBrokerId();
+    boolean isRepeated = damageReports.hasReport(source, brokerId);
+    Optional<ArchiveStatus.Span> confirmed =
+        damageReports.addReport(
+            source,
+            brokerId,
+            status.getDamagedSpan(),
+            /* needsOtherBroker= */ !brokers.listWorkingIdsExcept(brokerId).isEmpty());
+    if (confirmed.isPresent()) {
+      giveUpSpan(upload, confirmed.get(), status.getUnreadable());
+    } else if (isRepeated) {
+      failUpload(upload, status.getError());
+    } else {
+      endUpload(upload, /* isVerified= */ false);
+    }
+  }
+
+  /** The change also abandons {@code upload}. */
+  private void giveUpSpan(ArchiveUpload upload, ArchiveStatus.Span span, boolean isUnreadable) {
+    ClosedStream stream = getStream(upload);
+    endingUploads.add(getArchive(upload));
     LOG.warn(
         "Giving up the records of the damaged archive {} in ({}, {}], as accepted",
         stream.getArchive(),
@@ -143,7 +175,10 @@ final class UploadDriver {
         .propose(
             span.getAfterPosition() == 0 && span.getThroughPosition() >= stream.endPosition()
                 ? ArchiveProposals.createLoss(
-                    services, stream, upload.getBrokerId(), verifier.isUnreadable(stream))
+                    services,
+                    stream,
+                    upload.getBrokerId(),
+                    isUnreadable || verifier.isUnreadable(stream))
                 : ArchiveProposals.createPartialLoss(stream, span),
             () -> {
               endingUploads.remove(getArchive(upload));
@@ -247,7 +282,9 @@ final class UploadDriver {
                     brokers.isWorking(id)
                         && countsByBrokerId.getOrDefault(id, 0) < MAX_UPLOADS_PER_BROKER)
             .min(
-                Comparator.<Integer, Boolean>comparing(id -> id == backoff.brokerId())
+                Comparator.<Integer, Boolean>comparing(
+                        id -> damageReports.hasReport(stream.getArchive(), id))
+                    .thenComparing(id -> id == backoff.brokerId())
                     .thenComparingInt(id -> countsByBrokerId.getOrDefault(id, 0)))
             .ifPresent(
                 brokerId -> {
@@ -311,7 +348,10 @@ final class UploadDriver {
       return;
     }
     ClosedStream stream = getStream(upload);
-    boolean keepsObjects = isVerified && isDamageAccepted(stream) && verifier.isUnreadable(stream);
+    boolean keepsObjects =
+        isVerified
+            && isDamageAccepted(stream)
+            && (verifier.isUnreadable(stream) || !uploadsOfReadableSources.contains(archive));
     services
         .proposer()
         .propose(

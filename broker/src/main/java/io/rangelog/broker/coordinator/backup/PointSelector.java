@@ -43,13 +43,33 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
                       /* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE
                           || request.hasBranch());
               return ChainSelection.selectChain(store, chains, request)
+                  .thenApply(chain -> chain.orElseThrow(() -> createMissingPointError(graph)))
                   .thenCompose(
                       chain ->
-                          searchChain(
-                              graph,
-                              chain.orElseThrow(() -> createMissingPointError(graph)),
-                              maxTimeNanos));
+                          requireHeaders(graph, chain)
+                              .thenCompose(_ -> searchChain(graph, chain, maxTimeNanos)));
             });
+  }
+
+  /** A series whose header is damaged or unreadable may be that of a drill, or of its original. */
+  private CompletableFuture<?> requireHeaders(SeriesGraph graph, Chain chain) {
+    return AsyncSteps.runForEach(
+        request.hasBranch() ? List.<SeriesNode>of() : graph.listUnlinkedEnds(chain),
+        1,
+        node ->
+            store
+                .findFaultyHeaderKey(node.series())
+                .thenAccept(
+                    key -> {
+                      if (key.isPresent()) {
+                        throw new IllegalArgumentException(
+                            "object %s is damaged or unreadable, so a drill cannot be told from its original; repair it, or select the latest restore point of any of them with --branch %d (until %s)"
+                                .formatted(
+                                    key.get(),
+                                    chain.getBranch(),
+                                    Instant.EPOCH.plusNanos(chain.getEnd().getLatestTimeNanos())));
+                      }
+                    }));
   }
 
   private CompletableFuture<RestorePlan> searchChain(

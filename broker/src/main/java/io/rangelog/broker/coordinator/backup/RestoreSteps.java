@@ -47,6 +47,7 @@ public final class RestoreSteps {
   private long lastUseNanos;
 
   private @Nullable CompletableFuture<?> topicImport;
+  private @Nullable CompletableFuture<Boolean> recheck;
 
   /**
    * {@code lockListener} gets true before the first change is proposed, and false after the last.
@@ -125,13 +126,55 @@ public final class RestoreSteps {
           "this cluster is restored from another source or with other options; start a new cluster",
           responder);
     } else if (metadata.getArchiveLedger().findRunningRestore().isEmpty()) {
-      responder.accept(createResponse(describeResult(source)));
+      reportResult(source, step, responder);
     } else {
       awaitLoad(
           loadPoint(request, selector -> selector.checkSource(source)),
           responder,
           plan -> continueRestore(plan, step, responder));
     }
+  }
+
+  /** The operator may have repaired or accepted the damage that the restore has found. */
+  private void reportResult(
+      RestoreSource source, RestoreFromArchive.Step step, Consumer<ControlResponse> responder) {
+    DamageRecheck damage = new DamageRecheck(metadata, backups);
+    if (!source.getHasDamagedRecords() || damage.hasRecordedDamage()) {
+      recheck = null;
+      responder.accept(createResponse(describeResult(source)));
+      return;
+    }
+    if (step != RestoreFromArchive.Step.IMPORT_TOPICS) {
+      // A client returns only the result of the last step. An earlier command's check is outdated.
+      recheck = null;
+      responder.accept(createResponse(describeResult(source).clearHasDamagedRecords()));
+      return;
+    }
+    CompletableFuture<Boolean> check = recheck == null ? damage.checkImportedStreams() : recheck;
+    if (!check.isDone()) {
+      recheck = check;
+      responder.accept(createResponse(RestoreProgress.newBuilder().setPending(true)));
+      return;
+    }
+    recheck = null;
+    awaitResult(
+        check,
+        responder,
+        isDamaged -> {
+          RestoreProgress.Builder result = describeResult(source).setHasDamagedRecords(isDamaged);
+          damage.findFirstLossPosition().ifPresent(position -> limitTimes(result, position));
+          responder.accept(createResponse(result));
+        });
+  }
+
+  /** Lowers the times of {@code result} to before the records that follow {@code lossPosition}. */
+  private static void limitTimes(RestoreProgress.Builder result, long lossPosition) {
+    long maxNanos = Math.max(0, lossPosition - ShardImporter.CLOCK_MARGIN_NANOS);
+    result
+        .setPointTimeNanos(Math.min(result.getPointTimeNanos(), maxNanos))
+        .setOtherTopicsTimeNanos(Math.min(result.getOtherTopicsTimeNanos(), maxNanos))
+        .getEarlierTopicsBuilderList()
+        .forEach(topic -> topic.setPointTimeNanos(Math.min(topic.getPointTimeNanos(), maxNanos)));
   }
 
   private RestoreProgress.Builder describeResult(RestoreSource source) {
@@ -250,11 +293,7 @@ public final class RestoreSteps {
     } else if (step != RestoreFromArchive.Step.IMPORT_TOPICS) {
       responder.accept(createResponse(progress));
     } else if (topicImport != null && topicImport.isCompletedExceptionally()) {
-      responder.accept(
-          Responses.createFailure(
-              StatusCode.ACCEPTANCE_TIMEOUT,
-              "the restore is interrupted; repeat the command: "
-                  + ArchiveStore.describeFailure(topicImport.exceptionNow())));
+      reportInterruption(ArchiveStore.describeFailure(topicImport.exceptionNow()), responder);
       topicImport = null;
     } else {
       if (topicImport == null) {
@@ -418,10 +457,20 @@ public final class RestoreSteps {
             // The client repeats its request.
             responder.accept(
                 Responses.createFailure(StatusCode.UNAVAILABLE, "cannot restore yet: " + reason));
+          } else if (ArchiveStore.isOutage(failure)) {
+            // Each repetition by the client would be answered as pending, so it would never end.
+            reportInterruption(reason, responder);
           } else {
             refuseRequest(reason, responder);
           }
         });
+  }
+
+  private static void reportInterruption(String reason, Consumer<ControlResponse> responder) {
+    responder.accept(
+        Responses.createFailure(
+            StatusCode.ACCEPTANCE_TIMEOUT,
+            "the restore is interrupted; repeat the command: " + reason));
   }
 
   private static void refuseRequest(String reason, Consumer<ControlResponse> responder) {

@@ -134,6 +134,15 @@ final class SeriesGraph {
     return chains;
   }
 
+  /**
+   * Returns the series without a header that only their times have ordered within {@code chain}.
+   */
+  List<SeriesNode> listUnlinkedEnds(Chain chain) {
+    List<SeriesNode> ends =
+        chain.nodes().stream().filter(node -> !isContinued(node, chain.nodes())).toList();
+    return ends.stream().filter(node -> ends.size() > 1 && !node.hasHeader()).toList();
+  }
+
   static CompletableFuture<List<SeriesNode>> addPoints(BackupStore store, List<SeriesNode> nodes) {
     return AsyncSteps.mapEach(
         nodes,

@@ -54,7 +54,7 @@ final class ShardImporter {
    * A stream that has ended this long before the point is within its cut, despite the clocks' skew.
    * Only a rebuild by release 0.3.0 relies on that.
    */
-  private static final long CLOCK_MARGIN_NANOS = 10_000_000_000L;
+  static final long CLOCK_MARGIN_NANOS = 10_000_000_000L;
 
   /** A lost run must be longer than the second before its end to which later cursors fall. */
   private static final long MIN_LOSS_NANOS = 1_000_000_001;
@@ -68,6 +68,9 @@ final class ShardImporter {
   private final int generation;
   private final List<Change.CreateTopic> placements = new ArrayList<>();
 
+  /** Each stream keeps its age, although this shard may have run for longer than its source. */
+  private final long leadNanos;
+
   ShardImporter(CoordinatorContext services, Backups backups, RestorePlan plan) {
     this.services = services;
     this.backups = backups;
@@ -76,6 +79,7 @@ final class ShardImporter {
     this.loaded = plan.loaded();
     this.point = loaded.point();
     this.generation = services.loop().getRandom().nextInt() | 1;
+    this.leadNanos = Math.max(0, services.getElapsedNanos() - point.getShard().getElapsedNanos());
   }
 
   /** Discards what an earlier attempt has imported. */
@@ -223,19 +227,22 @@ final class ShardImporter {
   private CompletableFuture<?> importStreams(
       RestorePoint.Topic topic, List<Snapshot.ClosedStream> streams) {
     IntervalMap<Long> cut = PositionMaps.decodePositions(topic.getCutList());
-    // Each stream keeps its age, although this shard may have run for longer than its source.
-    long leadNanos = Math.max(0, services.getElapsedNanos() - point.getShard().getElapsedNanos());
     return importParts(
         topic,
         streams.stream()
             .map(stream -> convertStream(point, stream, cut, generation))
-            .map(
-                stream ->
-                    stream.toBuilder()
-                        .setCloseElapsedNanos(stream.getCloseElapsedNanos() + leadNanos)
-                        .build())
+            .map(this::shiftElapsedTimes)
             .toList(),
         Snapshot.Topic.Builder::addAllClosedStreams);
+  }
+
+  /** A size limit compares the times of different streams. An opening time of 0 is unknown. */
+  private Snapshot.ClosedStream shiftElapsedTimes(Snapshot.ClosedStream stream) {
+    long openNanos = stream.getOpenElapsedNanos();
+    return stream.toBuilder()
+        .setOpenElapsedNanos(openNanos == 0 ? 0 : openNanos + leadNanos)
+        .setCloseElapsedNanos(stream.getCloseElapsedNanos() + leadNanos)
+        .build();
   }
 
   /** Adds {@code items} to the topic, in as many changes as their size needs. */
