@@ -203,6 +203,25 @@ class TransactionalWorkerTest(TopicTestCase):
         rows = execute_statement(self.conninfo, "SELECT generation FROM rangelog_checkpoints")
         self.assertEqual(rows, [(batch.generation,)])
 
+    def test_reset_is_applied_once_among_50_000_markers(self) -> None:
+        with self.join_group() as worker:
+            self.assert_output_completes(worker)
+        execute_statement(
+            self.conninfo,
+            """TRUNCATE output;
+            INSERT INTO rangelog_checkpoints
+            SELECT topic, group_name, -4000000000000000000 - index, cursor_text
+            FROM rangelog_checkpoints, generate_series(1, 50000) AS index""",
+        )
+        path = f"/topics/{self.topic}/groups/billing/reset"
+        self.cluster.send_request("POST", path, {"to": "earliest"})
+        with self.join_group() as worker:
+            self.assertTrue(worker.commit(next(iter(worker)), insert_records, record_count=1))
+
+        self.assert_output_completes(self.join_group())
+        statement = "SELECT count(*) FROM rangelog_checkpoints WHERE generation < 0"
+        self.assertEqual(execute_statement(self.conninfo, statement), [(50_001,)])
+
     def test_lost_rows_fail_polls_until_a_reset(self) -> None:
         with self.join_group() as worker:
             self.assert_output_completes(worker)

@@ -1,7 +1,8 @@
 import { hostname } from "node:os";
 import { types } from "node:util";
-import type { CheckpointChanges, CheckpointStore, GroupId } from "./checkpoints.js";
+import type { Checkpoint, CheckpointChanges, CheckpointStore, GroupId } from "./checkpoints.js";
 import { DataLostError, hasCode, RangelogError, UnavailableError } from "./errors.js";
+import { MarkerFilter } from "./markers.js";
 import {
   type ConsumerRecord,
   createRecord,
@@ -219,6 +220,8 @@ export class Worker extends BaseWorker {
 
 /** A worker that commits its cursor with its output, so each record takes effect once. */
 export class TransactionalWorker<Transaction> extends BaseWorker {
+  readonly #markerFilter = new MarkerFilter();
+
   constructor(
     transport: Transport,
     group: GroupId,
@@ -289,7 +292,7 @@ export class TransactionalWorker<Transaction> extends BaseWorker {
           throw error;
         }
         await this.store.updateCheckpoints(this.group, (storeId, checkpoints) =>
-          this.#computeClaim(session, { storeId, checkpoints }),
+          this.#computeClaim(session, storeId, checkpoints),
         );
       }
     }
@@ -301,9 +304,15 @@ export class TransactionalWorker<Transaction> extends BaseWorker {
     return batch;
   }
 
-  async #computeClaim(session: Session, body: object): Promise<CheckpointChanges> {
+  async #computeClaim(
+    session: Session,
+    storeId: string,
+    rows: Checkpoint[],
+  ): Promise<CheckpointChanges> {
     const startMillis = performance.now();
-    const changes = await session.sendRequest<CheckpointChanges>("claim", { body });
+    const changes = await this.#markerFilter.computeChanges(rows, (checkpoints) =>
+      session.sendRequest<CheckpointChanges>("claim", { body: { storeId, checkpoints } }),
+    );
     if (this.#hasStalledSince(startMillis)) {
       const message = "a claim took longer than the store's stallTimeoutMillis";
       throw new UnavailableError({ code: "TIMEOUT", message });

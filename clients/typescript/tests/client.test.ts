@@ -311,3 +311,36 @@ test("failed, repeated and partial transactions resume at the stored cursor", as
   }
   assertExactPairs(await readOutput());
 });
+
+test("a reset is applied once among 50,000 markers", async (context) => {
+  const pool = new pg.Pool({ connectionString: POSTGRES_URL });
+  context.after(() => pool.end());
+  const store = new PostgresStore<pg.PoolClient>(pool, 60_000);
+  await Promise.all([store.createTables(), producePairs()]);
+  const output: ConsumerRecord[] = [];
+  async function runWorker(recordCount: number) {
+    const worker = await client.joinGroup(topic, "billing", { store });
+    while (output.length < recordCount) {
+      const batch = await worker.poll({ maxRecords: 50 });
+      output.push(...((await worker.commit(batch, async () => {})) ? batch.records : []));
+    }
+    await worker.close();
+  }
+  await runWorker(PAIRS.length);
+  output.length = 0;
+  await pool.query(
+    `INSERT INTO rangelog_checkpoints
+    SELECT topic, group_name, -4000000000000000000 - index, cursor_text
+    FROM rangelog_checkpoints, generate_series(1, 50000) AS index WHERE topic = $1`,
+    [topic],
+  );
+  const path = ["topics", topic, "groups", "billing", "reset"];
+  await admin.sendToAnyBroker({ method: "POST", path, body: { to: "earliest" } });
+
+  await runWorker(1);
+  await runWorker(PAIRS.length);
+
+  assertExactPairs(output);
+  const markers = "SELECT FROM rangelog_checkpoints WHERE topic = $1 AND generation < 0";
+  assert.equal((await pool.query(markers, [topic])).rowCount, 50_001);
+});

@@ -8,8 +8,10 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any, Generic, Self, TypeVar
 
+from rangelog._markers import MarkerFilter
 from rangelog._process import describe_inheritance, get_process_key
 from rangelog._transport import (
     BROKER_REFUSAL_CODES,
@@ -279,6 +281,7 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
         store: CheckpointStore[Transaction],
     ) -> None:
         self._store = store
+        self._marker_filter = MarkerFilter()
         super().__init__(
             transport,
             group,
@@ -347,12 +350,17 @@ class TransactionalWorker(_BaseWorker, Generic[Transaction]):
         return time.monotonic() - start_time >= 0.9 * stall_timeout
 
     def _compute_claim(self, store_id: int, checkpoints: list[Checkpoint]) -> CheckpointChanges:
-        rows = [{"generation": str(row.generation), "cursor": row.cursor} for row in checkpoints]
-        body = {"storeId": str(store_id), "checkpoints": rows}
         start_time = time.monotonic()
-        response = self._session.send_request("claim", body=body)
+        send_claim = partial(self._send_claim, store_id)
+        changes = self._marker_filter.compute_changes(checkpoints, send_claim)
         if self._has_stalled_since(start_time):
             raise UnavailableError("TIMEOUT", "a claim took longer than the store's stall_timeout")
+        return changes
+
+    def _send_claim(self, store_id: int, checkpoints: list[Checkpoint]) -> CheckpointChanges:
+        rows = [{"generation": str(row.generation), "cursor": row.cursor} for row in checkpoints]
+        body = {"storeId": str(store_id), "checkpoints": rows}
+        response = self._session.send_request("claim", body=body)
         deleted, inserted = (
             [Checkpoint(int(row["generation"]), row["cursor"]) for row in response[name]]
             for name in ("delete", "insert")

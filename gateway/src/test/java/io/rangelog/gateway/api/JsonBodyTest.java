@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JsonBodyTest {
   private record Row(String generation, String cursor) {}
@@ -28,14 +27,6 @@ class JsonBodyTest {
   @Test
   void readsTheLargestCursorOfAConsumer() throws IOException {
     assertThat(readRows(1, 65_536 * 27)).hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/http-bodies-limit-cursors.md",
-      withExceptions = IllegalArgumentException.class)
-  void readsTheMarkersOfAnyCountOfResets() throws IOException {
-    assertThat(readRows(50_000, 60)).hasSize(50_000);
   }
 
   @Test
