@@ -50,10 +50,10 @@ def send_until_refused(producer: rangelog.Producer) -> str:
     return "never refused"
 
 
-def send_one_batch(producer: rangelog.Producer) -> str:
+def send_one_batch(producer: rangelog.Producer, keys: str) -> str:
     # The sender's thread needs the lock to take the batch.
     with producer._lock:
-        deliveries = [producer.send(key, "v") for key in "abc"]
+        deliveries = [producer.send(key, "v") for key in keys]
     results: list[str] = []
     for delivery in deliveries:
         try:
@@ -76,8 +76,9 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
                 selection: Any = {"key": b"k"} if call == "key-to-end" else {"cursor": "c"}
                 consumer = client.create_consumer("parcels", stop_at_end=True, **selection)
                 return consumer.poll().cursor
-            if call == "three":
-                return send_one_batch(client.create_producer("parcels"))
+            if call in ("three", "three-of-one-key"):
+                keys = "abc" if call == "three" else "aaa"
+                return send_one_batch(client.create_producer("parcels"), keys)
             if call == "reload":
                 return send_until_refused(client.create_producer("parcels"))
             if call == "backlog":
@@ -186,6 +187,10 @@ class ResponseTest(FaultTestCase):
             self.assert_send_result(
                 [Reply(504, {"code": code, "message": "timeout"}), STORED], "APPENDED"
             )
+
+    def test_permanent_server_error_of_a_broker_keeps_its_code(self) -> None:
+        for code in ("ARCHIVE_DAMAGED", "MALFORMED_HEADERS", "UNSUPPORTED_VERSION"):
+            self.assert_poll_result(Reply(500, {"code": code, "message": ""}), code)
 
     def test_only_a_known_refusal_means_not_stored(self) -> None:
         unknown = Reply(408, {"code": "DEADLINE", "message": "timeout"})
@@ -315,12 +320,14 @@ class FailedLineTest(FaultTestCase):
         body = {**STORED.body, "duplicateLines": duplicate_lines, "failures": entries}
         return Reply(504, {**entries[0], **body}) if entries else Reply(200, body)
 
-    def assert_outcomes(self, replies: list[Reply], expected: str, timeout: float = 60) -> None:
+    def assert_outcomes(
+        self, replies: list[Reply], expected: str, timeout: float = 60, call: str = "three"
+    ) -> None:
         def start_broker() -> str:
             pending = iter(replies)
             return self.start_server(lambda body: next(pending, replies[-1]) if body else STORED)
 
-        self.assert_result("three", start_broker, expected, retry_timeout=timeout)
+        self.assert_result(call, start_broker, expected, retry_timeout=timeout)
 
     def test_temporary_failures_are_repeated_and_stored_lines_keep_their_result(self) -> None:
         replies = [
@@ -352,10 +359,25 @@ class FailedLineTest(FaultTestCase):
         replies = [*[throttled] * 12, STORED]
         self.assert_outcomes(replies, "APPENDED,TIMEOUT UNKNOWN,APPENDED", 2)
 
-    def test_failure_at_a_broker_of_release_0_3_is_not_repeated(self) -> None:
-        reply = self.create_reply([], (2, "KEY_UNAVAILABLE", "NOT_STORED"))
+    def create_legacy_reply(self, *failures: tuple[int, str, str]) -> Reply:
+        reply = self.create_reply([], *failures)
         del reply.body["topicId"]
-        self.assert_outcomes([reply, STORED], "APPENDED,KEY_UNAVAILABLE NOT_STORED,APPENDED")
+        return reply
+
+    def test_failure_at_a_broker_of_release_0_3_is_not_repeated_after_a_later_line(self) -> None:
+        failure = (2, "KEY_UNAVAILABLE", "NOT_STORED")
+        for reply, last_outcome in [
+            (self.create_legacy_reply(failure), "APPENDED"),
+            (self.create_legacy_reply(failure, (3, "TIMEOUT", "UNKNOWN")), "TIMEOUT UNKNOWN"),
+        ]:
+            expected = f"APPENDED,KEY_UNAVAILABLE NOT_STORED,{last_outcome}"
+            self.assert_outcomes([reply, STORED], expected, call="three-of-one-key")
+
+    def test_failure_at_a_broker_of_release_0_3_is_repeated_if_it_keeps_the_order(self) -> None:
+        failures = [(2, "TIMEOUT", "UNKNOWN"), (3, "KEY_UNAVAILABLE", "NOT_STORED")]
+        for call, count in [("three", 1), ("three-of-one-key", 2)]:
+            replies = [self.create_legacy_reply(*failures[:count]), STORED]
+            self.assert_outcomes(replies, "APPENDED,APPENDED,APPENDED", call=call)
 
     def test_permanent_failure_is_not_repeated(self) -> None:
         replies = [self.create_reply([], (2, "STALE_SEQUENCE", "NOT_STORED")), STORED]
@@ -488,6 +510,43 @@ class RollbackTest(FaultTestCase):
             return Reply(200, {"workerId": "second", "duplicateLines": [], "failures": []})
 
         return self.start_routing_server(select_reply)
+
+    def start_reordering_broker(
+        self, create_first_reply: Callable[[Reply], Reply], cluster_id: str | None = None
+    ) -> str:
+        """Line 1 of the first batch fails, and its later lines are stored. A repeat stores it."""
+        failure = {"lines": [1], "code": "BUFFER_FULL", "message": "", "outcome": "NOT_STORED"}
+        replies = [Reply(503, {**failure, "duplicateLines": [], "failures": [failure]})]
+
+        def select_reply(target: str, body: bytes) -> Reply:
+            if "clusterId" in target:
+                message = "unknown parameter 'clusterId'"
+                return Reply(400, {"code": "INVALID_ARGUMENT", "message": message})
+            if body and replies:
+                return create_first_reply(replies.pop())
+            fields = {"duplicateLines": [2, 3] if body else [], "failures": []}
+            return Reply(200, {**fields, "clusterId": self.CLUSTER_ID}, cluster_id=cluster_id)
+
+        return self.start_routing_server(select_reply)
+
+    def test_slow_batch_is_not_abandoned(self) -> None:
+        def delay_reply(reply: Reply) -> Reply:
+            time.sleep(6.5)
+            return reply
+
+        expected = "BUFFER_FULL NOT_STORED,APPENDED,APPENDED"
+        # A client knows its cluster only if an upgraded broker has answered.
+        for cluster_id in (self.CLUSTER_ID, None):
+            start_broker = partial(self.start_reordering_broker, delay_reply, cluster_id)
+            self.assert_result("three-of-one-key", start_broker, expected)
+
+    # journal/bugs/http-retry-reorders-key.md
+    @unittest.expectedFailure
+    def test_lost_response_reorders_no_key(self) -> None:
+        url = self.start_reordering_broker(lambda _: Reply(502, b"", "text/html"))
+        self.assertNotEqual(
+            call_python("three-of-one-key", url, "", 60), "APPENDED,DUPLICATE,DUPLICATE"
+        )
 
     def test_producer_and_worker_continue(self) -> None:
         # None stands for a proxy that drops the header.

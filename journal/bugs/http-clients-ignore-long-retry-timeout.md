@@ -12,7 +12,7 @@ An independent model tester found this.
 
 **Cost.** A batch with an unavailable key delays its producer's later batches for the whole retry timeout, instead of at most 70 s.
 
-**Two regressions.** An independent model tester broke the first version twice. A broker of 0.3.0 stores no prefix, so a repeat reordered keys. Its failures are final again, and the clients recognize it by the missing `topicId`.
+**Two regressions.** An independent model tester broke the first version twice. A broker of 0.3.0 stores no prefix, so a repeat reordered keys. Its failures are final [if a repeat could do that](http-retry-reorders-key.md#gateways-of-030), and the clients recognize it by the missing `topicId`.
 A throttled token's repeats never ended, because each request's whole duration counted as the quota's delay. Up to 30 s of a request with failures now count toward the timeout. `FailedLineTest` covers both.
 
 ## A session without a response kept its keys

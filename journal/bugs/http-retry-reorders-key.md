@@ -29,4 +29,15 @@ The Python and TypeScript clients needed no change. A record with the outcome `U
 
 A line that fails now takes the unsent lines of its key with it, as `PRODUCER_STOPPED`. That includes `RECORD_TOO_LARGE` and `STALE_SEQUENCE`. A failed line keeps 96 bytes of the produce budget until the response. No format changes.
 
-**Brokers of 0.3.0 keep this bug.** An independent model tester showed that an outage of 11 s suffices while one of them is the gateway, with old and new clients. `cases/field/abandoned-request-reorders-keys-during-upgrade` is expected to fail.
+## Gateways of 0.3.0
+
+An independent model tester showed that an outage of 11 s suffices while a broker of 0.3.0 is the gateway. The clients abandoned a request after 5 s, so they never saw that it had failed a line and stored a later one of its key.
+
+They now wait 80 s for such a broker's response to a request of several lines, which exceeds its own timeouts. They repeat the batch only if the response shows that no line after a failed one of its key may be stored. A first version that repeated nothing failed three quarters of the tester's sends.
+The tests are `test_slow_batch_is_not_abandoned`, the two of `FailedLineTest` for release 0.3, and `cases/field/abandoned-request-reorders-keys-during-upgrade`.
+
+The cost is that a gateway of 0.3.0 that is paused or cut off during a request delays its producer by 80 s, beyond its retry timeout. A batch that may have such a gap fails its remaining lines, which a repeat used to store.
+That includes two lines of one key with the outcome `UNKNOWN`, as after an outage of 30 s. In the tester's case, whose outages fill the gateway's buffer, 2,816 of 5,040 sends now fail.
+
+**Still open.** If that response is lost too, the repeat reorders the key. `test_lost_response_reorders_no_key` is expected to fail. Two fixes were rejected without being built.
+Without a repeat, each restart of a rolling upgrade would fail sends. With one record of a key per request, a key would get only one record per round trip until the upgrade ends.

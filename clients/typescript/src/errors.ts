@@ -58,6 +58,9 @@ const TYPES_BY_CODE: [RegExp, typeof RangelogError][] = [
   [/^DATA_LOST$/, DataLostError],
   [/^(CLOSED|INTERNAL|OVERLOADED|RESOURCE_EXHAUSTED|TIMEOUT|TOPIC_REPLACED)$/, UnavailableError],
   [/^WRONG_CLUSTER$/, UnavailableError],
+  // These have a status from 500, with which an unlisted code counts as a proxy's, and is retried.
+  [/^(ARCHIVE_DAMAGED|DATA_LOSS_NOT_ACCEPTED|INSUFFICIENT_REDUNDANCY)$/, RangelogError],
+  [/^(MALFORMED_HEADERS|TOO_MANY_PRODUCERS|UNSUPPORTED_VERSION)$/, RangelogError],
 ];
 
 export function findErrorType(code: string): typeof RangelogError | undefined {

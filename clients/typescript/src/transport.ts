@@ -125,7 +125,9 @@ export class Transport {
   async #sendOnce<T>(origin: string, request: Request, timeoutMillis: number): Promise<T> {
     const path = formatPath(request);
     const target = `${request.method} ${origin}${path.split("?")[0]}`;
-    const timeout = Math.ceil(timeoutMillis + (request.pollTimeoutMillis ?? 0));
+    const timeout = canReorderKeys(request)
+      ? MAX_RESPONSE_TIMEOUT_MILLIS
+      : Math.ceil(timeoutMillis + (request.pollTimeoutMillis ?? 0));
     try {
       const { statusCode, headers, body } = await this.#agents.getAgent().request({
         origin,
@@ -274,6 +276,14 @@ export class Transport {
       throw new UnavailableError({ code: "WRONG_CLUSTER", message });
     }
   }
+}
+
+/**
+ * A broker of release 0.3 gets no topic ID. It can fail a line and store a later one of its key, and
+ * only its response tells that a repeat would reorder them.
+ */
+function canReorderKeys({ body, query }: Request): boolean {
+  return Buffer.isBuffer(body) && !query?.topicId && body.indexOf("\n") < body.length - 1;
 }
 
 function omitIds({ query, body, ...fields }: Request): Request {

@@ -212,6 +212,10 @@ class Transport:
         query: Mapping[str, Any],
         body: Mapping[str, Any] | bytes | None,
     ) -> Any:
+        if isinstance(body, bytes) and query.get("topicId") is None and body.count(b"\n") > 1:
+            # A broker of release 0.3 gets no topic ID. It can fail a line and store a later one of
+            # its key, and only its response tells that a repeat would reorder them.
+            timeout = _MAX_RESPONSE_TIMEOUT
         response = self._fetch_response(
             method,
             url,

@@ -74,6 +74,13 @@ _TYPES_BY_CODE: dict[str, type[RangelogError]] = {
     "TIMEOUT": UnavailableError,
     "TOPIC_REPLACED": UnavailableError,
     "WRONG_CLUSTER": UnavailableError,
+    # These have a status from 500, with which an unlisted code counts as a proxy's, and is retried.
+    "ARCHIVE_DAMAGED": RangelogError,
+    "DATA_LOSS_NOT_ACCEPTED": RangelogError,
+    "INSUFFICIENT_REDUNDANCY": RangelogError,
+    "MALFORMED_HEADERS": RangelogError,
+    "TOO_MANY_PRODUCERS": RangelogError,
+    "UNSUPPORTED_VERSION": RangelogError,
 }
 
 
