@@ -53,6 +53,9 @@ public final class LeaderPath {
   public interface Handler extends ConnectionHandler {
     boolean isOpen();
 
+    /** Returns the size of the records that are queued or unanswered. */
+    long getBacklogBytes();
+
     /** Asks for the connection's close, so that the next one takes the preferred path. */
     void requestPathChange();
   }
@@ -164,7 +167,11 @@ public final class LeaderPath {
       return;
     }
     triedForwarderAddresses.clear();
-    sendsFullBatches = offeredBytes >= (sendsFullBatches ? SMALL_BATCH_BYTES : FULL_BATCH_BYTES);
+    // A forwarder's new connection would count the backlog as offered, and be replaced in turn.
+    sendsFullBatches =
+        sendsFullBatches
+            ? Math.max(offeredBytes, handler.getBacklogBytes()) >= SMALL_BATCH_BYTES
+            : offeredBytes >= FULL_BATCH_BYTES;
     offeredBytes = 0;
     closeProbe();
     ForwarderLink preferredLink = findPreferredLink();

@@ -196,6 +196,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     return open;
   }
 
+  @Override
+  public long getBacklogBytes() {
+    return unsentRecords.getSizeBytes() + window.getSizeBytes();
+  }
+
   void enqueueRecord(PendingRecord record) {
     if (!hasAcknowledgement
         && record.producer.automatic
