@@ -13,4 +13,4 @@ The coordinator gives up exactly those, keeps the archive, and starts another at
 
 **Cost.** Three fields of changes and reports, which are used only at feature version 0.4. The acceptance now needs a store that takes writes, and one partial upload per separate damaged span.
 
-**What remains.** The unit is a row group, with all of its keys. A damaged manifest still loses the whole stream, because only it locates the row groups.
+**What remains.** The unit is a row group, with all of its keys. A damaged manifest is [replaced by its copy](damaged-manifest-loses-whole-stream.md).

@@ -14,6 +14,6 @@ For the same reason, a broker with a hung mount delayed each incomplete point by
 The second test also refutes a known issue, by which such a topic took its shard back to before an accepted loss. From feature version 0.3 on, a loss changes neither the shard's timeline nor its generations, so `PointSelector` combines the points on both sides.
 
 **Failed attempt.** The first version repeated large uploads too, after a delay that grew with their size. A tester showed that their copies congest a slow link, so that the backup never catches up (`HedgingStoreClientTest`).
-The lost response to a large upload therefore still stalls the backup until its timeout, with a true age.
+The lost response to a large upload therefore still stalls the backup until its timeout, with a true age. `HedgingStoreClientTest#largeTransferSurvivesALostResponse` is expected to fail.
 
 **Cost.** A slow or hung store gets up to four copies of each small request of the backup. Deletions, uploads, consumers' reads and a restore's reads are not repeated early.

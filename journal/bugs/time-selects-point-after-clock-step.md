@@ -9,8 +9,6 @@ An independent model tester found this, in the recheck of the selection by time.
 **Fix.** If the points had passed `--at` steadily before a backward step, `TimeSelection` takes the point before that pass. The same times arise when a fast clock is corrected, and nothing tells the two apart.
 So the restore prints the point's time less the step and a minute, which is true in both cases. A restore without `--at` still takes the last point.
 
-A refusal that offers the exact times of both candidates was rejected: each shard has other times, so no value would select the same pass in all.
-
 **Tests.** `TimeSelectionTest`. Its row for a loss after a correction asked for a time that only the clock before the step had shown, and now expects the point of that time.
 
 **Later fixes.** Testers found three more cases.
@@ -23,4 +21,7 @@ A refusal that offers the exact times of both candidates was rejected: each shar
 
 An outage looks like a forward step, so after a corrected fast clock and a longer outage, `--at` can select a state that is earlier by that correction. The printed time stays true.
 
-**The limit.** If the clocks go back by over a minute for good and pass `--at` again, the store is the same whether they were wrong before the step or after it. The restore trusts the later clock, as the row "corrected fast clock" shows.
+**A time that occurs twice.** If the clocks go back by over a minute for good and pass `--at` again, the store is the same whether they were wrong before the step or after it. The restore used to take the second occurrence silently.
+It now fails, names both points, and asks for `--occurrence`. Exact times could not select a pass, because each shard has other ones.
+`BackupChainTest#operatorSelectsTheOccurrenceOfATimeThatTheClocksReachedTwice` fails without that. The request has one more field.
+A first occurrence within a gap of over a minute between two points looks like a forward step, and is not offered.

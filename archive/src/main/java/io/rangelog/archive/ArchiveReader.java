@@ -8,7 +8,9 @@ import io.rangelog.archive.proto.RowGroupEntry;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.SortedLists;
+import io.rangelog.runtime.MissingObjectException;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,6 +34,24 @@ public final class ArchiveReader {
         .submit(store -> store.getObject(manifestKey))
         .thenApply(
             bytes -> new ArchiveReader(client, Manifests.decodeManifest(manifestKey, bytes)));
+  }
+
+  /**
+   * Opens a stream by the copy of its manifest in its last object, which uploads of release 0.3.0
+   * lack. That copy has no checksum of that object, so only the row groups can be read.
+   */
+  public static CompletableFuture<ArchiveReader> openByLastObject(
+      StoreClient client, String manifestKey, String objectPrefix) {
+    return client
+        .submit(
+            store ->
+                store.getObject(
+                    store.listKeys(objectPrefix).stream()
+                        .filter(key -> key.endsWith(".parquet"))
+                        .max(Comparator.naturalOrder())
+                        .orElseThrow(() -> new MissingObjectException(manifestKey))))
+        .thenApply(
+            bytes -> new ArchiveReader(client, EmbeddedManifests.decodeObject(manifestKey, bytes)));
   }
 
   /** Returns a reader that fetches all but the manifest through {@code objectClient}. */

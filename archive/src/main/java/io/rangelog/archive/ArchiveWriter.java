@@ -117,6 +117,9 @@ public final class ArchiveWriter {
   }
 
   private CompletableFuture<Void> uploadObject() {
+    if (position >= endPosition) {
+      file.addBytes(EmbeddedManifests.encodeSection(manifest.build()));
+    }
     byte[] content = file.finishFile();
     file = new ParquetBuilder();
     int objectIndex = manifest.getObjectsCount();

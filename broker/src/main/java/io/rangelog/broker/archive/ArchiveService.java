@@ -232,8 +232,7 @@ public final class ArchiveService implements ArchivedBlockReader {
         new ArchiveRef(archive.streamId(), command.getArchive().getSourceArchiveId());
     SourceArchiveReader reader =
         new SourceArchiveReader(
-            store.openStream(runtime.uploadLoop(), getGenerations(stream), source),
-            command.getArchive());
+            store.openDamagedStream(runtime.uploadLoop(), stream, source), command.getArchive());
     return ArchiveWriter.uploadStream(
             client, runtime.sizes(), header, reader::readBlocks, endPosition)
         .<Object>thenApply(

@@ -11,6 +11,7 @@ import io.rangelog.broker.archive.StoreVerdict.Access;
 import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
 import io.rangelog.broker.metadata.proto.RestoreSource;
+import io.rangelog.broker.proto.StreamDescriptor;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ShardIds;
@@ -158,6 +159,25 @@ public final class ArchiveStore {
                         selectSource(generations.findSource(archive.getGeneration()))
                             .createClient(loop))
                     : reader);
+  }
+
+  /** As {@link #openStream}, but falls back to {@link ArchiveReader#openByLastObject}. */
+  CompletableFuture<ArchiveReader> openDamagedStream(
+      EventLoop loop, StreamDescriptor stream, ArchiveRef archive) {
+    ArchiveGenerations generations = ArchiveService.getGenerations(stream);
+    ArchiveStore writer = selectWriter(generations, archive.getGeneration());
+    return openStream(loop, generations, archive)
+        .exceptionallyCompose(
+            failure ->
+                isDamage(failure) || isUnreadable(failure)
+                    ? ArchiveReader.openByLastObject(
+                            writer.createClient(loop),
+                            writer.getManifestKey(archive),
+                            writer.getObjectPrefix(
+                                stream.getTopic().getName(), stream.getTopicId(), archive))
+                        .exceptionallyCompose(
+                            second -> failedFuture(isDamage(second) ? failure : second))
+                    : failedFuture(failure));
   }
 
   /**

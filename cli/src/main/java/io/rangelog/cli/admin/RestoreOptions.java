@@ -23,6 +23,13 @@ final class RestoreOptions {
       description = "Use the last restore point up to an ISO time, such as 2027-01-09T12:00:00Z.")
   private @Nullable Instant maxTime;
 
+  @Option(
+      names = "--occurrence",
+      paramLabel = "FIRST|LAST",
+      description = "Which time --at means, if the clocks have gone back and reached it twice.")
+  private RestoreFromArchive.Occurrence occurrence =
+      RestoreFromArchive.Occurrence.OCCURRENCE_UNSPECIFIED;
+
   // It lets retention free the source's objects. It is off because a drill would then delete the
   // history of a running source, so turn it on only once that is gone (journal/switches.md).
   @Option(
@@ -56,6 +63,7 @@ final class RestoreOptions {
     RestoreFromArchive.Builder request =
         RestoreFromArchive.newBuilder()
             .setUri(uri)
+            .setOccurrence(occurrence)
             .setTakeOwnership(takesOwnership)
             .setIgnoreNamespaces(ignoresNamespaces);
     if (sourceClusterId != null) {

@@ -28,6 +28,7 @@ public final class SimulatedArchive {
   private final Map<Integer, ObjectStore> viewsByBrokerId = new HashMap<>();
   private final Set<Integer> hungBrokerIds = new HashSet<>();
   private final Map<String, ObjectStore> sourcesByUri = new HashMap<>();
+  private final Map<Integer, ObjectStore> sourceViewsByBrokerId = new HashMap<>();
   private boolean configured = true;
 
   SimulatedArchive(Scheduler scheduler, ArchivePlan plan) {
@@ -56,6 +57,16 @@ public final class SimulatedArchive {
   /** Lets a restore read {@code source} at {@code uri}. Every other URI names the shared store. */
   public void addSource(String uri, ObjectStore source) {
     sourcesByUri.put(uri, source);
+  }
+
+  /** Shows {@code view} to one broker instead of each source, that it has not opened yet. */
+  public void setSourceView(int brokerId, ObjectStore view) {
+    sourceViewsByBrokerId.put(brokerId, view);
+  }
+
+  /** Returns the store at {@code uri}, as that broker sees it now. */
+  private ObjectStore selectSource(int brokerId, String uri) {
+    return sourceViewsByBrokerId.getOrDefault(brokerId, sourcesByUri.getOrDefault(uri, store));
   }
 
   /** The requests that one broker submits until {@link #endFaults} never end. */
@@ -107,8 +118,7 @@ public final class SimulatedArchive {
                         shared -> request.run(viewsByBrokerId.getOrDefault(brokerId, shared)));
           }
         };
-    ArchiveStore archiveStore =
-        new ArchiveStore(queue, uri -> sourcesByUri.getOrDefault(uri, store));
+    ArchiveStore archiveStore = new ArchiveStore(queue, uri -> selectSource(brokerId, uri));
     return new ArchiveRuntime(
         archiveStore,
         process.createLoop("upload"),

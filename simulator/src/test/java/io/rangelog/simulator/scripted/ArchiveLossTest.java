@@ -167,6 +167,37 @@ class ArchiveLossTest {
     assertThat(BackupSteps.listKeys(cluster, lastObjectKey)).hasSize(isUnreadable ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"missing", "changed", "unreadable"})
+  void acceptanceOfADamagedManifestGivesUpNoRecord(String fault) {
+    UncheckedCluster cluster = startCluster(1, 3);
+    List<Integer> sequences = List.of(0, 1, 2);
+    sequences.forEach(sequence -> sendLargeRecord(cluster, sequence));
+    BackupSteps.releaseStreams(cluster);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    String streamName = BackupSteps.listKeys(cluster, "00002.parquet").getFirst().split("/")[5];
+    String key =
+        BackupSteps.listKeys(cluster, "/manifests/").stream()
+            .filter(each -> each.endsWith(streamName))
+            .findFirst()
+            .orElseThrow();
+    switch (fault) {
+      case "missing" -> store.deleteObject(key);
+      case "changed" -> store.damageObject(key, 30);
+      default -> store.setUnreadable(key, true);
+    }
+    assertThatThrownBy(() -> cluster.readToEnd(StartPosition.earliest()))
+        .hasMessageContaining("ARCHIVE_DAMAGED");
+
+    acceptDamage(cluster);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest()))
+        .map(value -> value.substring(0, 1))
+        .containsExactly("0", "1", "2");
+    assertThat(sequences)
+        .allMatch(sequence -> sendLargeRecord(cluster, sequence) == SendResult.DUPLICATE);
+  }
+
   /** Returns a cluster whose health names a released stream of four objects as damaged. */
   private UncheckedCluster startClusterWithoutSecondObject() {
     UncheckedCluster cluster = startCluster(1, 3);

@@ -320,6 +320,29 @@ class BackupChainTest {
     assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
   }
 
+  @ParameterizedTest
+  @CsvSource({"FIRST, 0", "LAST, 0 1"})
+  void operatorSelectsTheOccurrenceOfATimeThatTheClocksReachedTwice(
+      RestoreFromArchive.Occurrence occurrence, String expectedValues) {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    long maxTimeNanos = cluster.getWallClockNanos();
+    cluster.runForSeconds(7);
+    cluster.getBrokers().forEach(broker -> broker.stepClock(-80_000_000_000L));
+    backUpRecord(cluster, 1);
+    // This saves the wait, during which the first occurrence would leave the backup's retention.
+    cluster.getBrokers().forEach(broker -> broker.stepClock(58_000_000_000L));
+    cluster.runForSeconds(8);
+    backUpRecord(cluster, 2);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setMaxTimeNanos(maxTimeNanos);
+
+    assertThatThrownBy(() -> restoreCluster(cluster, request))
+        .hasMessageContainingAll("--occurrence FIRST", "--occurrence LAST");
+
+    assertThat(StoreSteps.restoreAndRead(cluster, request.setOccurrence(occurrence)))
+        .containsExactly(expectedValues.split(" "));
+  }
+
   @SeededTest
   void drillThatReachesTheStoreLateIsNoContinuationOfItsOriginal(long seed) {
     UncheckedCluster cluster = startCluster(seed, 3);

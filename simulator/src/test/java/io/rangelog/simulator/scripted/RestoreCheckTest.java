@@ -22,6 +22,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -37,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -588,6 +590,43 @@ class RestoreCheckTest {
     source.listKeys("").forEach(key -> source.setUnreadable(key, false));
     cluster.runForSeconds(20);
     assertThat(consumer.pollNow()).hasSize(1);
+  }
+
+  @Test
+  void brokersThatLackTheSourceAreNamedAndServeNoRestoredStream() {
+    UncheckedCluster cluster = startCluster(1, 3);
+    for (int sequence = 0; sequence < 8; sequence++) {
+      backUpRecord(cluster, sequence);
+      cluster.await(
+          cluster.getAdmin().forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 2));
+    }
+    cluster.runForSeconds(20);
+    restoreCluster(cluster, cluster.replaceCluster(3));
+    cluster.runForSeconds(10);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    SimulatedObjectStore mountPoint = store.createEmptyStore();
+    AtomicBoolean isMounted = new AtomicBoolean();
+    List<Integer> addedIds = IntStream.range(3, 9).boxed().toList();
+    for (int brokerId : addedIds) {
+      cluster
+          .getArchive()
+          .setSourceView(
+              brokerId, new RoutedObjectStore((_, _) -> isMounted.get() ? store : mountPoint));
+      cluster.addBroker();
+    }
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).hasSize(9);
+
+    cluster.runForSeconds(30);
+    assertThat(cluster.getHealth().getAdvisoriesList())
+        .filteredOn(finding -> finding.getError().contains("cluster restore --from"))
+        .flatMap(Health.Finding::getMissingBrokerIdsList)
+        .isNotEmpty()
+        .isSubsetOf(addedIds);
+    isMounted.set(true);
+    cluster.runForSeconds(30);
+    assertThat(cluster.getHealth().getAdvisoriesList()).isEmpty();
   }
 
   /** The first restored cluster is lost while it waits for the producer state of its source. */

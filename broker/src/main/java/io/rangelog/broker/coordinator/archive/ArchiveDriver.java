@@ -35,6 +35,7 @@ public final class ArchiveDriver {
   private final UploadDriver uploads;
   private final ReleaseDriver releases;
   private final ArchiveVerifier verifier;
+  private final SourceReaders sourceReaders;
   private final ReplayDriver replays;
   private final Optional<ObjectDeleter> deleter;
   private final Optional<BackupDriver> backup;
@@ -57,6 +58,7 @@ public final class ArchiveDriver {
     backupAge = new BackupAge(services, this::mayLackObjects);
     brokers = new ArchiveBrokers(services);
     checks = new CheckJobs(services);
+    sourceReaders = new SourceReaders(services, checks);
     releases = new ReleaseDriver(services, checks, this::onDamageFound);
     verifier = releases.getVerifier();
     if (backups != null) {
@@ -98,7 +100,7 @@ public final class ArchiveDriver {
   }
 
   public ArchiveRoutes createRoutes() {
-    return new ArchiveRoutes(services, verifier, keyLocator);
+    return new ArchiveRoutes(services, verifier, sourceReaders, keyLocator);
   }
 
   public void onInterval() {
@@ -122,6 +124,7 @@ public final class ArchiveDriver {
     uploads.onInterval();
     releases.onInterval();
     verifier.onInterval();
+    sourceReaders.onInterval();
     audit.ifPresent(ManifestAudit::onInterval);
     uploadAudit.ifPresent(RecentUploadAudit::onInterval);
     replays.onInterval();
@@ -159,6 +162,7 @@ public final class ArchiveDriver {
     } else if (stream != null
         && stream.isArchived()
         && stream.archiveId() == status.getArchiveId()) {
+      sourceReaders.onReadFailed(brokerId, stream, status);
       verifier.onReadFailed(stream);
     }
   }
@@ -181,6 +185,7 @@ public final class ArchiveDriver {
     }
     ArchiveFindings findings = new ArchiveFindings(services, response.getHealth().toBuilder());
     findings.addBrokerErrors();
+    findings.addSourceErrors(sourceReaders);
     backup.flatMap(BackupDriver::findError).ifPresent(findings::addJobError);
     uploads.findError().ifPresent(findings::addJobError);
     deleter.flatMap(ObjectDeleter::findError).ifPresent(findings::addJobError);

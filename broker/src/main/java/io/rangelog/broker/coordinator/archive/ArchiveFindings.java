@@ -40,6 +40,15 @@ record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
     }
   }
 
+  void addSourceErrors(SourceReaders readers) {
+    readers
+        .findError()
+        .ifPresent(
+            error ->
+                addFinding(Health.Finding.Kind.ARCHIVE_FAILING, error)
+                    .addAllMissingBrokerIds(readers.listFailingIds()));
+  }
+
   void addRestorePointAge(BackupAge age) {
     health
         .getShardsBuilder(0)

@@ -25,10 +25,15 @@ public final class ArchiveRoutes {
   private final CoordinatorContext services;
   private final ArchiveBrokers brokers;
   private final ArchiveVerifier verifier;
+  private final SourceReaders sourceReaders;
   private final Optional<KeyLocator> keyLocator;
 
   ArchiveRoutes(
-      CoordinatorContext services, ArchiveVerifier verifier, Optional<KeyLocator> keyLocator) {
+      CoordinatorContext services,
+      ArchiveVerifier verifier,
+      SourceReaders sourceReaders,
+      Optional<KeyLocator> keyLocator) {
+    this.sourceReaders = sourceReaders;
     this.keyLocator = keyLocator;
     this.services = services;
     this.brokers = new ArchiveBrokers(services);
@@ -101,7 +106,7 @@ public final class ArchiveRoutes {
     }
     List<Integer> holderIds = services.brokers().listHolderIds(stream);
     if (holderIds.isEmpty()) {
-      List<Integer> readerIds = selectReaders(stream.streamId(), interval);
+      List<Integer> readerIds = selectReaders(stream, interval);
       sendCommands(readerIds, stream, StreamCommand.Archive.Action.SERVE);
       return readerIds;
     }
@@ -120,13 +125,14 @@ public final class ArchiveRoutes {
    * Prefers one broker per rack. Readers of one slice get the same brokers and share their caches,
    * and the slices of a group spread over all brokers.
    */
-  private List<Integer> selectReaders(long streamId, HashInterval interval) {
-    List<Integer> brokerIds = new ArrayList<>(brokers.listReaderIds());
+  private List<Integer> selectReaders(ClosedStream stream, HashInterval interval) {
+    List<Integer> brokerIds =
+        new ArrayList<>(sourceReaders.filterReaderIds(stream, brokers.listReaderIds()));
     if (brokerIds.isEmpty()) {
       // A lookup without a route would fail for the consumer's other keys too.
       brokerIds.addAll(brokers.listAliveIds());
     }
-    Collections.shuffle(brokerIds, new SplittableRandom(streamId ^ interval.first()));
+    Collections.shuffle(brokerIds, new SplittableRandom(stream.streamId() ^ interval.first()));
     Set<String> racks = new HashSet<>();
     List<Integer> spreadIds =
         brokerIds.stream()

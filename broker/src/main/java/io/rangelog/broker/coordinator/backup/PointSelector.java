@@ -90,9 +90,7 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
   private CompletableFuture<RestorePlan> runSearch(
       Search search, SeriesGraph graph, Chain chain, long maxTimeNanos) {
     return AsyncSteps.runForEach(
-            TimeSelection.selectPoints(chain.listPoints().toList(), maxTimeNanos).toList(),
-            1,
-            search::visitPoint)
+            selectByTime(chain.listPoints().toList(), maxTimeNanos), 1, search::visitPoint)
         .thenCompose(
             _ ->
                 checkSource(
@@ -101,6 +99,26 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
                         .orElseThrow(() -> createMissingPointError(graph))
                         .setLatestPointTimeNanos(graph.getLatestTimeNanos(_ -> true))
                         .build()));
+  }
+
+  /** Only the operator knows whether the clocks were right before or after they went back. */
+  private List<PointKey> selectByTime(List<PointKey> points, long maxTimeNanos) {
+    List<PointKey> last = TimeSelection.selectPoints(points, maxTimeNanos).toList();
+    Optional<List<PointKey>> first =
+        TimeSelection.findEarlierOccurrence(points, maxTimeNanos)
+            .map(earlier -> TimeSelection.selectPoints(earlier, maxTimeNanos).toList());
+    if (first.isEmpty() || request.getOccurrence() == RestoreFromArchive.Occurrence.LAST) {
+      return last;
+    }
+    if (request.getOccurrence() == RestoreFromArchive.Occurrence.FIRST) {
+      return first.get();
+    }
+    throw new IllegalArgumentException(
+        "the source's clocks went back, and reached %s more than once; select --occurrence FIRST (restore point %s) or --occurrence LAST (restore point %s)"
+            .formatted(
+                Instant.EPOCH.plusNanos(maxTimeNanos),
+                first.get().getFirst().key(),
+                last.getFirst().key()));
   }
 
   /** Loads and checks the points that {@code source} names, as each later coordinator does. */

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -40,6 +41,33 @@ final class TimeSelection {
                 new PointKey(
                     point.key(),
                     Math.min(point.timeNanos(), requireNonNull(timesByKey.get(point.key())))));
+  }
+
+  /**
+   * Returns the points through the first one after {@code maxTimeNanos}, if the clocks have passed
+   * that time steadily before the point that {@link #selectPoints} selects.
+   *
+   * @param points the latest written first, as in the result
+   */
+  static Optional<List<PointKey>> findEarlierOccurrence(List<PointKey> points, long maxTimeNanos) {
+    Optional<String> selectedKey =
+        selectPoints(points, maxTimeNanos).findFirst().map(PointKey::key);
+    List<PointKey> raised = raiseTimes(points.reversed());
+    int selectedIndex =
+        selectedKey.map(raised.stream().map(PointKey::key).toList()::indexOf).orElse(0);
+    for (int index = 0; index < selectedIndex; index++) {
+      if (passesSteadily(
+          raised.get(index).timeNanos(), raised.get(index + 1).timeNanos(), maxTimeNanos)) {
+        return Optional.of(points.reversed().subList(0, index + 2).reversed());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean passesSteadily(long timeNanos, long nextTimeNanos, long maxTimeNanos) {
+    return timeNanos <= maxTimeNanos
+        && maxTimeNanos < nextTimeNanos
+        && nextTimeNanos - timeNanos < MIN_CLOCK_STEP_NANOS;
   }
 
   /**
@@ -120,9 +148,7 @@ final class TimeSelection {
       long nextTimeNanos = points.get(index - 1).timeNanos();
       if (timeNanos > nextTimeNanos) {
         stepNanos += timeNanos - nextTimeNanos + MIN_CLOCK_STEP_NANOS;
-      } else if (timeNanos <= maxTimeNanos
-          && maxTimeNanos < nextTimeNanos
-          && nextTimeNanos - timeNanos < MIN_CLOCK_STEP_NANOS) {
+      } else if (passesSteadily(timeNanos, nextTimeNanos, maxTimeNanos)) {
         long offsetNanos = stepNanos;
         return points.stream()
             .skip(index)

@@ -39,6 +39,28 @@ class TimeSelectionTest {
     assertThat(String.join(" ", keys)).as(name).isEqualTo(expectedSeconds);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "steady clock,        1000 1003 1006,                1004, ''",
+    "brief backward step, 1000 1003 1006 9 12 1015,      1004, ''",
+    "brief forward step,  1000 9003 9006 1109 1112,      1110, ''",
+    "short lasting step,  1000 1003 1006 999 1002 1005,  1004, ''",
+    "lost while set back, 2000 2003 1006 1009,           2001, ''",
+    "after both passes,   2000 2003 1006 1999 2005 2008, 2006, ''",
+    "two passes,          1997 2000 2003 1006 1999 2005, 2001, 2003 2000 1997",
+  })
+  void earlierOccurrenceNeedsALastingBackwardStep(
+      String name, String writtenSeconds, long maxSeconds, String expectedSeconds) {
+    List<PointKey> points =
+        TimeSelection.findEarlierOccurrence(
+                createPoints(writtenSeconds), TimeUnit.SECONDS.toNanos(maxSeconds))
+            .orElse(List.of());
+
+    assertThat(String.join(" ", points.stream().map(PointKey::key).toList()))
+        .as(name)
+        .isEqualTo(expectedSeconds);
+  }
+
   /** The point "2000" was written at 1000 if the step has corrected a fast clock. */
   @Test
   void pointBeforeABackwardStepHasATimeThatHoldsForBothClocks() {
