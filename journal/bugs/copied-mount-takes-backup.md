@@ -15,3 +15,6 @@ The first version also asked brokers of release 0.3.0, which cannot confirm, so 
 **Cost.** One message and one small read per point, whose duration adds to the age.
 
 **The limit.** A mount that returns between the check of a point's objects and its write is noticed only by the background check. A cluster of one broker cannot notice a copy that has its latest marker: each of its requests has the same result in the copy as in the store.
+
+**A bug of the second broker's check.** An independent model tester found that the age grew without bound during an upgrade, because a broker of release 0.3.0 ignores the key that it is asked to find.
+Only upgraded brokers are asked now. `cases/upgrade/backup-age-during-upgrade/verify` shows it, because the simulator has no archive of that release.

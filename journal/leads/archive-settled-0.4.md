@@ -18,4 +18,15 @@ A model fixer worked through these [leads of the second testers](second-testers-
 | A damaged stream that the producer import must replay keeps its keys from opening. | By reading, that is intended: the restore fails with `ARCHIVE_DAMAGED`, and resends wait until the objects return or the loss is accepted. Not tested. |
 | Each served archived stream sends a status per second. | It is a cost, and was not measured. |
 | A point from before the end of a producer import lacks the sequences of expired records (a later tester's lead). | No such point is written, as `RestoreCheckTest#restoreOfAnUnfinishedProducerImportStoresNoExpiredRecordAgain` shows. |
-| A repeated restore still fails with `ARCHIVE_DAMAGED` after the repair (a later tester's lead). | Open. The metadata cannot tell a repair from an accepted loss, after which the printed time would be wrong. |
+| A repeated restore still fails with `ARCHIVE_DAMAGED` after the repair (a later tester's lead). | [Fixed](../bugs/repeated-restore-reports-repaired-damage.md). |
+
+The following are [leads of the third testers](third-testers-of-0.4.md).
+
+| Lead | Result |
+|---|---|
+| One broker's failed read gives up a row group, and an unreadable object is deleted with a corrupt one. | [Fixed](../bugs/acceptance-trusts-one-failed-read.md). |
+| An unreadable header counts as that of release 0.3.0. | [Fixed](../bugs/faulty-header-hides-drill.md). |
+| A cleared backup time lets the last point be deleted. | It was [fixed already](../bugs/stalled-backup-deletes-last-point.md). By reading, a second loss of log entries during the same stall still lets it go a day later. That was not tested. |
+| Other elapsed times of a restore point are not shifted. | The opening times of streams are [fixed](../bugs/restored-streams-exceed-size-limit.md). By reading, an exported header has no forced request or open stream, and groups have only wall clock times. |
+| An outage of the source is reported as `INVALID_ARGUMENT`. | [Fixed](../bugs/restore-reports-outage-as-invalid-argument.md). |
+| Streams that fail for good delay the uploads of others. | [Fixed](../bugs/failed-uploads-fill-ledger.md). |

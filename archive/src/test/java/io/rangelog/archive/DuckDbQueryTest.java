@@ -9,8 +9,10 @@ import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.file.DirectoryObjectStore;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
@@ -58,12 +60,33 @@ class DuckDbQueryTest {
 
   /** The second upload replaces the first, whose objects a restore point keeps for a day. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/duckdb-query-returns-foreign-records.md",
-      withExceptions = AssertionError.class)
   void omitsTheRecordsThatAnAcceptedLossHasGivenUp(@TempDir Path directory) throws Exception {
     fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", blocks, SIZES);
     fixture.uploadBlocks("cluster/0/topics/parcels/01/07-b", blocks.subList(0, 5), SIZES);
+    writeManifests(directory, "0/manifests/00/07-a", "0/manifests/00/07-b");
+
+    assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks.subList(0, 5)));
+  }
+
+  /** A drill on copies of the data directories uploads to a generation of its own. */
+  @Test
+  void uploadOfAnotherStreamOrGenerationReplacesNone(@TempDir Path directory) throws Exception {
+    fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", blocks, SIZES);
+    writeManifests(directory, "0/manifests/00/07-a", "0/manifests/00/08-b", "1/manifests/00/07-c");
+
+    assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks));
+  }
+
+  /** Stream 08 followed the backup, and the restore has started generation 1. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/duckdb-query-returns-foreign-records.md",
+      withExceptions = AssertionError.class)
+  void omitsTheRecordsThatARestoreOfDataDirectoriesHasGivenUp(@TempDir Path directory)
+      throws Exception {
+    fixture.uploadBlocks("cluster/0/topics/parcels/01/08-a", blocks, SIZES);
+    fixture.uploadBlocks("cluster/1/topics/parcels/01/07-b", blocks.subList(0, 5), SIZES);
+    writeManifests(directory, "0/manifests/00/08-a", "1/manifests/00/07-b");
 
     assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks.subList(0, 5)));
   }
@@ -76,6 +99,16 @@ class DuckDbQueryTest {
     fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", List.of(block), SIZES);
 
     assertThat(runQuery(0, directory)).singleElement().asString().endsWith("kZ\\xFC");
+  }
+
+  /** The query reads only their names and their times, which rise by a minute each. */
+  private static void writeManifests(Path directory, String... names) throws IOException {
+    for (int index = 0; index < names.length; index++) {
+      Path file = directory.resolve("cluster").resolve(names[index]);
+      Files.createDirectories(file.getParent());
+      Files.write(file, new byte[1]);
+      Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH.plusSeconds(60L * index)));
+    }
   }
 
   /** The restore's time is that of the first record of block 10. */

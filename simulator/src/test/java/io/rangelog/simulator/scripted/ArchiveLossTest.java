@@ -175,7 +175,7 @@ class ArchiveLossTest {
     sequences.forEach(sequence -> sendLargeRecord(cluster, sequence));
     BackupSteps.releaseStreams(cluster);
     SimulatedObjectStore store = cluster.getArchive().getStore();
-    String streamName = BackupSteps.listKeys(cluster, "00002.parquet").getFirst().split("/")[5];
+    String streamName = BackupSteps.listKeys(cluster, "00002.parquet").getFirst().split("/", -1)[5];
     String key =
         BackupSteps.listKeys(cluster, "/manifests/").stream()
             .filter(each -> each.endsWith(streamName))
