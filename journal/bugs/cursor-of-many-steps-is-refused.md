@@ -1,10 +1,13 @@
-# A cursor with more than 65,536 steps cannot be resumed (open)
+# A cursor with more than 65,536 steps could not be resumed
 
 **Found by** an independent model tester, by reading.
 
-**How it shows.** A consumer that stops while it lags through more than 65,536 ranges can save a cursor with as many distinct positions. Resuming from it fails with `INVALID_ARGUMENT`, because a coordinator locates at most that many. Its slices (`Cursor.split`) work.
+**How it showed.** A consumer that stops while it lags through more than 65,536 ranges can save a cursor with as many distinct positions. Resuming from it failed with `INVALID_ARGUMENT`.
 
-**Options.** Locating in portions is a small change, but a broker also closes a session that subscribes more than 65,536 intervals. The explicit error would become an endless series of reconnects on a small cluster.
-A consumer would have to spread its intervals over several sessions per broker. That was not built.
+**Cause.** The consumer located all its steps in one request, and subscribed them in one session per broker. A coordinator and a session each take at most 65,536.
 
-**Test.** `ConsumerLimitTest#cursorOfManyStepsIsLocatedInPortions`, which is expected to fail.
+**Fix.** `Locator` sends such a cursor in portions, which take turns. While a cursor has more than 32,768 steps, `SourceTable` gives each session at most 16,384 of them, and opens further sessions on the same socket. Smaller cursors behave as before.
+
+**Tests.** `ConsumerLimitTest#cursorOfManyStepsIsLocatedInPortions`, which was expected to fail, and `LargeCursorTest`, which reads from 70,000 steps on a simulated broker, across a reconnect.
+
+**Cost and limit.** Such a consumer divides its prefetch among more sessions. It needs no change of the brokers. A cursor still has at most 16,384 separate key intervals, and over HTTP it must fit into 4 MiB.

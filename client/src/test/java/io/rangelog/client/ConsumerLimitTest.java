@@ -13,7 +13,6 @@ import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.Credit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer sends nothing for which a broker would close its connection. */
 class ConsumerLimitTest {
@@ -51,9 +50,6 @@ class ConsumerLimitTest {
 
   /** A coordinator refuses a Locate of more positions with INVALID_ARGUMENT. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/cursor-of-many-steps-is-refused.md",
-      withExceptions = AssertionError.class)
   void cursorOfManyStepsIsLocatedInPortions() {
     int maxStepCount = Limits.MAX_SUBSCRIPTION_STEP_COUNT;
     IntervalMap<Long> positions = new IntervalMap<>();

@@ -65,6 +65,10 @@ final class FetchProgress {
     return unfinishedIntervals;
   }
 
+  int getStepCount() {
+    return positions.getStepCount();
+  }
+
   IntervalMap<Long> getPositions(IntervalSet intervals) {
     return PositionMaps.restrictPositions(positions, intervals);
   }

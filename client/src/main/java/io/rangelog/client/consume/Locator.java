@@ -24,6 +24,9 @@ final class Locator {
   static final long EARLIEST_POSITION = -1;
   private static final long FALLBACK_NANOS = 1_000_000_000;
 
+  /** The limit of a coordinator. */
+  private static final int MAX_POSITION_COUNT = 1 << 16;
+
   /** The consumer's subscriptions. */
   interface Listener {
     IntervalSet findUnassignedIntervals();
@@ -54,6 +57,7 @@ final class Locator {
 
   private boolean locating;
   private long locateStartNanos;
+  private int portionIndex;
   private boolean stopped;
 
   Locator(
@@ -128,7 +132,7 @@ final class Locator {
       locating = false;
       return;
     }
-    IntervalMap<Long> requested = progress.getPositions(intervals);
+    IntervalMap<Long> requested = selectPortion(progress.getPositions(intervals));
     requested.getEntries().forEach(entry -> locatedPositions.put(entry.interval(), entry.value()));
     ControlRequest.Builder request = createRequest(start.cursor().topicId(), requested);
     request
@@ -145,6 +149,21 @@ final class Locator {
           scheduleLocate();
         },
         this::handleFailure);
+  }
+
+  /** The portions take turns, so that unavailable keys do not keep the others from a source. */
+  private IntervalMap<Long> selectPortion(IntervalMap<Long> positions) {
+    List<IntervalMap.Entry<Long>> steps = positions.getEntries();
+    if (steps.size() <= MAX_POSITION_COUNT) {
+      return positions;
+    }
+    portionIndex = (portionIndex + 1) % ((steps.size() - 1) / MAX_POSITION_COUNT + 1);
+    IntervalMap<Long> portion = new IntervalMap<>();
+    steps.stream()
+        .skip((long) portionIndex * MAX_POSITION_COUNT)
+        .limit(MAX_POSITION_COUNT)
+        .forEach(step -> portion.put(step.interval(), step.value()));
+    return portion;
   }
 
   private void applyLocations(IntervalMap<Long> requested, Locations locations) {

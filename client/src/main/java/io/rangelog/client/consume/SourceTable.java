@@ -5,11 +5,13 @@ import io.rangelog.client.common.LoopContext;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.proto.StreamRoute;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sessions of one consumer, and the intervals that each reads. There is no unsubscribe message:
  * an interval leaves an open session only through a redirect or the session's end.
+ *
+ * <p>A consumer has one session per broker, unless its cursor has more steps than a session allows.
  */
 final class SourceTable {
   /**
@@ -38,11 +42,21 @@ final class SourceTable {
   /** Unused connections are closed this rarely, so that retries during a seal can reuse them. */
   private static final int IDLE_CHECK_TICK_COUNT = 16;
 
+  /** An interval and the gap after it each take one of a session's steps. */
+  private static final int MAX_SINGLE_SESSION_STEP_COUNT = Limits.MAX_SUBSCRIPTION_STEP_COUNT / 2;
+
+  /** The steps that each session of a larger cursor is given. */
+  private static final int PORTION_STEP_COUNT = Limits.MAX_SUBSCRIPTION_STEP_COUNT / 4;
+
   private final LoopContext context;
   private final ConsumerOptions options;
   private final FetchProgress progress;
   private final ReplicaConnection.Listener listener;
-  private final Map<String, ReplicaConnection> connections = new LinkedHashMap<>();
+  private final List<ReplicaConnection> connections = new ArrayList<>();
+
+  /** The steps of a larger cursor that each session has been given since it was opened. */
+  private final Map<ReplicaConnection, Integer> givenStepCounts = new HashMap<>();
+
   private final IntervalMap<Source> sources = new IntervalMap<>();
   private long tickCount;
 
@@ -58,26 +72,28 @@ final class SourceTable {
   }
 
   Collection<ReplicaConnection> getConnections() {
-    return connections.values();
+    return connections;
   }
 
   boolean hasConnection(String address) {
-    return connections.containsKey(address);
+    return findConnection(address, /* addedStepCount= */ 0) != null;
   }
 
   /** Forgets a closed connection. Its intervals keep it as their source until they get another. */
   void removeConnection(ReplicaConnection connection) {
-    connections.remove(connection.getAddress());
+    connections.remove(connection);
+    givenStepCounts.remove(connection);
   }
 
   void closeConnections() {
-    connections.values().forEach(ReplicaConnection::close);
+    connections.forEach(ReplicaConnection::close);
     connections.clear();
+    givenStepCounts.clear();
     setSource(IntervalSet.ALL, null);
   }
 
   void onTick() {
-    for (ReplicaConnection connection : List.copyOf(connections.values())) {
+    for (ReplicaConnection connection : List.copyOf(connections)) {
       connection.onTick();
       if (connection.isOpen() && !connection.tryKeepSocket()) {
         replaceSession(connection);
@@ -122,9 +138,33 @@ final class SourceTable {
 
   void subscribeAt(
       String address, IntervalSet intervals, StreamRoute route, List<String> triedAddresses) {
-    ReplicaConnection connection = getOrConnect(address, intervals);
+    if (progress.getStepCount() <= MAX_SINGLE_SESSION_STEP_COUNT) {
+      subscribeAt(
+          getOrConnect(address, intervals, /* addedStepCount= */ 0),
+          intervals,
+          route,
+          triedAddresses);
+      return;
+    }
+    List<IntervalMap.Entry<Long>> steps = progress.getPositions(intervals).getEntries();
+    for (int start = 0; start < steps.size(); start += PORTION_STEP_COUNT) {
+      List<IntervalMap.Entry<Long>> portion =
+          steps.subList(start, Math.min(steps.size(), start + PORTION_STEP_COUNT));
+      IntervalSet keys =
+          IntervalSet.copyOf(portion.stream().map(IntervalMap.Entry::interval).toList());
+      ReplicaConnection connection = getOrConnect(address, keys, portion.size());
+      givenStepCounts.merge(connection, portion.size(), Integer::sum);
+      subscribeAt(connection, keys, route, triedAddresses);
+    }
+  }
+
+  private void subscribeAt(
+      ReplicaConnection connection,
+      IntervalSet intervals,
+      StreamRoute route,
+      List<String> triedAddresses) {
     List<String> nowTriedAddresses = new ArrayList<>(triedAddresses);
-    nowTriedAddresses.add(address);
+    nowTriedAddresses.add(connection.getAddress());
     setSource(intervals, new Source(connection, route, nowTriedAddresses));
     if (connection.isOpen()) {
       sendSubscription(connection, route, intervals);
@@ -132,11 +172,11 @@ final class SourceTable {
   }
 
   private void closeUnusedConnections() {
-    List<ReplicaConnection> unused = new ArrayList<>(connections.values());
+    List<ReplicaConnection> unused = new ArrayList<>(connections);
     unused.removeAll(listConnections(progress.getUnfinishedIntervals()));
     for (ReplicaConnection connection : unused) {
       connection.close();
-      connections.remove(connection.getAddress());
+      removeConnection(connection);
       setSource(findIntervals(source -> source.connection() == connection), null);
     }
   }
@@ -150,7 +190,11 @@ final class SourceTable {
   /** Ends all subscriptions of a session, and repeats those that are still in the table. */
   private void replaceSession(ReplicaConnection replaced) {
     ReplicaConnection successor = openSession(replaced.getAddress(), replaced.getLagMeter());
-    connections.put(replaced.getAddress(), successor);
+    connections.replaceAll(connection -> connection == replaced ? successor : connection);
+    Integer givenStepCount = givenStepCounts.remove(replaced);
+    if (givenStepCount != null) {
+      givenStepCounts.put(successor, givenStepCount);
+    }
     groupSources(replaced)
         .forEach(
             (source, intervals) ->
@@ -160,13 +204,25 @@ final class SourceTable {
     replaced.close();
   }
 
-  private ReplicaConnection getOrConnect(String address, IntervalSet intervals) {
-    return connections.computeIfAbsent(
-        address,
-        unused -> {
-          long position = PositionMaps.findMinPosition(progress.getPositions(intervals));
-          return openSession(address, new LagMeter(context.loop(), position));
-        });
+  private @Nullable ReplicaConnection findConnection(String address, int addedStepCount) {
+    for (ReplicaConnection connection : connections) {
+      if (connection.getAddress().equals(address)
+          && givenStepCounts.getOrDefault(connection, 0) + addedStepCount <= PORTION_STEP_COUNT) {
+        return connection;
+      }
+    }
+    return null;
+  }
+
+  private ReplicaConnection getOrConnect(
+      String address, IntervalSet intervals, int addedStepCount) {
+    ReplicaConnection connection = findConnection(address, addedStepCount);
+    if (connection == null) {
+      long position = PositionMaps.findMinPosition(progress.getPositions(intervals));
+      connection = openSession(address, new LagMeter(context.loop(), position));
+      connections.add(connection);
+    }
+    return connection;
   }
 
   private ReplicaConnection openSession(String address, LagMeter lagMeter) {
