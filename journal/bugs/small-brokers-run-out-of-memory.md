@@ -28,12 +28,24 @@ The default heap is now half of the memory instead of 60%, and the buffers leave
 
 **Cost.** Below 8 GiB of memory, the default heap is up to a sixth smaller. Below 1 GiB, so are the limits on stored state.
 
-## The smallest heap (open)
+## The smallest heap
 
-A heap of 256 MiB survives the case, but one of 128 MiB is exhausted seconds after the buffers start to fill. `cases/limits/all-budgets-fill-smallest-heap` shows that, and is expected to fail.
+A heap of 256 MiB survived the case, but one of 128 MiB was exhausted, once even before the buffers filled. In so small a heap, ZGC gives each array above 512 KiB pages of 2 MiB. Heap dumps showed four causes:
 
-A heap dump had only 65 MiB of live objects. In so small a heap, ZGC gives each array above 512 KiB pages of 2 MiB. Moreover, about a dozen budgets each keep a floor of 4 to 8 MiB, so that their largest valid request succeeds.
-Lowering the floors would refuse such requests for good, and refusing the heap would stop brokers that run with it now. One admission queue for the large requests of all listeners would be needed, and was not built.
+- About a dozen budgets each kept a floor of 4 to 12 MiB, beside half of the free heap.
+- One producer's spans took an array of 19 MB, which is copied when it grows.
+- The broker read [its peers' row groups](small-broker-reads-large-row-groups.md) of 16 MiB.
+- HTTP polls prefetched records between two checks of their budget.
+
+**Fix.** Below 256 MiB, the buffers share a quarter of the free heap. Their floors, the record buffers and the limit on spans are a quarter of what they were, and HTTP consumers prefetch a sixteenth. Larger heaps are unchanged.
+
+**Tests.** `SmallHeapTest`, and `cases/limits/all-budgets-fill-smallest-heap/verify`. No broker exited in four runs of the case, of which one had these values in a prototype. In the two runs that were measured, the live data peaked at 74 and 80 MiB.
+
+**Cost.** Such a broker refuses or delays large requests sooner. After the case's load, on a machine with a load average above 200, it needed up to two minutes to accept a record, which is the case's limit.
+A broker of 128 MiB keeps about 130,000 spans instead of 520,000. An upgrade drops the oldest ones above that, and their retries get `STALE_SEQUENCE`.
+
+**Failed attempts.** With G1 instead of ZGC, the heap was exhausted too, and `HeapMonitor` measures only ZGC. Smaller buffers alone survived the load, but not the next row group.
+With fewer spans as well, the prefetched records ended the broker. Refusing such a heap would stop brokers that run with it now.
 
 ## A limit
 

@@ -370,7 +370,8 @@ public final class Broker {
                   node.setAccessControl(accessControl);
                 }
                 if (runtime.archive() != null) {
-                  node.enableArchive(runtime.archive(), accessControl);
+                  node.enableArchive(
+                      runtime.archive().limitRowGroups(memory::getMaxRowGroupBytes), accessControl);
                 }
                 node.start();
                 dataNode = node;

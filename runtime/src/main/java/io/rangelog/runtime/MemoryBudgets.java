@@ -44,6 +44,12 @@ public record MemoryBudgets(
   /** The chunk cache charges each byte on the heap as this many bytes. */
   public static final int CHUNK_HEAP_WEIGHT = 64;
 
+  /**
+   * A {@linkplain #isSmallHeap small heap} divides the budgets that nothing can reclaim by this.
+   */
+  static final int SMALL_HEAP_DIVISOR = 4;
+
+  private static final long MIN_REGULAR_HEAP_BYTES = 256 << 20;
   private static final int HEAP_TO_BASE_RATIO = 8;
   private static final long DEFAULT_BASE_BYTES = 512 << 20;
   private static final long MIN_CHUNK_CACHE_BYTES = 2 << 20;
@@ -84,6 +90,14 @@ public record MemoryBudgets(
         heapBytes, directBytes, storedStateBytes, spanBaseBytes, isEnabled, sharedHeap);
   }
 
+  /**
+   * In a small heap, the broker's fixed data takes a large part, and ZGC gives each array above 512
+   * KiB whole pages of 2 MiB. A buffer then occupies up to four times its size.
+   */
+  static boolean isSmallHeap(long heapBytes) {
+    return heapBytes < MIN_REGULAR_HEAP_BYTES;
+  }
+
   public long getBaseBytes() {
     return computeBaseBytes(heapBytes);
   }
@@ -93,12 +107,12 @@ public record MemoryBudgets(
   }
 
   public int getMaxSpanCount() {
-    return (int) Math.min(Integer.MAX_VALUE, spanBaseBytes / 256);
+    return (int) Math.min(Integer.MAX_VALUE, scaleToHeap(spanBaseBytes / 256));
   }
 
   /** Returns the default limit on uncommitted or unsynced records. */
   public long getRecordBufferBytes() {
-    return Math.min(48 << 20, heapBytes / 4);
+    return Math.min(48 << 20, scaleToHeap(heapBytes / 4));
   }
 
   /** Returns the limit on the subscriptions and rejections of all connections. */
@@ -123,6 +137,10 @@ public record MemoryBudgets(
 
   /** Returns the size of the archive's row groups. */
   public int getRowGroupBytes() {
+    return computeRowGroupBytes(heapBytes);
+  }
+
+  public static int computeRowGroupBytes(long heapBytes) {
     return (int) Math.min(16 << 20, heapBytes / 128);
   }
 
@@ -231,6 +249,10 @@ public record MemoryBudgets(
         "the heap limit (-Xmx) is %d MiB, and the off-heap limit (-XX:MaxDirectMemorySize, or what"
             + " the machine or container has left) is %d MiB",
         heapBytes >> 20, directBytes >> 20);
+  }
+
+  private long scaleToHeap(long limit) {
+    return isSmallHeap(heapBytes) ? limit / SMALL_HEAP_DIVISOR : limit;
   }
 
   private static long computeBaseBytes(long heapBytes) {

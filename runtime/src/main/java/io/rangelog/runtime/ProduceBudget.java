@@ -82,7 +82,9 @@ public final class ProduceBudget {
   public synchronized Reservation reserveBytes(Object owner, Object tenant, long sizeBytes) {
     long usedBytes = account.getUsedBytes();
     long heapLimitBytes =
-        Math.max(account.computeLimitBytes(capacityBytes), capacityBytes / MIN_LIMIT_DIVISOR);
+        Math.max(
+            account.computeLimitBytes(capacityBytes),
+            account.scaleMinimum(capacityBytes / MIN_LIMIT_DIVISOR));
     // Other buffers must not take all the room that stalled owners have left.
     limitBytes = Math.max(heapLimitBytes, Math.min(limitBytes, usedBytes + usedBytes / 2));
     long heldBytes = bytesByOwner.getOrDefault(owner, 0L);

@@ -14,6 +14,8 @@ public final class SharedHeapBudget {
   /** The rest is for garbage, and for what a budget takes before it enforces its limit. */
   private static final double BUFFER_FRACTION = 0.5;
 
+  private static final double SMALL_HEAP_BUFFER_FRACTION = 0.25;
+
   /** The rest is for garbage. */
   private static final double STORED_STATE_FRACTION = 0.9;
 
@@ -27,6 +29,7 @@ public final class SharedHeapBudget {
 
   private final AtomicLong chargedBytes = new AtomicLong();
   private volatile long reservedBytes;
+  private volatile boolean isSmallHeap;
   private volatile long maxBufferBytes = UNLIMITED_BYTES;
   private volatile long maxAddedBytes = UNLIMITED_BYTES;
 
@@ -41,7 +44,9 @@ public final class SharedHeapBudget {
 
   /** {@code unchargedBytes} is the live data that no account includes. */
   public void setMeasurement(long heapBytes, long unchargedBytes) {
-    maxBufferBytes = (long) ((heapBytes - unchargedBytes) * BUFFER_FRACTION);
+    isSmallHeap = MemoryBudgets.isSmallHeap(heapBytes);
+    double bufferFraction = isSmallHeap ? SMALL_HEAP_BUFFER_FRACTION : BUFFER_FRACTION;
+    maxBufferBytes = (long) ((heapBytes - unchargedBytes) * bufferFraction);
     maxAddedBytes = (long) (heapBytes * STORED_STATE_FRACTION) - unchargedBytes;
   }
 
@@ -57,6 +62,11 @@ public final class SharedHeapBudget {
 
   public boolean isMeasured() {
     return maxBufferBytes != UNLIMITED_BYTES;
+  }
+
+  /** See {@link MemoryBudgets#isSmallHeap}. */
+  public boolean isSmallHeap() {
+    return isSmallHeap;
   }
 
   public boolean isExhausted() {
@@ -94,7 +104,8 @@ public final class SharedHeapBudget {
       long otherBytes = chargedBytes.get() - expandBytes(usedBytes.get());
       long heapBytes = Math.max(sharedBytes / MIN_SHARE_DIVISOR, sharedBytes - otherBytes);
       return Math.min(
-          ownLimitBytes, Math.max(MIN_LIMIT_BYTES, (long) (heapBytes / expansionFactor)));
+          ownLimitBytes,
+          Math.max(scaleMinimum(MIN_LIMIT_BYTES), (long) (heapBytes / expansionFactor)));
     }
 
     /**
@@ -104,6 +115,11 @@ public final class SharedHeapBudget {
     public long computeElasticLimitBytes(long ownLimitBytes, long maxLimitBytes) {
       long spareBytes = isMeasured() ? computeLimitBytes(Long.MAX_VALUE) / 2 : 0;
       return Math.max(computeLimitBytes(ownLimitBytes), Math.min(maxLimitBytes, spareBytes));
+    }
+
+    /** Returns the part of {@code minBytes} that a budget keeps however full the heap is. */
+    long scaleMinimum(long minBytes) {
+      return isSmallHeap ? minBytes / MemoryBudgets.SMALL_HEAP_DIVISOR : minBytes;
     }
 
     private long expandBytes(long sizeBytes) {

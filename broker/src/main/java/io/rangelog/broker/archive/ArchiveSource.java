@@ -176,7 +176,7 @@ final class ArchiveSource implements BlockSource {
     long sizeBytes = 0;
     for (PageSelection selection : selections) {
       if (!included.isEmpty()
-          && sizeBytes + selection.getSizeBytes() > runtime.sizes().rowGroupBytes()) {
+          && sizeBytes + selection.getSizeBytes() > runtime.ownSizes().rowGroupBytes()) {
         break;
       }
       sizeBytes += selection.getSizeBytes();

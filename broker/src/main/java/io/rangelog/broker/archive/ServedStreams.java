@@ -63,11 +63,11 @@ final class ServedStreams {
     // One row group is fetched while another is decoded.
     this.readLoops =
         runtime.readLoops().stream()
-            .map(loop -> new ReadLoop(loop, runtime.sizes().rowGroupBytes() * 5L / 2))
+            .map(loop -> new ReadLoop(loop, runtime.ownSizes().rowGroupBytes() * 5L / 2))
             .toList();
 
     this.recentResults =
-        new RecentResults((long) runtime.sizes().rowGroupBytes() * readLoops.size());
+        new RecentResults((long) runtime.ownSizes().rowGroupBytes() * readLoops.size());
     this.probe = probe;
     this.delivery = delivery;
     this.accessControl = accessControl;

@@ -16,6 +16,7 @@ public final class ClusterMemory {
   private long minHeapBytes;
   private long minStoredStateBytes;
   private long minPeerFreeBytes = Long.MAX_VALUE;
+  private volatile int maxRowGroupBytes = Integer.MAX_VALUE;
 
   public ClusterMemory(MemoryBudgets ownBudgets) {
     this.ownBudgets = ownBudgets;
@@ -68,6 +69,15 @@ public final class ClusterMemory {
         }
       }
     }
+    maxRowGroupBytes =
+        minHeapBytes < ownBudgets.heapBytes()
+            ? MemoryBudgets.computeRowGroupBytes(minHeapBytes)
+            : Integer.MAX_VALUE;
+  }
+
+  /** Returns the largest row group of the archive that each smaller peer can read. Thread-safe. */
+  public int getMaxRowGroupBytes() {
+    return maxRowGroupBytes;
   }
 
   public long getStoredStateBytes() {

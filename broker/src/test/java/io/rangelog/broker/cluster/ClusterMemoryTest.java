@@ -2,6 +2,8 @@ package io.rangelog.broker.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.archive.ArchiveSizes;
+import io.rangelog.broker.archive.ArchiveRuntime;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.protocol.proto.BrokerEndpoint;
@@ -53,6 +55,22 @@ class ClusterMemoryTest {
 
     assertThat(budget.getFreeRangeCount())
         .isEqualTo(RangeBudget.createWithin(large).getFreeRangeCount());
+  }
+
+  @Test
+  @SuppressWarnings("NullAway") // The sizes need no store and no loop.
+  void uploadsHaveRowGroupsThatTheSmallestPeerCanRead() {
+    ArchiveSizes ownSizes = ArchiveSizes.createForRowGroups(large.getRowGroupBytes());
+    ArchiveRuntime runtime =
+        new ArchiveRuntime(null, null, null, List.of(), ownSizes, 1)
+            .limitRowGroups(memory::getMaxRowGroupBytes);
+
+    memory.setBrokers(List.of(describeBroker(small, /* isAlive= */ false)));
+    assertThat(runtime.sizes().rowGroupBytes()).isEqualTo(small.getRowGroupBytes());
+    assertThat(runtime.sizes().objectBytes()).isEqualTo(ownSizes.objectBytes());
+
+    memory.setBrokers(List.of(describeBroker(large, /* isAlive= */ true)));
+    assertThat(runtime.sizes()).isEqualTo(ownSizes);
   }
 
   @Test

@@ -120,7 +120,7 @@ class BrokerOptionsTest {
     BrokerConfig config = parseOptions().createBrokerConfig(smallLimits);
 
     assertThat(config.storage().tailCacheBytes()).isEqualTo(16 << 20);
-    assertThat(config.dataPlane().maxBufferedBytes()).isEqualTo(32 << 20);
+    assertThat(config.dataPlane().maxBufferedBytes()).isEqualTo(8 << 20);
     assertThat(new SecurityOptions().createLimits(LIMITS, 64 << 20).maxBufferedBytes())
         .isEqualTo(128 << 20);
     assertThat(new SecurityOptions().createLimits(LIMITS, 256 << 20).maxBufferedBytes())

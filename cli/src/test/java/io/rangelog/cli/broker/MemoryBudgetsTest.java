@@ -43,7 +43,7 @@ class MemoryBudgetsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"128, 128", "512, 512", "1024, 512", "4096, 512", "8192, 1024"})
+  @CsvSource({"128, 128", "256, 256", "512, 512", "1024, 512", "4096, 512", "8192, 1024"})
   void smallerHeapNeverHasLargerLimits(long heapMebibytes, long expectedMebibytes) {
     assertStoredStateLimits(parseOptions(), heapMebibytes, expectedMebibytes << 20);
   }
@@ -136,7 +136,8 @@ class MemoryBudgetsTest {
     BrokerConfig config = options.createBrokerConfig(memory);
     assertThat(RangeBudget.createWithin(memory).getMaxRangeCount()).isEqualTo(expectedBytes / 1536);
     assertThat(config.dataPlane().maxProducerCount()).isEqualTo(expectedBytes / 512);
-    assertThat(config.dataPlane().maxSpanCount()).isEqualTo(expectedBytes / 256);
+    assertThat(config.dataPlane().maxSpanCount())
+        .isEqualTo(expectedBytes / (heapMebibytes < 256 ? 1024 : 256));
     long maxTopicCount = expectedBytes / (224 << 10);
     assertThat(admitsTopic(memory, maxTopicCount - 1)).isTrue();
     assertThat(admitsTopic(memory, maxTopicCount)).isFalse();

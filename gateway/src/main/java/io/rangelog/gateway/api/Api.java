@@ -70,7 +70,8 @@ public final class Api implements AutoCloseable {
         consumers.getStateBudget().getUsedBytes());
     clients.closeIdleClients();
     // Consumers prefetch about a gigabyte per second, without any request.
-    return Duration.ofMillis(consumers.hasConsumers() ? 20 : 1000);
+    return Duration.ofMillis(
+        consumers.hasConsumers() || limits.sharedHeap().isSmallHeap() ? 20 : 1000);
   }
 
   /** Waits for the commits of open batches. The result completes when all workers have left. */

@@ -7,6 +7,7 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.gateway.api.ClientPool.Session;
 import io.rangelog.gateway.api.StateBudget.Reservation;
 import io.rangelog.gateway.http.HttpException;
+import io.rangelog.runtime.SharedHeapBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,12 @@ final class HttpConsumerPool {
   static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   /**
+   * A small heap cannot hold what consumers would prefetch before the next {@link PrefetchBudget}
+   * check.
+   */
+  private static final int SMALL_HEAP_PREFETCH_DIVISOR = 16;
+
+  /**
    * A consumer in use. It must be passed to {@link #releaseLease} or {@link #closeLease}.
    *
    * @param optionBytes the part of {@code reservation} that does not depend on the cursor
@@ -44,6 +51,7 @@ final class HttpConsumerPool {
 
   private final int maxConsumerCount;
   private final long maxPrefetchedBytes;
+  private final SharedHeapBudget heapBudget;
   private final LongSupplier clock;
   private final StateBudget stateBudget;
 
@@ -65,6 +73,7 @@ final class HttpConsumerPool {
   HttpConsumerPool(ApiLimits limits, LongSupplier clock) {
     this.maxConsumerCount = limits.maxConsumerCount();
     this.maxPrefetchedBytes = limits.maxPrefetchedBytes();
+    this.heapBudget = limits.sharedHeap();
     this.clock = clock;
     this.stateBudget =
         new StateBudget(maxPrefetchedBytes / 2, limits.sharedHeap(), this::closeChargedIdleLease);
@@ -192,8 +201,10 @@ final class HttpConsumerPool {
 
   /** Returns {@code options} with a prefetch limit that the present consumers could all have. */
   synchronized ConsumerOptions limitPrefetch(ConsumerOptions options) {
+    long totalBytes =
+        maxPrefetchedBytes / (heapBudget.isSmallHeap() ? SMALL_HEAP_PREFETCH_DIVISOR : 1);
     return options.withPrefetchBytes(
-        Math.clamp(maxPrefetchedBytes / Math.max(1, consumerCount), 1, options.prefetchBytes()));
+        Math.clamp(totalBytes / Math.max(1, consumerCount), 1, options.prefetchBytes()));
   }
 
   synchronized boolean hasConsumers() {
