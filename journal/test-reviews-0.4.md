@@ -235,3 +235,17 @@ A model that wrote none of the product read the changes. It ran no simulation, a
 No other commit of the range changes simulator/.
 
 After that review, the test of the CA reload got both inputs. The allowance of twice the clock skew in `SiteLoss` remains.
+
+# The last batch
+
+A model fixer wrote these replacements. No independent model had reviewed them when this was written.
+
+| Earlier test | Replacement | Difference |
+|---|---|---|
+| `known/K03` | `cases/known/release-blocks-hide-lost-records` | The upgraded broker gets `--offline-upgrade`. The batches, the damage, the waits and the verdict are the same. As in the original, a refused retry is allowed, and in the one run all four got status 409. |
+| The listener's wiring in the three socket tests of `FramePacerTest` | `PacedListenerTest` | It uses real sockets and a loop whose timers never fire. It fails if each connection gets a pacer of its own. |
+| Twice the scenario's clock skew in `SiteLoss`, in each run with faults | `CoordinatorSkew` | Stricter. Only a report after a new term has an allowance: the amount by which the new coordinator's clock is behind the fastest. Seed 45006328, which needed the old allowance, passes. |
+| `BrokerOptionsTest` expects record buffers of 32 MiB in a heap of 128 MiB | It expects 8 MiB | That is the [new default](bugs/small-brokers-run-out-of-memory.md#the-smallest-heap). |
+| `MemoryBudgetsTest` expects 524,288 spans in a heap of 128 MiB | It expects 131,072, and has a new row for 256 MiB | The limit is lowered on purpose. The test no longer shows that such a broker keeps the limit of release 0.3.0. |
+
+`TailIndexTest` fails if `TailIndex.computeSmallPartBytes` ignores the budget, which is the behavior before its fix.

@@ -5,6 +5,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+RELEASE_0_1_0 = "02c387f"
 RELEASE_0_2_0 = "d3357f26"
 RELEASE_0_3_0 = "1071f3f4"
 

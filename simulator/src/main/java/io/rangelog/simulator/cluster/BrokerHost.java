@@ -48,6 +48,11 @@ public final class BrokerHost {
     return config.cluster().rack();
   }
 
+  /** Returns the constant offset of its wall clock, without the steps. */
+  public long getClockSkewNanos() {
+    return clockSkewNanos;
+  }
+
   public SimulatedDisk getDisk() {
     return disk;
   }

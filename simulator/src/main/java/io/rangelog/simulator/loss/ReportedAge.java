@@ -5,6 +5,7 @@ import io.rangelog.simulator.workload.ClientSession;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Polls {@code restorePointAgeSeconds}, as an operator's monitoring does. */
 final class ReportedAge {
@@ -12,10 +13,19 @@ final class ReportedAge {
 
   private final ClientSession session;
   private final int shardCount;
+  private final LongSupplier getMaxErrorNanos;
   private long coveredNanos = Long.MIN_VALUE;
 
-  /** Polls until the process of {@code session} ends. */
   ReportedAge(ClientSession session, int shardCount) {
+    this(session, shardCount, () -> 0);
+  }
+
+  /**
+   * Polls until the process of {@code session} ends. A report may be too low by {@code
+   * getMaxErrorNanos}.
+   */
+  ReportedAge(ClientSession session, int shardCount, LongSupplier getMaxErrorNanos) {
+    this.getMaxErrorNanos = getMaxErrorNanos;
     this.session = session;
     this.shardCount = shardCount;
     session.loop().execute(this::pollHealth);
@@ -42,7 +52,9 @@ final class ReportedAge {
           if (agesMillis.size() == shardCount) {
             // The report is rounded down.
             coveredNanos =
-                startNanos - TimeUnit.MILLISECONDS.toNanos(Collections.max(agesMillis) + 1);
+                startNanos
+                    - TimeUnit.MILLISECONDS.toNanos(Collections.max(agesMillis) + 1)
+                    - getMaxErrorNanos.getAsLong();
           }
           session.loop().schedule(POLL_INTERVAL_NANOS, this::pollHealth);
         },

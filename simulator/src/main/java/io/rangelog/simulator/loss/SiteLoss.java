@@ -52,7 +52,10 @@ record SiteLoss(
     scheduler.runFor(2 * MAX_POINT_AGE_NANOS);
     long durationNanos = Draws.drawNanos(random, 1_000, 20_000);
     ReportedAge age =
-        new ReportedAge(workload.getAdminSession(), cluster.getScenario().shardCount());
+        new ReportedAge(
+            workload.getAdminSession(),
+            cluster.getScenario().shardCount(),
+            hasFaults ? new CoordinatorSkew(cluster)::computeMaxErrorNanos : () -> 0);
     Optional<ArchiveFaults> storeFaults =
         hasFaults ? Optional.of(startFaults(durationNanos)) : Optional.empty();
     scheduler.runFor(durationNanos + 1);
@@ -61,8 +64,6 @@ record SiteLoss(
         storeFaults.filter(ArchiveFaults::hasDamagedObjects).isPresent()
             ? Long.MIN_VALUE
             : age.getCoveredNanos();
-    // A new coordinator compares its wall clock with its predecessor's.
-    long maxAgeErrorNanos = hasFaults ? 2 * cluster.getScenario().maxClockSkewNanos() : 0;
 
     RestoreFromArchive request =
         RestoreFromArchive.newBuilder()
@@ -101,7 +102,7 @@ record SiteLoss(
             - cluster.getScenario().maxClockSkewNanos();
     return new Incident.ClusterRestore(
         Math.max(
-            Math.max(reportedNanos, 0) - maxAgeErrorNanos,
+            reportedNanos,
             hasFaults ? pointNanos : Math.max(pointNanos, lossNanos - MAX_POINT_AGE_NANOS)),
         restoreNanos,
         /* graceful= */ true,
