@@ -21,4 +21,4 @@ A restore of stopped brokers took a later, mistaken retention from the archive, 
 ## Cost and limits
 
 A cluster whose remaining disks have all lost their last writes now needs `cluster restore`, and does not adopt what it archived after those writes. `cluster restore --from` can still get those records.
-A stream that was created just before the backup, and has no block on any disk, looks like a released one. Its later records return, as a prefix of each key.
+A stream that was created just before the backup needed [a further fix](directory-restore-adopts-new-stream.md).

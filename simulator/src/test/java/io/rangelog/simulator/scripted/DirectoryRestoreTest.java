@@ -9,6 +9,7 @@ import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.DiskWait;
@@ -243,6 +244,28 @@ class DirectoryRestoreTest {
     cluster.declareRestore();
 
     assertThat(cluster.readToEnd(StartPosition.earliest())).startsWith("0", DATA_LOST);
+  }
+
+  @SeededTest
+  void streamThatNoRestoredDiskHasStartedDoesNotComeFromTheArchive(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 8);
+    List<Integer> otherIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, cluster.listShardMemberIds().subList(0, 3));
+    cluster.sendRecord(0, Keys.LOWER);
+    Map<BrokerHost, SimulatedDisk.Snapshot> earlySnapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers(otherIds));
+    cluster.handOff(Keys.LOWER, otherIds);
+    Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
+        UncheckedCluster.takeSnapshots(cluster.getBrokers());
+    snapshots.putAll(earlySnapshots);
+    backUpRecord(cluster, 1);
+    releaseStreams(cluster);
+
+    UncheckedCluster.startOnNewMachines(snapshots);
+    cluster.declareRestore();
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", DATA_LOST);
+    assertThat(cluster.sendRecord(1, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
   }
 
   @SeededTest

@@ -116,7 +116,7 @@ public final class ArchiveInventory {
    *
    * @param localCopies may name generations that the metadata has forgotten
    */
-  public boolean advanceInventory(List<CopyList.Copy> localCopies) {
+  public boolean advanceInventory(ListedCopies localCopies) {
     if (backups == null) {
       boolean isInUse = new ArchiveBrokers(services).isArchiveInUse();
       error = isInUse ? "the coordinator's broker was started without --archive" : null;
@@ -250,13 +250,13 @@ public final class ArchiveInventory {
         .filter(ClosedStream::isArchived);
   }
 
-  private void findGenerations(Backups present, List<CopyList.Copy> localCopies) {
+  private void findGenerations(Backups present, ListedCopies localCopies) {
     ArchiveGenerations known =
         new ArchiveGenerations(
             // Each list is in order, and only that of the metadata can have a generation that no
             // copy has.
             Stream.concat(
-                    localCopies.stream()
+                    localCopies.copies().stream()
                         .flatMap(copy -> copy.getStream().getArchiveGenerationsList().stream()),
                     services.metadata().getArchiveLedger().getLaterGenerations().stream())
                 .distinct()
@@ -279,7 +279,7 @@ public final class ArchiveInventory {
   }
 
   /** The archive of a source may be removed once none of its streams is needed. */
-  private void startListings(List<CopyList.Copy> localCopies) {
+  private void startListings(ListedCopies localCopies) {
     HistoryFilter created =
         new HistoryFilter(services.metadata(), allGenerations, recorded, localCopies);
     filter = created;

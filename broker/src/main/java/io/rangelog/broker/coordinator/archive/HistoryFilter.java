@@ -3,6 +3,8 @@ package io.rangelog.broker.coordinator.archive;
 import io.rangelog.broker.coordinator.backup.RecordedHistory;
 import io.rangelog.broker.metadata.ArchiveGenerations;
 import io.rangelog.broker.metadata.ArchiveRef;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.proto.ArchiveDeletion;
 import io.rangelog.broker.metadata.proto.ArchiveGeneration;
@@ -10,6 +12,8 @@ import io.rangelog.broker.metadata.proto.Snapshot;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.SealedRun;
 import io.rangelog.broker.proto.StreamClosure;
+import io.rangelog.protocol.ShardIds;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,18 +37,23 @@ final class HistoryFilter {
   private final Optional<RecordedHistory> recorded;
   private final Set<Long> localStreamIds = new HashSet<>();
   private final Map<Long, Long> lastLocalIdsByTopicId = new HashMap<>();
+  private final Map<Long, Long> lastLocalPositionsByTopicId = new HashMap<>();
+  private final Map<ReplicaId, Long> maxDeletedNumbersByDisk;
 
   /** {@code recorded} must be of the present one of {@code generations}. */
   HistoryFilter(
       ShardMetadata metadata,
       ArchiveGenerations generations,
       Optional<RecordedHistory> recorded,
-      List<CopyList.Copy> localCopies) {
+      ListedCopies localCopies) {
     this.metadata = metadata;
     this.generations = generations;
     this.recorded = recorded;
-    for (CopyList.Copy copy : localCopies) {
+    this.maxDeletedNumbersByDisk = localCopies.maxDeletedNumbersByDisk();
+    for (CopyList.Copy copy : localCopies.copies()) {
       long streamId = copy.getStream().getStreamId();
+      lastLocalPositionsByTopicId.merge(
+          copy.getStream().getTopicId(), copy.getLastPosition(), Math::max);
       lastLocalIdsByTopicId.merge(copy.getStream().getTopicId(), streamId, Math::max);
       if (copy.getLastPosition() > 0) {
         localStreamIds.add(streamId);
@@ -116,7 +125,27 @@ final class HistoryFilter {
         isKnown(streamId)
             || streamId < lastLocalIdsByTopicId.getOrDefault(topicId, 0L)
             || (lacksRecordOfRestore() && precedesRestorePosition(archive, manifest));
-    return precedesBackup ? Optional.of(removeSettings(manifest)) : Optional.empty();
+    return precedesBackup && !startsAfterBackup(streamId, manifest)
+        ? Optional.of(removeSettings(manifest))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns whether a stream that the restored metadata holds open had no committed block at the
+   * time of its replicas' backups, and was still open at the time of every other backup. A released
+   * stream has no block on any disk either, but some disk has then deleted it.
+   */
+  private boolean startsAfterBackup(long streamId, CopyList.Copy manifest) {
+    OpenStream stream = metadata.findOpenStream(streamId);
+    if (stream == null || lacksRecordOfRestore() || localStreamIds.contains(streamId)) {
+      return false;
+    }
+    long listedCount =
+        stream.getReplicas().stream().filter(maxDeletedNumbersByDisk::containsKey).count();
+    return 2 * listedCount > stream.getReplicas().size()
+        && Collections.max(maxDeletedNumbersByDisk.values()) < ShardIds.getLocalId(streamId)
+        && lastLocalPositionsByTopicId.getOrDefault(manifest.getStream().getTopicId(), 0L)
+            < manifest.getLastPosition();
   }
 
   /** Returns the size that a replica had reported for the stream of {@code archive}. */

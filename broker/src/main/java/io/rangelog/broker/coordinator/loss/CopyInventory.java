@@ -1,6 +1,7 @@
 package io.rangelog.broker.coordinator.loss;
 
 import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.archive.ListedCopies;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.proto.CopyList;
 import java.util.ArrayList;
@@ -53,6 +54,18 @@ public final class CopyInventory {
         .flatMap(id -> getPages(id).stream())
         .flatMap(page -> page.getCopiesList().stream())
         .toList();
+  }
+
+  /** The inventory must be complete for {@code brokerIds}. */
+  ListedCopies describeCopies(List<Integer> brokerIds) {
+    Map<ReplicaId, Long> maxDeletedNumbersByDisk = new HashMap<>();
+    for (int brokerId : brokerIds) {
+      CopyList page = getPages(brokerId).getLast();
+      maxDeletedNumbersByDisk.put(
+          services.brokers().getReplicaId(brokerId),
+          page.hasMaxDeletedStreamNumber() ? page.getMaxDeletedStreamNumber() : Long.MAX_VALUE);
+    }
+    return new ListedCopies(listCopies(brokerIds), maxDeletedNumbersByDisk);
   }
 
   List<CopyList> getPages(int brokerId) {

@@ -281,8 +281,7 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
       copier.sendCommands();
       return;
     }
-    List<CopyList.Copy> localCopies = inventory.listCopies(brokerIds);
-    if (!archives.advanceInventory(localCopies)) {
+    if (!archives.advanceInventory(inventory.describeCopies(brokerIds))) {
       return;
     }
     replacedTopicNames = createPlanner(brokerIds).listReplacedTopicNames();

@@ -20,6 +20,9 @@ final class DeletionFloors {
   private final StateLog log;
   private final Map<Integer, Long> floorsByShard = new TreeMap<>();
 
+  /** Like {@link #floorsByShard}, without the fences of this process. */
+  private final Map<Integer, Long> maxDeletedIdsByShard = new TreeMap<>();
+
   /** Each entry of {@code log} is a stream ID. */
   DeletionFloors(StateLog log) {
     this.log = log;
@@ -27,6 +30,12 @@ final class DeletionFloors {
       long streamId = new WireReader(entry).readLong();
       floorsByShard.put(ShardIds.getShard(streamId), streamId);
     }
+    maxDeletedIdsByShard.putAll(floorsByShard);
+  }
+
+  /** Returns a local stream ID above which no stream of {@code shard} has been deleted. */
+  long getMaxDeletedNumber(int shard) {
+    return ShardIds.getLocalId(maxDeletedIdsByShard.getOrDefault(shard, 0L));
   }
 
   boolean isAboveFloor(long streamId) {
@@ -35,6 +44,11 @@ final class DeletionFloors {
   }
 
   /** Must be called before the stream is deleted, since writes become durable in call order. */
+  void addDeletion(long streamId) {
+    maxDeletedIdsByShard.merge(ShardIds.getShard(streamId), streamId, Math::max);
+    raiseFloor(streamId);
+  }
+
   void raiseFloor(long streamId) {
     if (!isAboveFloor(streamId)) {
       return;

@@ -19,6 +19,7 @@ import io.rangelog.broker.security.AccessControl;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.RecoveredStream;
+import io.rangelog.storage.proto.WriteLoss;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -272,7 +273,13 @@ public final class ReplicaStore {
     }
     markerScannersById.values().forEach(MarkerScanner::clearFailure);
     if (!remainingIds.hasNext()) {
-      tombstones.describeShard(ShardIds.getShard(floorId), page.setIsLast(true));
+      int shard = ShardIds.getShard(floorId);
+      tombstones.describeShard(shard, page.setIsLast(true));
+      // Damage removes blocks without a deletion.
+      if (areCopiesIntact()
+          && context.storage().getDiskGeneration().getLossSince(0) != WriteLoss.DAMAGED) {
+        page.setMaxDeletedStreamNumber(deletionFloors.getMaxDeletedNumber(shard));
+      }
     }
     context.storage().sync(() -> reportSender.send(page.build()));
   }
@@ -295,7 +302,7 @@ public final class ReplicaStore {
   }
 
   private void delete(long streamId) {
-    deletionFloors.raiseFloor(streamId);
+    deletionFloors.addDeletion(streamId);
     StreamReplica replica = find(streamId);
     if (replica == null) {
       unidentifiedStreamsById.remove(streamId);
