@@ -33,6 +33,9 @@ public final class Topic {
   /** Every stream command repeats the cuts of a {@link TopicRecord}. */
   private static final int MAX_RECORDED_CUT_COUNT = 64;
 
+  /** About 3 KiB per stream command. */
+  private static final int MAX_RECORDED_LOST_RUN_COUNT = 64;
+
   private final String name;
   private final long topicId;
   private final long createKey;
@@ -112,6 +115,9 @@ public final class Topic {
   public TopicRecord createRecord(FeatureVersion version, IntervalSet keys) {
     TopicRecord.Builder record = TopicRecord.newBuilder();
     ScopeRecords.writeChanges(producerScopes, keys, version.isAtLeast(FeatureVersion.V0_3), record);
+    if (version.isAtLeast(FeatureVersion.V0_4)) {
+      addLostRuns(keys, record);
+    }
     return record
         .setName(name)
         .setCreateKey(createKey)
@@ -124,6 +130,19 @@ public final class Topic {
         .setHistory(
             history.cuts().size() <= MAX_RECORDED_CUT_COUNT ? history.toBytes() : ByteString.EMPTY)
         .build();
+  }
+
+  private void addLostRuns(IntervalSet keys, TopicRecord.Builder record) {
+    getLostRuns().reversed().stream()
+        .filter(run -> !keys.intersect(IntervalSet.of(run.interval())).isEmpty())
+        .limit(MAX_RECORDED_LOST_RUN_COUNT)
+        .forEach(
+            run ->
+                record
+                    .addLostRunsBuilder()
+                    .setInterval(run.interval().toProto())
+                    .setStartPosition(run.startPosition())
+                    .setEndPosition(run.endPosition()));
   }
 
   public long getRetentionNanos() {

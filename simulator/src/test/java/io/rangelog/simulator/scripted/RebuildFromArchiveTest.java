@@ -25,10 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard that has lost its log finds the archives of its own history, and no others. */
 class RebuildFromArchiveTest {
@@ -221,13 +219,10 @@ class RebuildFromArchiveTest {
         });
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/second-loss-adopts-given-up-upload.md",
-      withExceptions = AssertionError.class)
-  void rebuildBeforeTheNextPointDoesNotAdoptAnUploadThatWasGivenUp() throws IOException {
+  @SeededTest
+  void rebuildBeforeTheNextPointDoesNotAdoptAnUploadThatWasGivenUp(long seed) throws IOException {
     checkGivenUpRecordStaysLost(
-        /* seed= */ 1,
+        seed,
         cluster -> {
           SimulatedObjectStore store = cluster.getArchive().getStore();
           store.setPutListener(

@@ -39,6 +39,7 @@ final class HistoryFilter {
   private final Map<Long, Long> lastLocalIdsByTopicId = new HashMap<>();
   private final Map<Long, Long> lastLocalPositionsByTopicId = new HashMap<>();
   private final Map<ReplicaId, Long> maxDeletedNumbersByDisk;
+  private final AcceptedSpans acceptedSpans;
 
   /** {@code recorded} must be of the present one of {@code generations}. */
   HistoryFilter(
@@ -50,6 +51,7 @@ final class HistoryFilter {
     this.generations = generations;
     this.recorded = recorded;
     this.maxDeletedNumbersByDisk = localCopies.maxDeletedNumbersByDisk();
+    this.acceptedSpans = new AcceptedSpans(localCopies.copies());
     for (CopyList.Copy copy : localCopies.copies()) {
       long streamId = copy.getStream().getStreamId();
       lastLocalPositionsByTopicId.merge(
@@ -103,6 +105,9 @@ final class HistoryFilter {
   Optional<CopyList.Copy> describeCopy(ArchiveRef archive, CopyList.Copy manifest) {
     long streamId = archive.streamId();
     long topicId = manifest.getStream().getTopicId();
+    if (!mayHaveLocalCopy(streamId) && acceptedSpans.containsStream(manifest)) {
+      return Optional.empty();
+    }
     if (recorded.isPresent()) {
       Optional<RecordedHistory.Entry> entry = recorded.get().findEntry(streamId);
       if (!isPresent(archive) || archive.isRestoredTail()) {
