@@ -55,6 +55,9 @@ The cost is one write of metadata per active copy and minute, with one field tha
 Without a backup, such a copy still loses its records of up to the last minute, and the loss is reported. A position per block would change the block format, and still give up the last acknowledged blocks.
 `OnlyCopyRebuildTest#recordAboveTheStoredCommitIsKept` is expected to fail.
 
+A build that stores the position every second passed that test, and still lost a record whose holder crashed right after the acknowledgement. It was rejected, because it writes 60 times as much metadata and only narrows the window.
+No interval closes it: a follower acknowledges a block before it learns of the commit, so its disk equals that of a follower whose block a recovery has discarded. Only the recovery log tells them apart, and every command repeats it, so it has a bound.
+
 By reading, an uncommitted tail can still appear beside its retries in two cases. No test shows them.
 
 - The log does not reach back far enough, and a broker restarts between copying that tail and listing it, so that the tail seems to have a majority.

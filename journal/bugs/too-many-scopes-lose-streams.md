@@ -6,7 +6,7 @@
 
 **Cause.** Each stream command repeats the list of those sets, so a longer one is omitted. Without it, a replay cannot tell which producer IDs the stream's blocks have, and retries would be stored again.
 
-**Attempt.** Keeping the records and refusing retries, as for lost producer state, was examined on paper. That refusal covers the history below one position of expiry, and ends with `acknowledge-loss`.
-The retries of these retained records would then be stored twice, which is worse than a reported loss. A fix needs a lasting refusal per span, which was not built.
+**Attempt.** A build that keeps such streams was run in the simulator, with the bound lowered to 0. The record survived, but its resend after `acknowledge-loss` was stored again, so consumers read it twice. That is worse than a reported loss.
+A refusal cannot select the affected producers, because the missing list is what reveals their IDs. It would have to stop all named producers of those keys until the stream expires. Without a bound, the commands would outgrow a frame.
 
 **Test.** `HistoryBuilderTest#intactStreamSurvivesWithoutItsProducerScopes` is expected to fail.
