@@ -94,8 +94,11 @@ final class RebuildLosses {
         stream.runs().forEach(topic.runIndex::remove);
         runs.forEach(topic.runIndex::add);
         editor.updateStream(
-            stream.withClosure(
-                stream.endPosition(), runs, topic.lossEpoch, stream.replicaListVersion() + 1));
+            stream
+                .withClosure(
+                    stream.endPosition(), runs, topic.lossEpoch, stream.replicaListVersion() + 1)
+                // A released stream has no copy that could report its size again.
+                .withSize(stream.sizeBytes(), stream.idleNanos(), runs));
       }
     }
     lowerPositions(knownEnds, HashInterval.ALL, lastRecordPosition);

@@ -281,6 +281,18 @@ class DirectoryRestoreTest {
     assertThat(describeTopic(cluster).getReleasedSizeBytes()).isEqualTo(sizeBytes).isPositive();
   }
 
+  @SeededTest
+  void undetectedRestoreKeepsTheSizesOfReleasedStreams(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    long sizeBytes = describeTopic(cluster).getReleasedSizeBytes();
+
+    cluster.declareRestore();
+
+    assertThat(describeTopic(cluster).getReleasedSizeBytes()).isEqualTo(sizeBytes).isPositive();
+  }
+
   /** Returns snapshots that have record 0, of a topic whose name an archived topic has taken. */
   private static Map<BrokerHost, SimulatedDisk.Snapshot> replaceTopicAfterSnapshots(
       UncheckedCluster cluster) {
