@@ -22,9 +22,6 @@ import java.util.stream.Collectors;
  * objects that are gone.
  */
 final class ManifestAudit {
-  /** The health shows no more damaged streams at once, and each costs repeated checks. */
-  private static final int MAX_RELEASED_SUSPECT_COUNT = 256;
-
   /** An audit says nothing about another generation or store. */
   private record Subject(int generation, int storeChangeCount) {}
 
@@ -73,10 +70,7 @@ final class ManifestAudit {
           auditedSubject = Optional.of(subject);
           nextAuditNanos = nowNanos + backups.getSeriesNanos();
           missingStreams.stream().filter(each -> !each.isReleased()).forEach(onManifestMissing);
-          missingStreams.stream()
-              .filter(ClosedStream::isReleased)
-              .limit(MAX_RELEASED_SUSPECT_COUNT)
-              .forEach(onManifestMissing);
+          missingStreams.stream().filter(ClosedStream::isReleased).forEach(onManifestMissing);
         },
         failure -> {
           running = false;

@@ -1,0 +1,88 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.UncheckedCluster.startSend;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.rangelog.client.Admin;
+import io.rangelog.client.SendResult;
+import io.rangelog.client.SequencedProducer;
+import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.proto.BrokerLost;
+import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.proto.TopicSettings;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The store loses more released streams than the health lists at once. */
+class LostArchiveTest {
+  private static final int TOPIC_COUNT = 15;
+  private static final int STREAMS_PER_TOPIC = 20;
+  private static final int MAX_ACCEPTANCE_COUNT = 5;
+
+  private final UncheckedCluster cluster = BackupSteps.startCluster(/* seed= */ 1, 3);
+  private final Admin admin = cluster.getAdmin();
+
+  @Test
+  void everyResendIsStoredOnceAnAcceptanceAwaitsNoBroker() {
+    int shardCount = cluster.await(admin.getClusterStatusAsync()).getShardsCount();
+    List<String> topics =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "parcels" + index)
+            .filter(name -> ShardIds.getShardOfTopic(name, shardCount) == 0)
+            .limit(TOPIC_COUNT)
+            .toList();
+    topics.forEach(this::createClosedStreams);
+    // A coordinator looks for each of its recent uploads again.
+    cluster.runForSeconds(90);
+    assertThat(BackupSteps.listKeys(cluster, "/manifests/"))
+        .hasSize(TOPIC_COUNT * STREAMS_PER_TOPIC);
+    cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
+    cluster.getBrokers().forEach(StoreSteps::restartBroker);
+    cluster.runForSeconds(20);
+    failListingsOfManifests();
+
+    assertThat(IntStream.range(0, MAX_ACCEPTANCE_COUNT).anyMatch(_ -> acceptLoss())).isTrue();
+
+    assertThat(topics)
+        .map(topic -> cluster.await(startSend(createProducer(topic), 0, Keys.LOWER)))
+        .containsOnly(SendResult.APPENDED);
+  }
+
+  /** A real coordinator lists them once an hour, and a simulated one every 30 s. */
+  private void failListingsOfManifests() {
+    RoutedObjectStore view =
+        new RoutedObjectStore(
+            (call, key) -> {
+              if (call == RoutedObjectStore.Call.LIST && key.contains("/manifests/")) {
+                throw new IOException("injected failure of " + key);
+              }
+              return cluster.getArchive().getStore();
+            });
+    List.of(0, 1, 2).forEach(id -> cluster.getArchive().setView(id, view));
+  }
+
+  private void createClosedStreams(String topic) {
+    TopicSettings settings =
+        TopicSettings.newBuilder().setAutoscale(false).setLocalRetentionMillis(2_000).build();
+    cluster.await(admin.createTopicAsync(topic, 1, settings));
+    SequencedProducer producer = createProducer(topic);
+    for (int sequence = 0; sequence < STREAMS_PER_TOPIC; sequence++) {
+      cluster.await(startSend(producer, sequence, Keys.LOWER));
+      cluster.await(admin.forceOperationsAsync(topic, ForceOperations.Kind.HANDOFF, 1));
+    }
+  }
+
+  private SequencedProducer createProducer(String topic) {
+    return cluster.await(cluster.createClient().createProducerAsync(topic, "producer"));
+  }
+
+  /** Returns whether the command would exit with 0. */
+  private boolean acceptLoss() {
+    CompletableFuture<BrokerLost> call = admin.declareBrokerLostAsync(0, true);
+    return cluster.await(
+        call.handle((result, error) -> error == null && result.getAwaitedBrokerIdsCount() == 0));
+  }
+}
