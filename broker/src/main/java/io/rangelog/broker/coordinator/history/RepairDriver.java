@@ -352,12 +352,12 @@ public final class RepairDriver {
         Math.min(PlacementView.MAX_REPLICATION_FACTOR, stream.replicas().size()));
   }
 
-  /** The copy of a broker that is only down stays listed until its release. */
+  /** For any other copy, {@link #archive} decides whether the stream needs a repair. */
   private boolean keepsArchivedCopy(ReplicaId replica) {
     BrokerTracker brokers = services.brokers();
     return brokers.getCurrentReplica(replica).equals(replica)
         && !brokers.isDeclaredLost(replica)
-        && !brokers.getView().isLeaving(replica.brokerId());
+        && !needsReplacement(replica.brokerId());
   }
 
   private boolean hasSpace(int brokerId) {
