@@ -39,10 +39,12 @@ A heap of 256 MiB survived the case, but one of 128 MiB was exhausted, once even
 
 **Fix.** Below 256 MiB, the buffers share a quarter of the free heap. Their floors, the record buffers and the limit on spans are a quarter of what they were, and HTTP consumers prefetch a sixteenth. Larger heaps are unchanged.
 
-**Tests.** `SmallHeapTest`, and `cases/limits/all-budgets-fill-smallest-heap/verify`. No broker exited in four runs of the case, of which one had these values in a prototype. In the two runs that were measured, the live data peaked at 74 and 80 MiB.
+**Tests.** `SmallHeapTest`, and `cases/limits/all-budgets-fill-smallest-heap`. No broker exited in five runs of the case, of which one had these values in a prototype. In the two runs that were measured, the live data peaked at 74 and 80 MiB.
 
-**Cost.** Such a broker refuses or delays large requests sooner. After the case's load, on a machine with a load average above 200, it needed up to two minutes to accept a record, which is the case's limit.
-A broker of 128 MiB keeps about 130,000 spans instead of 520,000. An upgrade drops the oldest ones above that, and their retries get `STALE_SEQUENCE`.
+**Cost.** Such a broker refuses or delays large requests sooner. A broker of 128 MiB keeps about 130,000 spans instead of 520,000. An upgrade drops the oldest ones above that, and their retries get `STALE_SEQUENCE`.
+
+**Still open.** The case also requires a record to be accepted within 120 s after the load. That failed in two of four runs, on a machine with a load average of 150 to 270, and `/healthz` did not answer either.
+Thread dumps show the HTTP loop allocating, in a heap whose allocations stall, while it reads abandoned requests. The case therefore remains a `run` script.
 
 **Failed attempts.** With G1 instead of ZGC, the heap was exhausted too, and `HeapMonitor` measures only ZGC. Smaller buffers alone survived the load, but not the next row group.
 With fewer spans as well, the prefetched records ended the broker. Refusing such a heap would stop brokers that run with it now.
