@@ -21,6 +21,9 @@ the stream's size, and only ever lowers a run's last record. It ignores them for
 backwards from its last record, in spans that grow eightfold, until it has seen a record or the start of each run (`LastRecordScan`). That reads a few blocks of a busy stream, and all of it only if a run has been idle from its start.
 It runs at the pace of repair. `cursorAfterTheLastRecordOutlivesThatRecordAfterARestartOfAllReplicas` failed without it.
 
-**What remains.** If all replicas restart again between the closure and their report, nobody repeats the scan. The error is explicit, and a cursor from `stopAtEnd` or from a later poll is not affected.
+**After a second restart.** If all replicas restarted again before the coordinator had committed their reports, nobody repeated the scan. A copy now stores with its closure that it needs the scan, from feature version 0.4 on, and clears that a minute after the scan.
+`cursorAfterTheLastRecordOutlivesThatRecordAfterASecondRestartOfAllReplicas` failed without it. It costs one more write of such a copy's metadata, and a repeated scan after a restart within that minute.
+
+**What remains.** The positions are still lost if the shard commits nothing for that minute. The error is explicit, and a cursor from `stopAtEnd` or from a later poll is not affected.
 
 The lead's other half, hidden records that still counted toward the size limit, is [fixed](../bugs/size-limit-deletes-newest-records.md).

@@ -68,6 +68,21 @@ class CaughtUpCursorTest {
     assertThat(resumeAndPoll(cursor)).isNull();
   }
 
+  @Test
+  void cursorAfterTheLastRecordOutlivesThatRecordAfterASecondRestartOfAllReplicas() {
+    producer.sendAndWait(Keys.LOWER);
+    Cursor cursor = readRecords(1);
+    restartReplicas(3);
+    run.waitUntil("the closure", stream::isClosed);
+    // The copies store the closure, but the coordinator does not commit their reports yet.
+    run.runFor(Duration.ofMillis(30));
+    restartReplicas(3);
+
+    run.waitUntil("the deletion of the record", stream::isRemoved);
+
+    assertThat(resumeAndPoll(cursor)).isNull();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void cursorBeforeTheLastRecordOfEitherRunExpiresWithIt(int restartCount) {

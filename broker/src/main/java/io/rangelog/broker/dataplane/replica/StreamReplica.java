@@ -44,6 +44,9 @@ public final class StreamReplica implements RepairTarget {
   private static final long MAX_REPORT_INTERVAL_NANOS = 2_000_000_000;
   private static final long COMMIT_STORE_INTERVAL_NANOS = 60_000_000_000L;
 
+  /** A restart repeats a {@link LastRecordScan} that ended less than this long before it. */
+  private static final long SCAN_REPORT_NANOS = 60_000_000_000L;
+
   private final ReplicaServices services;
   private final DataContext context;
   private final long streamId;
@@ -141,6 +144,8 @@ public final class StreamReplica implements RepairTarget {
       replica.onBlockUnreadable();
     }
     if (replica.isClosed()) {
+      // The coordinator may not have committed the result of the previous process's scan.
+      replica.needsLastRecordScan = metadata.getNeedsLastRecordScan();
       replica.applyClosure();
     }
     return replica;
@@ -366,8 +371,11 @@ public final class StreamReplica implements RepairTarget {
     StreamDescriptor updated =
         wasClosed ? ReplicaMetadata.retainRecoveryLog(metadata, descriptor) : descriptor;
     if (!wasClosed || (!isOutdated && !updated.equals(getDescriptor()))) {
-      storeMetadata(
-          metadata.toBuilder().setStream(updated).setClosure(closure).clearMarkers().build());
+      StoredStream.Builder builder = metadata.toBuilder();
+      if (!wasClosed && lastRecords == null && context.features().isEnabled(FeatureVersion.V0_4)) {
+        builder.setNeedsLastRecordScan(true);
+      }
+      storeMetadata(builder.setStream(updated).setClosure(closure).clearMarkers().build());
     }
     if (!wasClosed) {
       setState(new Closed(closure));
@@ -679,13 +687,23 @@ public final class StreamReplica implements RepairTarget {
             closure,
             lastRecordPosition,
             positions -> {
-              runningReplayCount--;
+              // The object stays loaded until then, so that it still owns the metadata.
+              context.loop().schedule(SCAN_REPORT_NANOS, () -> finishLastRecordScan(closure));
               if (!positions.isEmpty() && closure.equals(metadata.getClosure())) {
                 scannedLastRecords = positions;
                 reportStatus();
               }
             })
         .start();
+  }
+
+  private void finishLastRecordScan(StreamClosure closure) {
+    runningReplayCount--;
+    if (!isDeleted()
+        && metadata.getNeedsLastRecordScan()
+        && closure.equals(metadata.getClosure())) {
+      storeMetadata(metadata.toBuilder().clearNeedsLastRecordScan().build());
+    }
   }
 
   private void publishView(CommittedPrefix committed, boolean advancing, List<Block> newBlocks) {
