@@ -36,6 +36,7 @@ final class FakeCluster {
   static final int SHARD_COUNT = 2;
 
   final List<String> addresses;
+  int maxReplicaCount = Integer.MAX_VALUE;
   final Map<String, FakeTopic> topics = new LinkedHashMap<>();
   final List<ControlRequest> controlRequests = new ArrayList<>();
   final List<FakeProduceConnection> produceConnections = new ArrayList<>();
@@ -99,7 +100,7 @@ final class FakeCluster {
   StreamRoute createRoute(FakeTopic topic, FakeTopic.Stream stream) {
     StreamRoute.Builder route =
         StreamRoute.newBuilder().setStreamId(topic.topicId << 32 | stream.streamId());
-    for (int i = 0; i < addresses.size(); i++) {
+    for (int i = 0; i < Math.min(addresses.size(), maxReplicaCount); i++) {
       int index = (stream.leaderIndex() + i) % addresses.size();
       route.addReplicas(
           BrokerEndpoint.newBuilder()

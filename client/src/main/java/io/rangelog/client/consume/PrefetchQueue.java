@@ -46,6 +46,7 @@ final class PrefetchQueue {
   private @Nullable RangelogException failure;
   private @Nullable Runnable readinessCallback;
   private @Nullable Runnable spaceCallback;
+  private long callbackThresholdBytes;
 
   PrefetchQueue(EventLoop loop, long limitBytes) {
     this.loop = loop;
@@ -112,13 +113,23 @@ final class PrefetchQueue {
         });
   }
 
-  /** Returns whether more may be fetched; otherwise runs {@code callback} on the loop when so. */
-  boolean checkSpace(Runnable callback) {
+  /**
+   * Returns whether more may be fetched; otherwise runs {@code callback} on the loop when so. An
+   * empty queue always has space.
+   *
+   * @param reservedBytes the part of the limit that this fetch may not use
+   */
+  boolean checkSpace(long reservedBytes, Runnable callback) {
     lock.lock();
     try {
-      boolean hasSpace = bufferedBytes < limitBytes;
-      spaceCallback = hasSpace ? spaceCallback : callback;
-      return hasSpace;
+      long thresholdBytes = Math.max(1, limitBytes - reservedBytes);
+      if (bufferedBytes < thresholdBytes) {
+        return true;
+      }
+      callbackThresholdBytes =
+          spaceCallback == null ? thresholdBytes : Math.max(callbackThresholdBytes, thresholdBytes);
+      spaceCallback = callback;
+      return false;
     } finally {
       lock.unlock();
     }
@@ -137,7 +148,7 @@ final class PrefetchQueue {
     runLocked(
         () -> {
           bufferedBytes -= sizeBytes;
-          if (spaceCallback != null && bufferedBytes < limitBytes) {
+          if (spaceCallback != null && bufferedBytes < callbackThresholdBytes) {
             loop.execute(spaceCallback);
             spaceCallback = null;
           }
