@@ -629,6 +629,28 @@ class RestoreCheckTest {
     assertThat(cluster.getHealth().getAdvisoriesList()).isEmpty();
   }
 
+  @SeededTest
+  void lossOfTheSourceIsReportedWithoutARead(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    SimulatedObjectStore source = copyArchive(cluster);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3).setUri(COPY_URI);
+    restoreCluster(cluster, request);
+    cluster.runForSeconds(20);
+    source.listKeys("").forEach(source::deleteObject);
+    cluster.runForSeconds(15);
+
+    source.putObject(ClusterIds.formatId(request.getSourceClusterId()) + "/brokers/0", new byte[1]);
+    cluster.runForSeconds(15);
+
+    List<Health.Finding> findings = cluster.getHealth().getFindingsList();
+    assertThat(findings).isNotEmpty().allMatch(finding -> finding.getWait().getNeedsDataLoss());
+    int brokerId = findings.getFirst().getWait().getBrokerIds(0);
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(brokerId, true));
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+  }
+
   /** The first restored cluster is lost while it waits for the producer state of its source. */
   @SeededTest
   void restoreOfAnUnfinishedProducerImportStoresNoExpiredRecordAgain(long seed) {

@@ -91,7 +91,9 @@ public final class ArchiveDriver {
                         backupAge,
                         verifier::suspectStreamsWithCopies,
                         verifier::hasSuspectedStreams));
-    sourceProbe = Optional.ofNullable(backups).map(present -> new SourceProbe(services, present));
+    sourceProbe =
+        Optional.ofNullable(backups)
+            .map(present -> new SourceProbe(services, present, verifier::suspectStream));
     audit =
         Optional.ofNullable(backups)
             .map(present -> new ManifestAudit(services, present, verifier::suspectStream));

@@ -11,12 +11,17 @@ import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.RestoreSource;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
- * Checks that the archive from which a shard was restored is readable while its topics need it, and
- * renews an owner's claim there.
+ * Checks that the archive from which a shard was restored is readable and has its manifests while
+ * the topics need it, and renews an owner's claim there.
  */
 final class SourceProbe {
   private static final long INTERVAL_NANOS = 10_000_000_000L;
@@ -26,11 +31,15 @@ final class SourceProbe {
   private final CoordinatorContext services;
 
   private final Backups backups;
+  private final Consumer<ClosedStream> onManifestMissing;
   private Optional<String> error = Optional.empty();
   private long nextProbeNanos;
   private long nextClaimNanos;
+  private long nextAuditNanos;
 
-  SourceProbe(CoordinatorContext services, Backups backups) {
+  SourceProbe(
+      CoordinatorContext services, Backups backups, Consumer<ClosedStream> onManifestMissing) {
+    this.onManifestMissing = onManifestMissing;
     this.services = services;
     this.backups = backups;
   }
@@ -102,12 +111,57 @@ final class SourceProbe {
                     1,
                     source -> store.selectSource(source.getRequest()).requireAnyMarker())),
         services.loop(),
-        _ -> finishProbe(Optional.empty()),
-        failure ->
-            finishProbe(
-                Optional.of(
-                    "consumers of restored records wait for the archive of 'cluster restore --from': "
-                        + ArchiveStore.describeFailure(failure))));
+        _ -> auditManifestsIfDue(generations),
+        this::failProbe);
+  }
+
+  /** A store that works again after a failure may have lost its objects. */
+  private void auditManifestsIfDue(ArchiveGenerations generations) {
+    if (error.isEmpty() && services.getElapsedNanos() < nextAuditNanos) {
+      finishProbe(Optional.empty());
+      return;
+    }
+    Map<Integer, List<ClosedStream>> streamsByGeneration =
+        services.metadata().getTopics().stream()
+            .flatMap(topic -> topic.getClosedStreams().stream())
+            .filter(ClosedStream::isArchived)
+            .collect(
+                Collectors.groupingBy(
+                    stream -> stream.getArchive().getGeneration(),
+                    TreeMap::new,
+                    Collectors.toList()));
+    streamsByGeneration.keySet().removeIf(each -> generations.findWriter(each).isEmpty());
+    ArchiveStore.deliverOutcome(
+        backups.runTask(
+            services.metadata().getShard(),
+            store ->
+                AsyncSteps.mapEach(
+                    List.copyOf(streamsByGeneration.keySet()),
+                    1,
+                    generation ->
+                        store
+                            .archive()
+                            .selectWriter(generations, generation)
+                            .listArchives(store.loop(), store.shard(), generation))),
+        services.loop(),
+        listings -> {
+          Set<ArchiveRef> listedArchives =
+              listings.stream().flatMap(List::stream).collect(Collectors.toSet());
+          streamsByGeneration.values().stream()
+              .flatMap(List::stream)
+              .filter(stream -> !listedArchives.contains(stream.getArchive()))
+              .forEach(onManifestMissing);
+          nextAuditNanos = services.getElapsedNanos() + backups.getSeriesNanos();
+          finishProbe(Optional.empty());
+        },
+        this::failProbe);
+  }
+
+  private void failProbe(Throwable failure) {
+    finishProbe(
+        Optional.of(
+            "consumers of restored records wait for the archive of 'cluster restore --from': "
+                + ArchiveStore.describeFailure(failure)));
   }
 
   /** Returns the sources of the restored tails, and of all archived streams. */
