@@ -21,6 +21,10 @@ A model fixer settled these leads of independent model testers. "By reading" mea
 | Key formats; a reload that is all or nothing | [revocations-miss-running-processes](../bugs/revocations-miss-running-processes.md) |
 | The guard's redirects; a refused worker that reports `CLOSED` | [refusals-of-a-consumer-misreported](../bugs/refusals-of-a-consumer-misreported.md) |
 | `consume` for a reset or skip; key hashes in a group summary | They were already fixed. `RequestGuardTest.movingAGroupNeedsBothRightsOnItsTopic` and `onlyAConsumerLearnsKeyHashesFromAGroup` pass. |
+| A failed poll after `DATA_LOST` over HTTP | [http-worker-drops-loss-after-failed-poll](../bugs/http-worker-drops-loss-after-failed-poll.md) |
+| A quota's delay after a refused record | [quota-delay-expires-queued-batches](../bugs/quota-delay-expires-queued-batches.md) |
+| About 40,000 resets outgrow a claim | [http-bodies-limit-cursors](../bugs/http-bodies-limit-cursors.md) |
+| Flink's `requestProgress` with a missing token file | It was already fixed, and has `CursorEnumeratorTest.failedProgressRequestReadsTheClientConfigAgain`. |
 | `token create` takes no lock | It was already fixed (`TokensFile.lockFile`). |
 
 ## No fix is possible
@@ -52,7 +56,7 @@ A model fixer settled these leads of independent model testers. "By reading" mea
 
 ## Open
 
-- [One token can use up a topic's producer IDs](../bugs/one-token-uses-up-producer-ids.md), and [about 40,000 resets outgrow a claim](../bugs/http-bodies-limit-cursors.md). Each has a test that is expected to fail.
+- [One token can use up a topic's producer IDs](../bugs/one-token-uses-up-producer-ids.md). It has a test that is expected to fail.
 - Not run: kafka-go, franz-go and current Sarama; Flink with watermark alignment or 65,536 splits.
 - By reading, and without a test: a broker that restarts while a topic's shard is unavailable serves that topic only to tokens with `*` until the shard returns.
 - Before the finalization, `~since-` in a Python or TypeScript producer's ID uses the client's clock.

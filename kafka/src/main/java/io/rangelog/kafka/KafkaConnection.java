@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
+import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.kafka.MemoryPool.Reservation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -314,7 +315,7 @@ final class KafkaConnection {
       session =
           new Session(
               client,
-              new ProduceHandler(context, client.client(), sasl.getToken()),
+              new ProduceHandler(context, (GatewayClient) client.client(), sasl.getToken()),
               new MetadataHandler(context, client.metadata()),
               new TopicHandler(client.client().getAdmin(), context.config().isFeatureEnabled()));
     }

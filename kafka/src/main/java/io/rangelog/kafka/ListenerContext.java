@@ -17,6 +17,7 @@ record ListenerContext(
     TopicEvents unavailableBatches,
     TopicEvents lateLookups,
     ActiveProducers activeProducers,
+    BatchOutcomes batchOutcomes,
     SequenceConflicts conflicts,
     Consumer<Errors> batchListener) {
   ListenerContext(
@@ -28,6 +29,7 @@ record ListenerContext(
         new TopicEvents(),
         new TopicEvents(),
         new ActiveProducers(),
+        new BatchOutcomes(),
         conflicts,
         batchListener);
   }

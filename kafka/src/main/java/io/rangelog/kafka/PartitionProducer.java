@@ -34,6 +34,7 @@ final class PartitionProducer {
   private final RangelogClient client;
   private final Key key;
   private final ActiveProducers activeProducers;
+  private final BatchOutcomes batchOutcomes;
   private final String name;
 
   /** Replaces null keys. It is the same for every repetition of a record. */
@@ -51,6 +52,7 @@ final class PartitionProducer {
     this.client = client;
     this.key = key;
     this.activeProducers = context.activeProducers();
+    this.batchOutcomes = context.batchOutcomes();
     long producerId = key.producerId();
     if (producerId < 0) {
       producerId = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
@@ -116,6 +118,19 @@ final class PartitionProducer {
         : lastOutcome.thenCompose(_ -> CompletableFuture.failedFuture(refusal));
   }
 
+  /** Returns null unless the batch is a repeat that {@link #shareOutcome} can answer. */
+  @Nullable CompletableFuture<?> findEarlierOutcome(Batch batch) {
+    return batchOutcomes.findOutcome(key, batch);
+  }
+
+  /** Returns the outcome of a repeat that is not sent. It also follows those of earlier batches. */
+  CompletableFuture<?> shareOutcome(CompletableFuture<?> earlierOutcome) {
+    sender = null;
+    lastOutcome =
+        lastOutcome.isDone() ? earlierOutcome : lastOutcome.thenCompose(_ -> earlierOutcome);
+    return lastOutcome;
+  }
+
   /** Blocks while the send buffer is full. */
   Send sendBatch(Batch batch, RecordReader records, Deadline deadline) {
     RecordSender runSender = Objects.requireNonNull(sender);
@@ -124,13 +139,20 @@ final class PartitionProducer {
     Runnable duplicateCheck =
         sequencer == null ? () -> {} : sequencer.createDuplicateCheck(deadline);
     List<CompletableFuture<SendResult>> results = new ArrayList<>(batch.recordCount());
-    while (records.readNextRecord()) {
-      results.add(
-          runSender.sendRecord(
-              sequence++,
-              Objects.requireNonNullElse(records.copyKey(), substituteKey),
-              records.copyValue(),
-              records.copyHeaders()));
+    // The client may repeat the batch while this loop waits for the send buffer.
+    batchOutcomes.addOutcome(key, batch, outcome);
+    try {
+      while (records.readNextRecord()) {
+        results.add(
+            runSender.sendRecord(
+                sequence++,
+                Objects.requireNonNullElse(records.copyKey(), substituteKey),
+                records.copyValue(),
+                records.copyHeaders()));
+      }
+    } catch (RuntimeException e) {
+      outcome.completeExceptionally(e);
+      throw e;
     }
     CompletableFuture<Void> resolution = runSender.flushAsync();
     CompletableFuture<Boolean> hasDuplicate =

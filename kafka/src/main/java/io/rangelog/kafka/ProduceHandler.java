@@ -1,6 +1,6 @@
 package io.rangelog.kafka;
 
-import io.rangelog.client.RangelogClient;
+import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.kafka.BatchDecoder.DecodedBatch;
 import io.rangelog.kafka.MemoryPool.Reservation;
 import io.rangelog.kafka.MemoryPool.TopicOwner;
@@ -50,6 +50,7 @@ final class ProduceHandler implements AutoCloseable {
 
     @Nullable PartitionProducer producer;
     @Nullable RuntimeException refusal;
+    @Nullable CompletableFuture<?> earlierOutcome;
 
     ValidBatch(TopicOwner owner, PartitionProduceData data, Batch batch) {
       this.owner = owner;
@@ -73,12 +74,12 @@ final class ProduceHandler implements AutoCloseable {
   }
 
   private final ListenerContext context;
-  private final RangelogClient client;
+  private final GatewayClient client;
   private final String token;
   private final MemoryPool payloads;
   private final BatchDecoder decoder;
 
-  ProduceHandler(ListenerContext context, RangelogClient client, String token) {
+  ProduceHandler(ListenerContext context, GatewayClient client, String token) {
     this.context = context;
     this.client = client;
     this.token = token;
@@ -97,7 +98,8 @@ final class ProduceHandler implements AutoCloseable {
     Deadline deadline =
         Deadline.createAfter(
             Duration.ofMillis(Math.clamp(timeoutMillis, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)));
-    ProduceOutcomes outcomes = new ProduceOutcomes(context, software, deadline);
+    ProduceOutcomes outcomes =
+        new ProduceOutcomes(context, software, deadline, client::isThrottled);
     if (request.topicData().isEmpty()) {
       // KafkaJS would count an empty response as the success of its send. See MetadataHandler.
       outcomes.addRefusal(
@@ -168,7 +170,12 @@ final class ProduceHandler implements AutoCloseable {
       try {
         valid.producer = getOrCreateProducer(valid, requestEnd);
         if (!valid.producer.continuesRun(valid.batch)) {
-          firstBatches.add(valid);
+          valid.earlierOutcome = valid.producer.findEarlierOutcome(valid.batch);
+          if (valid.earlierOutcome == null) {
+            firstBatches.add(valid);
+          } else {
+            valid.releaseRecords();
+          }
         }
       } catch (RuntimeException e) {
         valid.refusal = e;
@@ -214,6 +221,12 @@ final class ProduceHandler implements AutoCloseable {
   }
 
   private void sendBatch(ValidBatch valid, ProduceOutcomes outcomes, Deadline deadline) {
+    if (valid.earlierOutcome != null) {
+      CompletableFuture<?> outcome =
+          Objects.requireNonNull(valid.producer).shareOutcome(valid.earlierOutcome);
+      outcomes.addRepeat(valid.owner.topic(), valid.partition, valid.batch, outcome);
+      return;
+    }
     if (valid.refusal == null && valid.records == null) {
       try {
         valid.memory = payloads.reserveBytes(valid.owner, valid.batch.heapBytes(), deadline);

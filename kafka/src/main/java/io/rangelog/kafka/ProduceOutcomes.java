@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -38,10 +39,20 @@ final class ProduceOutcomes {
   private final ClientSoftware software;
   private final Deadline deadline;
   private final Duration timeout;
+  private final BooleanSupplier isThrottled;
   private final List<CompletableFuture<Answer>> answers = new ArrayList<>();
   private final List<PendingSend> sends = new ArrayList<>();
 
-  ProduceOutcomes(ListenerContext context, ClientSoftware software, Deadline deadline) {
+  /** Restarts while a quota delays the token. */
+  private Deadline storeDeadline;
+
+  ProduceOutcomes(
+      ListenerContext context,
+      ClientSoftware software,
+      Deadline deadline,
+      BooleanSupplier isThrottled) {
+    this.isThrottled = isThrottled;
+    this.storeDeadline = deadline;
     this.context = context;
     this.software = software;
     this.deadline = deadline;
@@ -64,6 +75,11 @@ final class ProduceOutcomes {
     addOutcome(topic, partition, software.selectBaseOffset(batch.recordCount()), send.outcome());
   }
 
+  /** The request of the batch's first copy enforces the timeout of {@code outcome}. */
+  void addRepeat(String topic, int partition, Batch batch, CompletableFuture<?> outcome) {
+    addOutcome(topic, partition, software.selectBaseOffset(batch.recordCount()), outcome);
+  }
+
   /** Must follow the last batch. */
   CompletableFuture<ProduceResponseData> createResponse() {
     CompletableFuture<Void> completion =
@@ -84,15 +100,18 @@ final class ProduceOutcomes {
   /**
    * Responses leave in order, so a batch with unavailable keys delays those of all other topics. It
    * fails early if its repetition is certain to be recognized. Its records may still be stored. A
-   * batch that only queues behind others of its topic, as under a quota, does not time out.
+   * batch that only waits for a quota, or behind others of its topic, does not time out.
    */
   private void failOverdueSends() {
+    if (isThrottled.getAsBoolean()) {
+      storeDeadline = Deadline.createAfter(timeout);
+    }
     for (PendingSend pending : sends) {
       PartitionProducer.Send send = pending.send();
       if (pending.unavailableDeadline().hasPassed() && send.sender().hasUnavailableKeys()) {
         send.outcome()
             .completeExceptionally(new UnavailableTopicException("some keys have no leader"));
-      } else if (deadline.hasPassed()
+      } else if (storeDeadline.hasPassed()
           && !context.storedBatches().hasEventWithin(pending.topic(), timeout)) {
         send.outcome()
             .completeExceptionally(

@@ -3,9 +3,9 @@ package io.rangelog.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangelog.client.Header;
-import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
+import io.rangelog.client.assembly.GatewayClient;
 import io.rangelog.client.produce.KeyAvailability;
 import io.rangelog.client.produce.SequenceAccess;
 import io.rangelog.client.produce.StoredSequences;
@@ -32,17 +32,20 @@ final class FakeCluster {
 
   volatile boolean hasAllLeaders = true;
   volatile Duration commitDelay = Duration.ZERO;
+  volatile boolean isThrottled;
   volatile long staleFloor;
   volatile Runnable afterLookup = () -> {};
 
-  RangelogClient createClient() {
-    return (RangelogClient)
+  GatewayClient createClient() {
+    return (GatewayClient)
         Proxy.newProxyInstance(
-            RangelogClient.class.getClassLoader(),
-            new Class<?>[] {RangelogClient.class},
-            (_, _, arguments) ->
-                CompletableFuture.completedFuture(
-                    new FakeProducer(getSpans((String) arguments[0], (String) arguments[1]))));
+            GatewayClient.class.getClassLoader(),
+            new Class<?>[] {GatewayClient.class},
+            (_, method, arguments) ->
+                method.getName().equals("isThrottled")
+                    ? (Object) isThrottled
+                    : CompletableFuture.completedFuture(
+                        new FakeProducer(getSpans((String) arguments[0], (String) arguments[1]))));
   }
 
   synchronized SpanSet getSpans(String topic, String producerId) {
