@@ -71,6 +71,14 @@ class AbandonedBatchTest extends ProduceFixture {
   }
 
   @Test
+  void refusalDuringAQuotaDelayKeepsTheProducerAtItsListener() {
+    timeoutMillis = 1000;
+    cluster.isThrottled = true;
+
+    assertThat(sendBatch(openConnection(listener), 2, "c")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+  }
+
+  @Test
   void repeatFailsWithItsFirstCopyAndIsThenAdmittedAgain() {
     ProduceHandler connection = openConnection(listener);
     var repeat = startRequest(connection, createBatch(TOPIC, 0, "a"));
