@@ -91,6 +91,13 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
                 with suppress(rangelog.SendError):
                     producer.flush()
                 return deliveries[1].wait_for_result()
+            if call == "poll-after-error":
+                worker = client.join_group("parcels", "billing")
+                try:
+                    worker.poll()
+                except rangelog.RangelogError as error:
+                    return f"{error.code}, generation {worker.poll().generation}"
+                return "no error"
             if call == "rejoin":
                 return f"generation {client.join_group('parcels', 'billing').poll().generation}"
             records = client.create_consumer("parcels", cursor="c").poll().records
@@ -406,6 +413,23 @@ class SessionTest(FaultTestCase):
             return self.start_routing_server(select_reply)
 
         self.assert_result("rejoin", start_broker, "generation 1")
+
+    def test_worker_reports_archive_damage_and_then_joins_again(self) -> None:
+        def start_broker() -> str:
+            worker_ids = iter(["first", "second"])
+
+            def select_reply(target: str, _: bytes) -> Reply:
+                path = urlsplit(target).path
+                if path.endswith("/workers"):
+                    return Reply(200, {"workerId": next(worker_ids)})
+                if path.endswith("/first/poll"):
+                    return Reply(500, {"code": "ARCHIVE_DAMAGED", "message": ""})
+                batch = {"records": [], "generation": "2", "batchId": "1"}
+                return Reply(200, msgpack.packb(batch), "application/vnd.msgpack")
+
+            return self.start_routing_server(select_reply)
+
+        self.assert_result("poll-after-error", start_broker, "ARCHIVE_DAMAGED, generation 2")
 
 
 class SelectionTest(FaultTestCase):

@@ -229,6 +229,24 @@ class ShutdownTest(FaultTestCase):
                 self.assertEqual((stderr, len(self.values)), ("", 200))
                 self.assertLess(len(bodies), 200)
 
+    def test_earlier_failure_drops_no_send_of_a_late_exit_handler(self) -> None:
+        def select_reply(body: bytes) -> Reply:
+            if b'"sequence":0,' in body:
+                return Reply(403, {"code": "PERMISSION_DENIED", "message": ""})
+            # A process that does not wait has ended before the response to its first batch.
+            time.sleep(0.3)
+            return self.store_lines(body)
+
+        source = (
+            "import atexit, contextlib, sys\n"
+            "atexit.register(lambda: [producer.send('k', bytes(700_000)) for _ in range(2)])\n"
+            "import rangelog; producer = rangelog.Client(sys.argv[1]).create_producer('parcels')\n"
+            "with contextlib.suppress(rangelog.SendError):\n"
+            "  producer.send('k', 'v').wait_for_result()"
+        )
+        self.read_stderr([sys.executable, "-c", source, self.start_server(select_reply)])
+        self.assertEqual(len(self.values), 2)
+
     def test_send_during_the_finalization_of_the_interpreter_is_refused(self) -> None:
         statement = (
             "class Sender:\n"

@@ -10,4 +10,7 @@ An independent model tester found this regression of [http-clients-trust-any-res
 
 **Test.** `test_permanent_server_error_of_a_broker_keeps_its_code`.
 
-**Cost.** None.
+**A regression.** An independent model tester showed that a worker then kept that error after the repair, because its session's consumer repeats it. The error now ends the session, so the next poll joins again.
+The test is `test_worker_reports_archive_damage_and_then_joins_again`.
+
+**Cost.** Each such error of a worker rebalances its group.

@@ -1,4 +1,4 @@
-import { hasCode, UnavailableError } from "./errors.js";
+import { hasCode, RangelogError, UnavailableError } from "./errors.js";
 import {
   BROKER_REFUSAL_CODES,
   FIRST_RESPONSE_TIMEOUT_MILLIS,
@@ -39,6 +39,11 @@ export class Session {
     try {
       return await this.transport.sendRequest(this.origin, request, FIRST_RESPONSE_TIMEOUT_MILLIS);
     } catch (error) {
+      if (error instanceof RangelogError && error.code === "ARCHIVE_DAMAGED") {
+        // The session repeats this error even after a repair.
+        this.#mayBeAlive = true;
+        this.#endSession();
+      }
       if (hasCode(error, ...SESSION_END_CODES)) {
         this.#mayBeAlive = error.code === "NO_RESPONSE";
         this.#endSession();

@@ -67,6 +67,13 @@ async function makeCall(): Promise<string> {
     client.createProducer("parcels").send("k", "v");
     process.exit();
   }
+  if (call === "poll-after-error") {
+    const worker = await client.joinGroup("parcels", "billing");
+    return await worker.poll().then(
+      () => "no error",
+      async (error) => `${error.code}, generation ${(await worker.poll()).generation}`,
+    );
+  }
   if (call === "rejoin") {
     const { generation } = await (await client.joinGroup("parcels", "billing")).poll();
     return `generation ${generation}`;

@@ -61,7 +61,7 @@ def _add_finalizer(util: ModuleType) -> None:
     util.Finalize(None, _call_callbacks, exitpriority=0)
 
 
-def _run_exit_handler(_: _FinalRun) -> None:
+def _run_exit_handler() -> None:
     global _has_run_callbacks
     _has_run_callbacks = True
     _call_callbacks()
@@ -73,4 +73,6 @@ def _call_callbacks() -> None:
 
 
 get_exit_callbacks = ProcessLocal(_create_callback_set).get_value
-atexit.register(_run_exit_handler, _FinalRun())
+atexit.register(_run_exit_handler)
+# A built-in function has no frame, through which a stored traceback would keep its argument alive.
+atexit.register(id, _FinalRun())

@@ -71,6 +71,10 @@ class _Session:
                 # The failover would ascribe a refusal to its own URL, not to the session's.
                 code = "WORKER_NOT_FOUND" if error.code in BROKER_REFUSAL_CODES else error.code
                 raise UnavailableError(code, error.message) from error
+            if error.code == "ARCHIVE_DAMAGED":
+                # The session repeats this error even after a repair.
+                self._may_be_alive = True
+                self._end_session()
             raise
 
     def leave_group(self) -> None:
