@@ -53,6 +53,7 @@ public final class AccessControl {
    */
   public synchronized void replaceTokens(TokenTable newTokens) {
     newTokens.requireNamespacesOf(tokens);
+    traffic.clearOutdatedPauses(tokens.listGrants(), newTokens.listGrants());
     tokens = newTokens;
     connections.forEach(connection -> connection.closeIfGrantChanged(newTokens));
   }

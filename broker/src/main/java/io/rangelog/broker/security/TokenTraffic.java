@@ -1,6 +1,8 @@
 package io.rangelog.broker.security;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -47,7 +49,34 @@ public final class TokenTraffic {
     return new Meter(
         bytesByFlow.computeIfAbsent(hasRoom ? flow : total, _ -> new LongAdder()),
         coveredNanosByFlow.computeIfAbsent(total, _ -> new AtomicLong(Long.MIN_VALUE)),
-        right == Right.PRODUCE ? grant.quotas().produceRate() : grant.quotas().consumeRate());
+        getRate(grant, right));
+  }
+
+  /** Ends the pause of each flow whose rate differs, because it was computed at the old rate. */
+  void clearOutdatedPauses(List<Grant> oldGrants, List<Grant> newGrants) {
+    for (Right right : List.of(Right.PRODUCE, Right.CONSUME)) {
+      Map<String, Set<Long>> oldRates = groupRatesByName(oldGrants, right);
+      groupRatesByName(newGrants, right)
+          .forEach(
+              (name, rates) -> {
+                AtomicLong coveredNanos = coveredNanosByFlow.get(new Flow(name, right, ""));
+                if (coveredNanos != null && !rates.equals(oldRates.get(name))) {
+                  coveredNanos.set(Long.MIN_VALUE);
+                }
+              });
+    }
+  }
+
+  private static Map<String, Set<Long>> groupRatesByName(List<Grant> grants, Right right) {
+    return grants.stream()
+        .collect(
+            Collectors.groupingBy(
+                Grant::name,
+                Collectors.mapping(grant -> getRate(grant, right), Collectors.toSet())));
+  }
+
+  private static long getRate(Grant grant, Right right) {
+    return right == Right.PRODUCE ? grant.quotas().produceRate() : grant.quotas().consumeRate();
   }
 
   Map<Flow, Long> sumBytes(Predicate<String> includesTopic) {
