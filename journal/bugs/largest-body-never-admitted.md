@@ -11,4 +11,4 @@ It evicts no idle consumer or worker.
 
 **Tests.** `StateBudgetTest#largestBodyIsAdmittedInASmallHeapWithoutEvictingConsumers` and `#largeRequestLeavesItsTokenRoomForItsConsumerAndNeedsFreeHeap`.
 
-**Limit.** The heap must have that room. Buffers get half of what the stored state leaves, so a body of 4 MiB needs 160 MiB free, which a heap below 256 MiB does not grant. An event stream and a worker hold their memory without an end, and stay within the token's share.
+**Limit.** The heap must have that room. Buffers get half of what the stored state leaves, so a body of 4 MiB needs 160 MiB free, which a heap below 256 MiB does not grant. That stays open, and `#largestBodyIsAdmittedInTheSmallestHeap` is expected to fail. An event stream and a worker hold their memory without an end, and stay within the token's share.

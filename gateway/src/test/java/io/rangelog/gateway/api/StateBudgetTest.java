@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StateBudgetTest {
@@ -111,6 +112,21 @@ class StateBudgetTest {
 
     assertThat(heapBudget.getChargedBytes()).isEqualTo(idleBytes);
     assertThat(pool.takeIdleLease(session, "idle")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/largest-body-never-admitted.md",
+      withExceptions = HttpException.class)
+  void largestBodyIsAdmittedInTheSmallestHeap() throws Exception {
+    heapBudget.setMeasurement(/* heapBytes= */ 128 << 20, /* unchargedBytes= */ 20 << 20);
+    clients.setBodyBudget(pool.getStateBudget());
+
+    clients
+        .wrapHandler((_, _) -> Response.createText(200, "text/plain", ""))
+        .handleRequest(TestRequests.createWithBody("x".repeat(JsonBody.MAX_BYTES)));
+
+    assertThat(heapBudget.getChargedBytes()).isZero();
   }
 
   @Test
