@@ -14,3 +14,4 @@ a majority of its replicas has answered, and no disk has a later block of its to
 **Cost.** One field of a message, which 0.3.0 ignores. No stored format changes.
 
 **What remains.** Without that proof, the stream is adopted as before, because rejecting it could lose records from before the backup. That applies if a disk is damaged, runs 0.3.0, has deleted a later stream, or restarts during the restore.
+`DirectoryRestoreTest#newStreamDoesNotComeFromTheArchiveIfALaterOneWasDeleted` is expected to fail.

@@ -16,3 +16,4 @@ A rebuild rejects the archive of a stream without a local copy if those runs cov
 **Rejected.** The scope changes in later copies name no lost span exactly. A tombstone in the store cannot be written while the store refuses the restore points too.
 
 **What remains.** The upload is still adopted if no restore point, no lost run's own copy or manifest, and no later copy of its keys on a broker survives, or if only a part of it was given up.
+`RebuildFromArchiveTest#rebuildWithoutALaterCopyDoesNotAdoptAnUploadThatWasGivenUp` is expected to fail.

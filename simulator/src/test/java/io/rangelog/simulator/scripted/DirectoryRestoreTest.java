@@ -24,8 +24,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore of data directories returns to the time of its backup, whatever the archive has. */
 class DirectoryRestoreTest {
@@ -248,6 +250,28 @@ class DirectoryRestoreTest {
 
   @SeededTest
   void streamThatNoRestoredDiskHasStartedDoesNotComeFromTheArchive(long seed) {
+    requireNoRecordOfNewStream(seed, _ -> {});
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/directory-restore-adopts-new-stream.md",
+      withExceptions = AssertionError.class)
+  void newStreamDoesNotComeFromTheArchiveIfALaterOneWasDeleted() {
+    requireNoRecordOfNewStream(
+        /* seed= */ 1,
+        cluster -> {
+          // These handoffs leave streams without records, which are deleted.
+          List<Integer> memberIds = cluster.listShardMemberIds();
+          cluster.handOff(Keys.UPPER, memberIds.subList(1, 4));
+          cluster.handOff(Keys.UPPER, memberIds.subList(2, 5));
+          cluster.handOff(Keys.UPPER, memberIds.subList(0, 3));
+          cluster.runForSeconds(20);
+        });
+  }
+
+  private static void requireNoRecordOfNewStream(
+      long seed, Consumer<UncheckedCluster> beforeBackup) {
     UncheckedCluster cluster = startCluster(seed, 8);
     List<Integer> otherIds = cluster.selectNonMemberIds();
     cluster.handOff(Keys.LOWER, cluster.listShardMemberIds().subList(0, 3));
@@ -255,6 +279,7 @@ class DirectoryRestoreTest {
     Map<BrokerHost, SimulatedDisk.Snapshot> earlySnapshots =
         UncheckedCluster.takeSnapshots(cluster.getBrokers(otherIds));
     cluster.handOff(Keys.LOWER, otherIds);
+    beforeBackup.accept(cluster);
     Map<BrokerHost, SimulatedDisk.Snapshot> snapshots =
         UncheckedCluster.takeSnapshots(cluster.getBrokers());
     snapshots.putAll(earlySnapshots);

@@ -25,8 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard that has lost its log finds the archives of its own history, and no others. */
 class RebuildFromArchiveTest {
@@ -221,18 +224,29 @@ class RebuildFromArchiveTest {
 
   @SeededTest
   void rebuildBeforeTheNextPointDoesNotAdoptAnUploadThatWasGivenUp(long seed) throws IOException {
+    checkGivenUpRecordStaysLost(seed, RebuildFromArchiveTest::loseMembersAndLaterPoints);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/second-loss-adopts-given-up-upload.md",
+      withExceptions = AssertionError.class)
+  void rebuildWithoutALaterCopyDoesNotAdoptAnUploadThatWasGivenUp() throws IOException {
     checkGivenUpRecordStaysLost(
-        seed,
-        cluster -> {
-          SimulatedObjectStore store = cluster.getArchive().getStore();
-          store.setPutListener(
-              key -> {
-                if (key.contains("/points/")) {
-                  store.deleteObject(key);
-                }
-              });
-          loseShardMembers(cluster);
+        /* seed= */ 1,
+        RebuildFromArchiveTest::loseMembersAndLaterPoints,
+        cluster -> cluster.listShardMemberIds().subList(0, 3));
+  }
+
+  private static void loseMembersAndLaterPoints(UncheckedCluster cluster) {
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    store.setPutListener(
+        key -> {
+          if (key.contains("/points/")) {
+            store.deleteObject(key);
+          }
         });
+    loseShardMembers(cluster);
   }
 
   @SeededTest
@@ -300,6 +314,14 @@ class RebuildFromArchiveTest {
    */
   private static void checkGivenUpRecordStaysLost(
       long seed, Consumer<UncheckedCluster> giveUpRecord) throws IOException {
+    checkGivenUpRecordStaysLost(seed, giveUpRecord, UncheckedCluster::selectNonMemberIds);
+  }
+
+  private static void checkGivenUpRecordStaysLost(
+      long seed,
+      Consumer<UncheckedCluster> giveUpRecord,
+      Function<UncheckedCluster, List<Integer>> selectLastReplicaIds)
+      throws IOException {
     UncheckedCluster cluster = startCluster(seed, 8);
     SimulatedObjectStore store = cluster.getArchive().getStore();
     moveStreams(cluster, cluster.selectNonMemberIds());
@@ -318,7 +340,7 @@ class RebuildFromArchiveTest {
     List<String> lostRunKeys = listKeys(cluster, "/manifests/");
     cluster.await(cluster.getAdmin().acknowledgeLossAsync());
     backUpRecord(cluster, 0);
-    moveStreams(cluster, cluster.selectNonMemberIds());
+    moveStreams(cluster, selectLastReplicaIds.apply(cluster));
     lostRunKeys.forEach(store::deleteObject);
     lateObjectsByKey.forEach(store::putObject);
 
