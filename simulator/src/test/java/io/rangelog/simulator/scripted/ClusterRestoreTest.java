@@ -14,6 +14,8 @@ import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.RestoreCluster;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
@@ -22,11 +24,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code cluster restore} on backups of various kinds. */
 class ClusterRestoreTest {
+  private static final RestoreCluster NAMED_RESTORE =
+      RestoreCluster.newBuilder().setName("outage").build();
+
   @SeededTest
   void restoredClusterServesNothingAndNamesTheCommand(long seed) {
     UncheckedCluster cluster = new UncheckedCluster(seed, 4);
@@ -89,6 +95,50 @@ class ClusterRestoreTest {
 
     assertThat(cluster.readToEnd(StartPosition.earliest()))
         .endsWith("0", DATA_LOST, "1", "2", DATA_LOST, "3", "4", "5");
+  }
+
+  @Test
+  void usedNameChangesNothingInNewProcesses() {
+    UncheckedCluster cluster = createRestoredCluster();
+    cluster.await(cluster.getAdmin().restoreClusterAsync(NAMED_RESTORE));
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.getBrokers().forEach(BrokerHost::crash);
+    cluster.getBrokers().forEach(BrokerHost::start);
+    cluster.runForSeconds(10);
+
+    cluster.await(cluster.getAdmin().restoreClusterAsync(NAMED_RESTORE));
+    cluster.sendRecord(2, Keys.LOWER);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).endsWith("0", DATA_LOST, "1", "2");
+  }
+
+  @Test
+  void newNameIsAppliedIfTheCommandHasWaitedForPausedBrokers() {
+    UncheckedCluster cluster = createRestoredCluster();
+    List<BrokerHost> brokers = cluster.getBrokers();
+    brokers.forEach(broker -> broker.getProcess().pause());
+    cluster.runForSeconds(30);
+    brokers.getFirst().getProcess().resume();
+
+    CompletableFuture<Void> call = cluster.getAdmin(0).restoreClusterAsync(NAMED_RESTORE);
+    cluster.runForSeconds(14);
+    brokers.forEach(broker -> broker.getProcess().resume());
+    cluster.await(call);
+    cluster.sendRecord(1, Keys.LOWER);
+
+    assertThat(cluster.readToEnd(StartPosition.earliest())).endsWith("0", DATA_LOST, "1");
+  }
+
+  @Test
+  void nameIsRefusedWhileBrokersOfThePreviousReleaseRun() {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(1).setBrokerCount(3),
+            TopicSettings.getDefaultInstance(),
+            FeatureVersion.V0_3);
+
+    assertThatThrownBy(() -> cluster.await(cluster.getAdmin().restoreClusterAsync(NAMED_RESTORE)))
+        .hasMessageContaining("UNSUPPORTED_VERSION");
   }
 
   private static UncheckedCluster createRestoredCluster() {

@@ -8,6 +8,7 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.RequestRouter;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -21,6 +22,7 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,6 +70,9 @@ public final class RestoreHandler {
     private final Map<Integer, ProcessProbe> probesByBrokerId = new TreeMap<>();
     private final Map<Integer, BrokerIdentity> processesByBrokerId = new TreeMap<>();
 
+    /** A broker that answers later may not have run since an earlier restore. */
+    private long answeredMonotonicNanos;
+
     Call(RestoreCluster request, Consumer<ControlResponse> responder) {
       this.request = request;
       this.responder = responder;
@@ -91,7 +96,16 @@ public final class RestoreHandler {
       List<Integer> silentIds =
           brokerIds.stream().filter(id -> !processesByBrokerId.containsKey(id)).toList();
       if (silentIds.isEmpty()) {
-        acceptRollbacks();
+        answeredMonotonicNanos = local.getLoop().getMonotonicNanos();
+        if (!request.getName().isEmpty() && brokerIds.stream().anyMatch(this::ignoresNames)) {
+          responder.accept(
+              Failures.createResponse(
+                  StatusCode.UNSUPPORTED_VERSION,
+                  "nothing is restored, because brokers of release 0.3.0 ignore --name; restart all"
+                      + " brokers, and run the command without it"));
+        } else {
+          acceptRollbacks();
+        }
         return;
       }
       retries.retryStep(
@@ -99,6 +113,14 @@ public final class RestoreHandler {
           ("nothing is restored, because the brokers %s do not answer; start them, or run 'rangelog"
                   + " broker declare-lost ID --accept-data-loss' for each that has no backup")
               .formatted(silentIds));
+    }
+
+    private boolean ignoresNames(int brokerId) {
+      return environment
+          .directory()
+          .findRelease(brokerId)
+          .filter(release -> !release.isAtLeast(FeatureVersion.V0_4))
+          .isPresent();
     }
 
     private List<Integer> listRequiredBrokerIds() {
@@ -121,7 +143,7 @@ public final class RestoreHandler {
     }
 
     private void restoreGroups() {
-      long ageNanos = local.getLoop().getMonotonicNanos() - startMonotonicNanos;
+      long nowNanos = local.getLoop().getMonotonicNanos();
       requests.broadcastRequest(
           ClusterView.ROOT_GROUP,
           ControlRequest.newBuilder()
@@ -129,8 +151,9 @@ public final class RestoreHandler {
                   request.toBuilder()
                       .clearAppliedGroups()
                       .addAllAppliedGroups(listAppliedGroups())
-                      .setWallClockNanos(request.getWallClockNanos() + ageNanos)
-                      .setCommandAgeNanos(ageNanos))
+                      .setWallClockNanos(
+                          Math.max(1, request.getWallClockNanos() + nowNanos - startMonotonicNanos))
+                      .setCommandAgeNanos(nowNanos - answeredMonotonicNanos))
               .build(),
           this::onGroupResponses);
     }

@@ -161,12 +161,15 @@ final class RaftGroup<R> implements RaftHost {
   }
 
   private ControlResponse declareRestore(RestoreCluster request) {
-    boolean mayHaveResumed = resumeDetector.mayHaveResumed(request);
     boolean hasName = !request.getName().isEmpty();
+    if (hasName && request.getAppliedGroupsList().contains(group)) {
+      return ControlResponse.newBuilder().setRestoreApplied(true).build();
+    }
+    boolean mayHaveResumed = resumeDetector.mayHaveResumed(request);
+    // A broker of 0.3.0 sends no time, and passes on neither the options nor a refusal.
+    boolean isFromOldBroker = request.getWallClockNanos() == 0;
     boolean hasResumed =
-        hasName
-            && !request.getAppliedGroupsList().contains(group)
-            && !resumeDetector.isRestoreCausedBy(request);
+        hasName ? !resumeDetector.isRestoreCausedBy(request) : isFromOldBroker && mayHaveResumed;
     boolean isApplied = node.declareRestore(hasResumed);
     if (isApplied && mayHaveResumed && !hasName && !request.getIsRepetition()) {
       return Failures.createResponse(
