@@ -103,6 +103,24 @@ class RecoveredKeyTest {
     assertThat(sendWithoutPause(15_000)).doesNotContain(ErrorCode.BUFFER_FULL).isNotEmpty();
   }
 
+  @Test
+  void recoveredKeyWhoseProbeWaitsForTheQuotaIsNotShed() {
+    simulation.topic.stalledIntervals.put(LOWER_HALF, true);
+    sendUnavailableRecords(850);
+    CompletableFuture<SendResult> newestSend =
+        producer.trySend(toBytes(LOWER_KEY), new byte[VALUE_BYTES]);
+    simulation.runForMillis(1500);
+    simulation.cluster.quotaPauseMillis = 8000;
+    simulation.runForMillis(500);
+    simulation.cluster.quotaPauseMillis = 0;
+    simulation.topic.stalledIntervals.put(LOWER_HALF, null);
+
+    simulation.runForMillis(6000);
+
+    assertThat(newestSend).isNotDone();
+    assertThat(simulation.awaitResult(newestSend)).isEqualTo(SendResult.APPENDED);
+  }
+
   /** Sends 50 records/s to each of both keys, and returns the codes of the failed sends. */
   private Set<ErrorCode> sendWithoutPause(int durationMillis) {
     Set<ErrorCode> codes = new HashSet<>();
