@@ -8,6 +8,6 @@
 
 **Fix.** During a pause, it sheds the records of routes whose failures prove the outage: at least three, over more than 3 s, without an answer, and the last one within 2 s.
 
-**Test.** `RecoveredKeyTest#unavailableKeyIsShedDuringQuotaPauses`.
+**Test.** `RecoveredKeyTest#unavailableKeyIsShedDuringQuotaPauses`. `#recoveredKeyWhoseProbeWaitsForTheQuotaIsNotShed` fails if a pause sheds every route that looks unavailable.
 
 **Cost.** None. If each pause exceeds 2 s, the records are shed only after each failed probe.

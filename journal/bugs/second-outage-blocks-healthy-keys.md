@@ -18,5 +18,6 @@ The same test fails without that for its larger records. While other clients of 
 
 **Failed attempt.** A record of any size was kept only once its route's failures were about to expire. By then the other route had filled the buffer, so no record arrived to become the probe.
 
-**Still open.** The bug remains if one record of each unavailable interval adds up to over a quarter of the buffer, as with 17 intervals and records of 1 MB by default. Topics with unavailable keys divide that quarter equally.
-A fix needs a probe without a record, which can also end a route's failures. `RecoveredKeyTest#recordsAboveAQuarterOfTheBufferDoNotFillItAgain` is expected to fail.
+**Still open.** By reading, the bug remains if one record of each unavailable interval adds up to over a quarter of the buffer, as with 17 intervals and records of 1 MB by default. Topics with unavailable keys divide that quarter equally.
+A fix needs a probe without a record, which can also end a route's failures.
+With two intervals and a buffer of 1 MiB, records of up to 200 KB pass, and those of 240 KB fill the buffer even without a limit for probes. `RecoveredKeyTest#recordsAboveAQuarterOfTheBufferDoNotFillItAgain` shows that, and is expected to fail. No test has many intervals.
