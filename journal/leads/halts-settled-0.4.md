@@ -63,3 +63,16 @@ No broker exited. The only errors were 102 times `CURSOR_EXPIRED`, probably of r
 
 Tombstones, which an [earlier soak](untested-in-0.3.md#the-soak) suspected, had stopped at their limit of 16,384. So had the deleted topics of the shards and the gateway's cache of producers.
 Nothing without a bound was found, but an hour of this load does not show a level heap. A first run of 30 minutes, before the fixes, also showed the [deleted topics in clients](../bugs/deleted-topics-stay-in-clients.md).
+
+A second hour with the same load, at `3c996f6e`, made 455,000 successful requests, and no broker exited. Broker 0 had 64 MiB at minute 20, 74 MiB at minute 56, and 65 MiB at the end.
+**The script's verdict was again a failure,** with 11 to 13 MB per hour. The largest classes in that growth are arrays of bytes and of longs, and entries of linked maps. That fits the tables above, but no heap dump was taken.
+
+## The last batch
+
+| Lead | Result |
+|---|---|
+| A commit above the limit on steps during an upgrade | [Real, and fixed](../bugs/group-commit-diverges-during-upgrade.md) |
+| A single JSON body of 4 MB in a heap of 256 MiB | [Real, and fixed](../bugs/largest-body-never-admitted.md) |
+| A creation's retry, and a shard that fails to list its topics | [Real, and fixed](../bugs/creation-refused-by-its-own-reservation.md), except for a shard without a known coordinator |
+| A small broker that is declared lost | [Real, and fixed](../bugs/lost-broker-sets-limits.md) |
+| A cursor of more than 65,536 steps | [Fixed](../bugs/cursor-of-many-steps-is-refused.md) |
