@@ -11,6 +11,7 @@ A second object for the copy was rejected, because it would need a request, a ch
 
 **Tests.** `ArchiveLossTest#acceptanceOfADamagedManifestGivesUpNoRecord` fails without the fix. `EmbeddedManifestsTest` fuzzes the parser.
 
-**Cost.** Each stream's last object grows by the size of its manifest. Release 0.3.0 and other Parquet readers ignore that section, so it needs no finalization.
+**Cost.** Each stream's last object grows by the size of its manifest. Release 0.3.0 and other Parquet readers ignore that section, so uploads write it before the finalization too.
 
-**What remains.** Streams that release 0.3.0 uploaded have no copy. Nor has a stream whose last object is lost together with its manifest. Consumers get `ARCHIVE_DAMAGED` until the acceptance, although it loses nothing.
+**What remains.** An acceptance before the finalization still gives up the whole stream, because it starts no upload. An independent model tester found that the manual omitted this condition.
+Streams that release 0.3.0 uploaded have no copy. Nor has a stream whose last object is lost together with its manifest. Consumers get `ARCHIVE_DAMAGED` until the acceptance, although it loses nothing.

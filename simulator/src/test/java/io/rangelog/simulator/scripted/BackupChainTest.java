@@ -106,6 +106,32 @@ class BackupChainTest {
   }
 
   @SeededTest
+  void branchOfTheOriginalNamesAFaultyHeaderOfItsDrill(long seed) {
+    UncheckedCluster cluster = startCluster(seed, 3);
+    backUpRecord(cluster, 0);
+    Runnable startDrill = takeMachineImages(cluster);
+    backUpRecord(cluster, 1);
+    cluster.runForSeconds(8);
+    List<String> originalKeys = listKeys(cluster, "/series/");
+    startDrill.run();
+    backUpRecord(cluster, 2);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    request.setBranch(
+        listOfferedBranches(catchThrowable(() -> restoreCluster(cluster, request))).getFirst());
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    List<String> drillKeys =
+        listKeys(cluster, "/series/").stream().filter(key -> !originalKeys.contains(key)).toList();
+    drillKeys.forEach(key -> store.damageObject(key, 10));
+
+    String message = catchThrowable(() -> restoreCluster(cluster, request)).getMessage();
+    assertThat(drillKeys).anyMatch(message::contains);
+
+    drillKeys.forEach(store::deleteObject);
+    restoreCluster(cluster, request);
+    assertThat(cluster.readToEnd(StartPosition.earliest())).containsExactly("0", "1", DATA_LOST);
+  }
+
+  @SeededTest
   void offeredBranchRestoresAClusterWhoseLatestHeaderIsUnreadable(long seed) {
     UncheckedCluster cluster = startCluster(seed, 3);
     backUpRecord(cluster, 0);

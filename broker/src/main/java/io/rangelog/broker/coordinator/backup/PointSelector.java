@@ -43,11 +43,32 @@ record PointSelector(BackupStore store, RestoreFromArchive request, TopicChecks 
                       /* includesSuperseded= */ maxTimeNanos != Long.MAX_VALUE
                           || request.hasBranch());
               return ChainSelection.selectChain(store, chains, request)
-                  .thenApply(chain -> chain.orElseThrow(() -> createMissingPointError(graph)))
+                  .thenCompose(
+                      chain ->
+                          chain
+                              .map(CompletableFuture::completedFuture)
+                              .orElseGet(() -> failWithoutChain(graph)))
                   .thenCompose(
                       chain ->
                           requireHeaders(graph, chain)
                               .thenCompose(_ -> searchChain(graph, chain, maxTimeNanos)));
+            });
+  }
+
+  /** A faulty header can hide the chain that {@code --branch} selects. */
+  private CompletableFuture<Chain> failWithoutChain(SeriesGraph graph) {
+    return AsyncSteps.mapEach(
+            request.hasBranch() ? graph.listNodesWithoutHeader() : List.<SeriesNode>of(),
+            1,
+            node -> store.findFaultyHeaderKey(node.series()))
+        .thenApply(
+            results -> {
+              List<String> keys = results.stream().flatMap(Optional::stream).toList();
+              throw keys.isEmpty()
+                  ? createMissingPointError(graph)
+                  : new IllegalArgumentException(
+                      "--branch %d matches no series of shard %d, and the series headers %s are damaged or unreadable; repair them, or move them out of the archive to restore without their restore points, and check the printed time"
+                          .formatted(request.getBranch(), store.shard(), keys));
             });
   }
 

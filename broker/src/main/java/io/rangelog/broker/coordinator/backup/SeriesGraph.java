@@ -86,6 +86,10 @@ final class SeriesGraph {
                                         List.of()))));
   }
 
+  List<SeriesNode> listNodesWithoutHeader() {
+    return nodes.stream().filter(node -> !node.hasHeader() && !node.points().isEmpty()).toList();
+  }
+
   Optional<ImportRecord> findImportRecord() {
     return importRecord;
   }
