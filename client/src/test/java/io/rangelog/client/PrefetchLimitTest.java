@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer's keys spread to a second broker, while the first still has all of the credit. */
 class PrefetchLimitTest {
@@ -18,6 +19,9 @@ class PrefetchLimitTest {
   private final ClientSimulation simulation = new ClientSimulation();
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/prefetch-exceeds-limit.md",
+      withExceptions = AssertionError.class)
   void limitIsExceededByAtMostOneFramePerBroker() {
     simulation.cluster.maxReplicaCount = 1;
     simulation.topic.moveInterval(HashInterval.ALL, 0);

@@ -277,21 +277,9 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   private void grantCredit(ReplicaConnection connection, int shareCount) {
-    long shareBytes = Math.max(1, totalCreditBytes / shareCount);
-    if (!connection.needsCredit(shareBytes)) {
-      return;
-    }
-    // Idle connections keep the larger shares of earlier times. The excess takes the queue's space.
-    long otherCreditBytes =
-        sources.getConnections().stream()
-            .filter(other -> other != connection)
-            .mapToLong(ReplicaConnection::getUnusedCreditBytes)
-            .sum();
-    long targetBytes = Math.max(1, Math.min(shareBytes, 2 * totalCreditBytes - otherCreditBytes));
-    long excessBytes = Math.max(0, otherCreditBytes + targetBytes - totalCreditBytes);
+    long targetBytes = Math.max(1, totalCreditBytes / shareCount);
     if (connection.needsCredit(targetBytes)
-        && queue.checkSpace(
-            excessBytes, () -> sources.getConnections().forEach(this::grantCredit))) {
+        && queue.checkSpace(() -> sources.getConnections().forEach(this::grantCredit))) {
       connection.raiseCredit(targetBytes);
     }
   }

@@ -46,7 +46,6 @@ final class PrefetchQueue {
   private @Nullable RangelogException failure;
   private @Nullable Runnable readinessCallback;
   private @Nullable Runnable spaceCallback;
-  private long callbackThresholdBytes;
 
   PrefetchQueue(EventLoop loop, long limitBytes) {
     this.loop = loop;
@@ -113,23 +112,13 @@ final class PrefetchQueue {
         });
   }
 
-  /**
-   * Returns whether more may be fetched; otherwise runs {@code callback} on the loop when so. An
-   * empty queue always has space.
-   *
-   * @param reservedBytes the part of the limit that this fetch may not use
-   */
-  boolean checkSpace(long reservedBytes, Runnable callback) {
+  /** Returns whether more may be fetched; otherwise runs {@code callback} on the loop when so. */
+  boolean checkSpace(Runnable callback) {
     lock.lock();
     try {
-      long thresholdBytes = Math.max(1, limitBytes - reservedBytes);
-      if (bufferedBytes < thresholdBytes) {
-        return true;
-      }
-      callbackThresholdBytes =
-          spaceCallback == null ? thresholdBytes : Math.max(callbackThresholdBytes, thresholdBytes);
-      spaceCallback = callback;
-      return false;
+      boolean hasSpace = bufferedBytes < limitBytes;
+      spaceCallback = hasSpace ? spaceCallback : callback;
+      return hasSpace;
     } finally {
       lock.unlock();
     }
@@ -148,7 +137,7 @@ final class PrefetchQueue {
     runLocked(
         () -> {
           bufferedBytes -= sizeBytes;
-          if (spaceCallback != null && bufferedBytes < callbackThresholdBytes) {
+          if (spaceCallback != null && bufferedBytes < limitBytes) {
             loop.execute(spaceCallback);
             spaceCallback = null;
           }

@@ -126,10 +126,6 @@ final class ReplicaConnection implements ConnectionHandler {
     sendRequest(FrameType.SUBSCRIBE, request.build());
   }
 
-  long getUnusedCreditBytes() {
-    return Math.max(0, creditBytes);
-  }
-
   boolean needsCredit(long targetBytes) {
     return open && creditBytes <= targetBytes / 2;
   }
