@@ -12,3 +12,7 @@ Release 0.3.0 does that too, at little cost. Two later fixes made each change ex
 **Test.** `BacklogPathTest`.
 
 **Cost.** None. The one change to the direct path can still discard a request that the quota has counted.
+
+**Still open.** The fix is in the client, so Java clients of 0.3.0 with a backlog still store about a tenth of their quota on nine or more brokers of 0.4.0. An independent model tester showed that, and `cases/outages/old-clients-waste-produce-quota` is expected to fail.
+
+**Failed attempt.** The broker refunded the request that a closed connection still held. The case then stored 51 KB/s of 700 KB/s, which is no better. Why the refund did not help was not examined.
