@@ -24,4 +24,5 @@ An outage looks like a forward step, so after a corrected fast clock and a longe
 **A time that occurs twice.** If the clocks go back by over a minute for good and pass `--at` again, the store is the same whether they were wrong before the step or after it. The restore used to take the second occurrence silently.
 It now fails, names both points, and asks for `--occurrence`. Exact times could not select a pass, because each shard has other ones.
 `BackupChainTest#operatorSelectsTheOccurrenceOfATimeThatTheClocksReachedTwice` fails without that. The request has one more field.
+An independent model tester showed that a time between a shard's last point and the step still selected the second occurrence. Up to a minute after that point now counts as an occurrence (`TimeSelectionTest`, row "just before a step").
 A first occurrence within a gap of over a minute between two points looks like a forward step, and is not offered.

@@ -56,9 +56,16 @@ final class TimeSelection {
     int selectedIndex =
         selectedKey.map(raised.stream().map(PointKey::key).toList()::indexOf).orElse(0);
     for (int index = 0; index < selectedIndex; index++) {
-      if (passesSteadily(
-          raised.get(index).timeNanos(), raised.get(index + 1).timeNanos(), maxTimeNanos)) {
+      long timeNanos = raised.get(index).timeNanos();
+      long nextTimeNanos = raised.get(index + 1).timeNanos();
+      if (passesSteadily(timeNanos, nextTimeNanos, maxTimeNanos)) {
         return Optional.of(points.reversed().subList(0, index + 2).reversed());
+      }
+      // The clocks may have reached maxTimeNanos between this point and their backward step.
+      if (nextTimeNanos < timeNanos
+          && timeNanos <= maxTimeNanos
+          && maxTimeNanos - timeNanos < MIN_CLOCK_STEP_NANOS) {
+        return Optional.of(points.reversed().subList(0, index + 1).reversed());
       }
     }
     return Optional.empty();

@@ -46,7 +46,8 @@ class TimeSelectionTest {
     "brief forward step,  1000 9003 9006 1109 1112,      1110, ''",
     "short lasting step,  1000 1003 1006 999 1002 1005,  1004, ''",
     "lost while set back, 2000 2003 1006 1009,           2001, ''",
-    "after both passes,   2000 2003 1006 1999 2005 2008, 2006, ''",
+    "after both passes,   2000 2003 1006 1999 2069 2072, 2070, ''",
+    "just before a step,  2000 2003 1006 1999 2005 2008, 2006, 2003 2000",
     "two passes,          1997 2000 2003 1006 1999 2005, 2001, 2003 2000 1997",
   })
   void earlierOccurrenceNeedsALastingBackwardStep(
