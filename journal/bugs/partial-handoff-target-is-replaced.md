@@ -6,7 +6,9 @@
 
 **Cause.** The replacement for a better rack spread spared only a stream whose whole replica set the handoff had named.
 
-**Fix.** It also spares a stream that has all named brokers, if they are at least two. A single named broker is the leader, which that replacement keeps.
+**Fix.** It also spares a stream that has all named brokers, if two of those share a rack. That replacement keeps named brokers of different racks anyway.
+
+**Failed attempt.** The first fix spared any two named brokers. An independent model tester showed that a returning rack then got no copy for 5 minutes.
 
 **Test.** `PartialHandoffTargetTest`.
 

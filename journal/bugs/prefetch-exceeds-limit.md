@@ -11,6 +11,6 @@ The excess grows with the logarithm of the broker count.
 An exact fix needs a frame that takes credit back.
 
 **Failed attempt.** Credit beyond its half took space from the queue of fetched deliveries. That kept the limit, but the idle connections of a quiet topic that had spread over seven brokers then held all of it.
-An independent model tester wrote a case in which the consumer of a busy range falls behind for that reason, which is worse than the excess, so the change was undone. Replacing a session that holds too much credit would take that credit back, and was not tried.
+An independent model tester showed that a busy range then got one frame per poll, and fell 22 s behind in 30 s. That is worse than the excess, so the change was undone. Replacing a session that holds too much credit would take that credit back, and was not tried.
 
 **Test.** `PrefetchLimitTest` and `cases/reads/prefetch-exceeds-limit` are expected to fail.

@@ -60,17 +60,19 @@ public final class ForcedRequestDriver {
   }
 
   /**
-   * Returns whether a recent forced handoff named all of the stream's brokers, or at least two. A
-   * replacement for a better rack spread keeps a single target, which is the leader.
+   * Returns whether a recent forced handoff named all of the stream's brokers, or some that share a
+   * rack. A replacement for a better rack spread keeps targets of different racks.
    */
   static boolean isChosenByOperator(CoordinatorContext services, OpenStream stream) {
     Set<Integer> brokerIds = Set.copyOf(stream.getBrokerIds());
+    PlacementView cluster = services.brokers().getView();
     return findHeldOperations(services, stream.getTopic())
-        .map(operations -> Set.copyOf(operations.getTargetBrokerIdsList()))
+        .map(ForceOperations::getTargetBrokerIdsList)
+        .filter(brokerIds::containsAll)
         .anyMatch(
             targetIds ->
-                targetIds.size() >= Math.min(2, brokerIds.size())
-                    && brokerIds.containsAll(targetIds));
+                targetIds.size() == brokerIds.size()
+                    || cluster.countRacks(targetIds) < targetIds.size());
   }
 
   private static Stream<ForceOperations> findHeldOperations(
