@@ -12,4 +12,5 @@
 
 **Cost.** One check per failing broker and shard every 5 s.
 
-**What remains.** A broker is named only after its first failed read, and a new coordinator starts without that knowledge. By reading, `safe-to-stop` therefore approves the stop of the last broker that can read a source.
+**What remains.** A broker is named only after its first failed read, and a new coordinator starts without that knowledge. `safe-to-stop` approves the stop of the last broker that can read a source.
+`RestoreCheckTest#stopOfTheLastBrokersThatCanReadTheSourceIsRefused` shows that approval, and is expected to fail.

@@ -20,6 +20,7 @@ and `#unavailableShardDoesNotBlockASmallCreationNearTheLimitOnTopics`. Coordinat
 
 **What remains.** In a cluster of more than five brokers,
 a broker can hold more than the limit if it is in a set of shards that no coordinator's broker is in. That follows from reading, and was not run.
+Two coordinators that are cut off from each other both take the last free topic. `HeapBudgetTest#coordinatorsThatAreCutOffFromEachOtherStayWithinTheLimitOnTopics` shows it, and is expected to fail.
 
 ## Forced operations on a full budget
 

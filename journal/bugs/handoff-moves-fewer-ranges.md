@@ -12,3 +12,6 @@ A first version treated all recent handoffs alike. The tester's case still faile
 **Test.** `ForcedHandoffTest` failed in both tests without the fix.
 
 **Cost.** None.
+
+**What remains.** A round omits all ranges on the target of a recent handoff, also those that the handoff did not place. If the second target has all ranges but those of the first handoff, a third handoff takes the latter.
+`ForcedHandoffTest#handoffToAThirdBrokerLeavesTheRangesOfTheFirstIfTheSecondHasOthers` shows it, and is expected to fail.

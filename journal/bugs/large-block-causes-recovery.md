@@ -16,3 +16,4 @@ At 600 kB/s and a load of 1 MB/s, that leader kept its keys, and 1,231 of 7,482 
 **Cost.** In eight simulated runs with an outbound link that was too slow, the leader lost its keys up to 5.2 s later, and after at most 16 s.
 
 **What remains.** A block that takes about 2 s or longer still stalls its stream and causes a recovery, as a record of 1 MB does on links of 600 kB/s.
+`SlowReplicationTest#recordThatTakesSecondsOnTheLinkOfItsLeaderCausesNoRecovery` shows it, and is expected to fail.

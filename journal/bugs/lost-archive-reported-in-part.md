@@ -12,3 +12,6 @@
 
 **Cost.** Each missing stream takes one Raft entry, and is checked again and again until it is put back or given up. Each broker runs at most four of those checks at once, and the check before a release queues behind them.
 The operator repeats the acceptance once per 256 streams of a shard.
+
+**What remains.** The health has no finding for an unfinished audit, and a new coordinator knows only the damage that its predecessor has committed. Until its own listing of the manifests succeeds, an acceptance of that damage exits with 0, and resends for the other streams get `DUPLICATE`.
+That does not need 256 streams. `LostArchiveTest#acceptanceCoversTheStreamsThatAnEarlierCoordinatorLeftUnchecked` shows it with 100 and a failing listing, and is expected to fail. No fix was attempted.

@@ -17,3 +17,4 @@ An owner in each row was rejected: it would change the producer log, the pages b
 **Cost and limits.** A follower's heartbeat has one more flag, which is set only while its heap is exhausted. No stored format changes, and a cluster without tokens behaves as before.
 After a restart, or when its keys move to a broker that has not led them, the large token gets one more share. A leader of release 0.3.0 has no reserve.
 A client that falsely reports acknowledged sequences still passes the first limit, as the IDs of moved keys must. The project's clients do not do that.
+`FalseSequenceReportTest#tokenThatReportsAnUnsentSequenceLeavesRoomForAnother` shows that such a client takes the reserve too, and is expected to fail.

@@ -11,3 +11,4 @@
 **Test.** `RaisedRetentionTest`.
 
 **Cost.** One field in the lookup's reply. Release 0.3.0 discards it, which `FormatChecker` now permits. While all leaders run 0.3.0, the bug remains.
+`RaisedRetentionTest#producerIsKeptIfTheLeadersOmitTheirIdleTimeoutAsThePreviousReleaseDoes` shows that by removing the field from the replies, and is expected to fail.

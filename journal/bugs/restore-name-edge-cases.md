@@ -8,7 +8,10 @@
 | A new name restored nothing if the command had waited for brokers whose snapshots closely followed an earlier restore. | That wait counted toward the command's age, so the earlier restore looked like its own. | The age starts once all brokers have answered. |
 | Leaders of 0.3.0 ignored the name. Through a broker of 0.3.0, a command after a pause timed out for good. | They drop the new fields, and take a refusal for a pending restore. | The name is refused while such a broker runs. A request through one is never refused, and counts as a new restore if time is missing. |
 
-**Test.** `ClusterRestoreTest#usedNameChangesNothingInNewProcesses`, `#newNameIsAppliedIfTheCommandHasWaitedForPausedBrokers` and `#nameIsRefusedWhileBrokersOfThePreviousReleaseRun`. The request through a broker of 0.3.0 has no regular test.
+**Test.** `ClusterRestoreTest#usedNameChangesNothingInNewProcesses`, `#newNameIsAppliedIfTheCommandHasWaitedForPausedBrokers` and `#nameIsRefusedWhileBrokersOfThePreviousReleaseRun`.
 
 **What remains.** A broker of 0.3.0 that receives the command drops both options. After a pause, a repetition then reports another loss, and without missing time, a new name does nothing.
 A command without a name still counts as a new restore in a shard whose leader has started since the last one, as in 0.3.0.
+A leader that has missed the restore's election counts in the same way, because `RaftNode.declareRestore` takes the first vote of a process for its start. One simulated run showed that with a broker that was added 10 s before the first command.
+
+`ClusterRestoreTest#newNameIsAppliedOrRefusedIfTheBrokerDropsItAsThePreviousReleaseDoes` and `#repeatedCommandChangesNothingIfAnAddedBrokerLeadsTheShard` are expected to fail. The first removes the options from the request in transit.

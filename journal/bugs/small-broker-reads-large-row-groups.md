@@ -12,3 +12,4 @@
 
 **Cost and limit.** With a broker below 2 GiB of heap, all brokers write smaller row groups. The format and the objects' size are the same.
 Objects from before a smaller broker joined keep their row groups, and that broker needs about 48 MiB of free heap to read one of 16 MiB.
+`ArchiveSourceTest#readOfTheRowGroupsOfALargerBrokerStaysWithinTheBudget` is expected to fail: one read returns 16 MiB, where its loop has a budget of 2.5 MiB. It does not exhaust a heap.

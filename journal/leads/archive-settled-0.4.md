@@ -26,7 +26,7 @@ The following are [leads of the third testers](third-testers-of-0.4.md).
 |---|---|
 | One broker's failed read gives up a row group, and an unreadable object is deleted with a corrupt one. | [Fixed](../bugs/acceptance-trusts-one-failed-read.md). |
 | An unreadable header counts as that of release 0.3.0. | [Fixed](../bugs/faulty-header-hides-drill.md). |
-| A cleared backup time lets the last point be deleted. | It was [fixed already](../bugs/stalled-backup-deletes-last-point.md). By reading, a second loss of log entries during the same stall still lets it go a day later. That was not tested. |
+| A cleared backup time lets the last point be deleted. | It was [fixed already](../bugs/stalled-backup-deletes-last-point.md). A second loss of log entries during the same stall still lets it go a day later, which a test that is expected to fail shows. |
 | Other elapsed times of a restore point are not shifted. | The opening times of streams are [fixed](../bugs/restored-streams-exceed-size-limit.md). By reading, an exported header has no forced request or open stream, and groups have only wall clock times. |
 | An outage of the source is reported as `INVALID_ARGUMENT`. | [Fixed](../bugs/restore-reports-outage-as-invalid-argument.md). |
 | Streams that fail for good delay the uploads of others. | [Fixed](../bugs/failed-uploads-fill-ledger.md). |

@@ -24,6 +24,6 @@ It runs at the pace of repair. `cursorAfterTheLastRecordOutlivesThatRecordAfterA
 **After a second restart.** If all replicas restarted again before the coordinator had committed their reports, nobody repeated the scan. A copy now stores with its closure that it needs the scan, from feature version 0.4 on, and clears that a minute after the scan.
 `cursorAfterTheLastRecordOutlivesThatRecordAfterASecondRestartOfAllReplicas` failed without it. It costs one more write of such a copy's metadata, and a repeated scan after a restart within that minute.
 
-**What remains.** The positions are still lost if the shard commits nothing for that minute. The error is explicit, and a cursor from `stopAtEnd` or from a later poll is not affected.
+**What remains.** The positions are [still lost](../bugs/caught-up-cursor-expires-after-shard-outage.md) if the shard commits nothing for that minute. The error is explicit, and a cursor from `stopAtEnd` or from a later poll is not affected.
 
 The lead's other half, hidden records that still counted toward the size limit, is [fixed](../bugs/size-limit-deletes-newest-records.md).

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Small versions of the measurements in journal/runs/scale-costs.md. They compare counts, not
@@ -64,6 +65,22 @@ class ScaleCostTest {
     assertThat(longer.rackLoss().allocatedBytes())
         .isLessThan(2 * shorter.rackLoss().allocatedBytes());
     assertThat(longer.snapshot().allocatedBytes()).isLessThan(4L * longerSnapshot.length);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/costs-grow-with-archived-streams.md",
+      withExceptions = AssertionError.class)
+  void snapshotTaskDoesNotGrowWithTheArchivedHistory() {
+    long shorterBytes = measureSnapshotAllocation(4_000);
+
+    assertThat(measureSnapshotAllocation(24_000)).isLessThan(2 * shorterBytes);
+  }
+
+  private static long measureSnapshotAllocation(int closedStreamCount) {
+    LogCapture.setSink(null);
+    byte[] snapshot = HistoryRun.createSnapshot(closedStreamCount, /* isArchived= */ true);
+    return new HistoryRun().measureShard(snapshot).snapshot().allocatedBytes();
   }
 
   private ScaleRun createRun(int brokerCount, int rangeCount, double peakRecordsPerSecond) {

@@ -9,14 +9,17 @@ import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** C3 for a reader that stops at the topic's last record, before its other keys have advanced. */
 class CaughtUpCursorTest {
@@ -81,6 +84,42 @@ class CaughtUpCursorTest {
     run.waitUntil("the deletion of the record", stream::isRemoved);
 
     assertThat(resumeAndPoll(cursor)).isNull();
+  }
+
+  @Test
+  void cursorAfterTheLastRecordOutlivesARestartAfterHalfAMinuteWithoutCommits() {
+    assertThat(resumeAfterShardOutage(Duration.ofSeconds(30))).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/caught-up-cursor-expires-after-shard-outage.md",
+      withExceptions = AssertionError.class)
+  void cursorAfterTheLastRecordOutlivesARestartAfterAMinuteWithoutCommits() {
+    assertThat(resumeAfterShardOutage(Duration.ofSeconds(70))).isNull();
+  }
+
+  /** Returns the error of the first poll after the record's deletion, or null. */
+  private Throwable resumeAfterShardOutage(Duration outage) {
+    producer.sendAndWait(Keys.LOWER);
+    Cursor cursor = readRecords(1);
+    restartReplicas(3);
+    run.waitUntil("the closure", stream::isClosed);
+    run.runFor(Duration.ofMillis(30));
+    List<String> hosts = IntStream.range(0, 3).mapToObj(Hosts::formatBrokerHost).toList();
+    run.getNetwork().partition(hosts.subList(0, 1), hosts.subList(1, 3));
+    run.getNetwork().partition(hosts.subList(1, 2), hosts.subList(2, 3));
+    run.runFor(outage);
+    // The others elect a leader first, which discards the coordinator's uncommitted entries.
+    int coordinatorId = run.getCoordinatorId();
+    restartReplicas(3);
+    run.getBroker(coordinatorId).crash();
+    run.getNetwork().heal();
+    run.waitUntil("a new coordinator", () -> run.getCoordinatorId() != coordinatorId);
+    run.getBroker(coordinatorId).start();
+
+    run.waitUntil("the deletion of the record", stream::isRemoved);
+    return resumeAndPoll(cursor);
   }
 
   @ParameterizedTest

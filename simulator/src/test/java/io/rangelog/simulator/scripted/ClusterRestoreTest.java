@@ -6,6 +6,7 @@ import static io.rangelog.simulator.scripted.UncheckedCluster.startSend;
 import static io.rangelog.simulator.scripted.UncheckedCluster.takeSnapshots;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.Admin;
 import io.rangelog.client.ConsumerOptions;
@@ -16,6 +17,8 @@ import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.simulated.Frame;
+import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
@@ -24,9 +27,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code cluster restore} on backups of various kinds. */
 class ClusterRestoreTest {
@@ -139,6 +144,88 @@ class ClusterRestoreTest {
 
     assertThatThrownBy(() -> cluster.await(cluster.getAdmin().restoreClusterAsync(NAMED_RESTORE)))
         .hasMessageContaining("UNSUPPORTED_VERSION");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restore-name-edge-cases.md",
+      withExceptions = AssertionError.class)
+  void newNameIsAppliedOrRefusedIfTheBrokerDropsItAsThePreviousReleaseDoes() {
+    assertNewNameIsAppliedOrRefused(/* dropsOptions= */ true);
+  }
+
+  @Test
+  void newNameIsAppliedOrRefusedIfTheBrokerReadsIt() {
+    assertNewNameIsAppliedOrRefused(/* dropsOptions= */ false);
+  }
+
+  private static void assertNewNameIsAppliedOrRefused(boolean dropsOptions) {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(1).setBrokerCount(3),
+            TopicSettings.getDefaultInstance(),
+            FeatureVersion.V0_3);
+    if (dropsOptions) {
+      cluster.getNetwork().setInterceptor(ClusterRestoreTest::hideRestoreOptions);
+    }
+    cluster.declareRestore();
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.runForSeconds(3);
+
+    Throwable refusal =
+        catchThrowable(() -> cluster.await(cluster.getAdmin().restoreClusterAsync(NAMED_RESTORE)));
+    cluster.sendRecord(1, Keys.LOWER);
+
+    if (refusal == null) {
+      assertThat(cluster.readToEnd(StartPosition.earliest())).endsWith("0", DATA_LOST, "1");
+    } else {
+      assertThat(refusal).hasMessageContaining("UNSUPPORTED_VERSION");
+    }
+  }
+
+  /** In release 0.3.0, {@link RestoreCluster} has no fields. */
+  private static FrameInterceptor.Action hideRestoreOptions(Frame frame) {
+    RestoreCluster request = Frames.parseRequest(frame).getRestoreCluster();
+    if (request.getSerializedSize() > 0) {
+      UnknownFields.hideFields(frame, request);
+    }
+    return FrameInterceptor.Action.DELIVER;
+  }
+
+  @Test
+  void repeatedCommandChangesNothingIfAFounderStillLeadsTheShard() {
+    assertThat(repeatRestoreWithAddedBrokers(/* drainsFounders= */ false)).endsWith("0", "1");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restore-name-edge-cases.md",
+      withExceptions = AssertionError.class)
+  void repeatedCommandChangesNothingIfAnAddedBrokerLeadsTheShard() {
+    assertThat(repeatRestoreWithAddedBrokers(/* drainsFounders= */ true)).endsWith("0", "1");
+  }
+
+  /** Adds three brokers between the two commands, and returns the values of a read. */
+  private static List<String> repeatRestoreWithAddedBrokers(boolean drainsFounders) {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(1).setBrokerCount(6).setMaxFounderCount(3),
+            TopicSettings.getDefaultInstance());
+    cluster.declareRestore();
+    IntStream.range(3, 6).forEach(_ -> cluster.addBroker());
+    cluster.runForSeconds(10);
+    cluster.sendRecord(0, Keys.LOWER);
+    Admin admin = cluster.getAdmin();
+    if (drainsFounders) {
+      IntStream.range(0, 3).forEach(id -> cluster.await(admin.drainBrokerAsync(id, _ -> {})));
+    }
+    int coordinatorId =
+        cluster.await(admin.getClusterStatusAsync()).getShards(0).getCoordinatorBrokerId();
+    assertThat(coordinatorId >= 3).as("whether an added broker leads").isEqualTo(drainsFounders);
+
+    cluster.declareRestore();
+    cluster.sendRecord(1, Keys.LOWER);
+    return cluster.readToEnd(StartPosition.earliest());
   }
 
   private static UncheckedCluster createRestoredCluster() {

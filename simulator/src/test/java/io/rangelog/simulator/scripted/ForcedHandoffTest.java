@@ -6,6 +6,7 @@ import io.rangelog.protocol.proto.ForceOperations;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A forced handoff to named brokers moves as many ranges as its count. */
 class ForcedHandoffTest {
@@ -37,6 +38,32 @@ class ForcedHandoffTest {
     }
 
     assertThat(otherIds).map(this::countLedRanges).containsExactly(5L, 5L, 5L);
+  }
+
+  @Test
+  void handoffToASecondBrokerLeavesTheRangesOfTheFirst() {
+    splitTopic();
+    moveRanges(4, otherIds);
+
+    moveRanges(4, otherIds.reversed());
+
+    assertThat(countLedRanges(otherIds.getFirst())).isEqualTo(4);
+  }
+
+  /** The source keeps ten ranges that no handoff has placed. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/handoff-moves-fewer-ranges.md",
+      withExceptions = AssertionError.class)
+  void handoffToAThirdBrokerLeavesTheRangesOfTheFirstIfTheSecondHasOthers() {
+    splitTopic();
+    moveRanges(6, otherIds);
+    moveRanges(2, sourceIds);
+    assertThat(countLedRanges(otherIds.getFirst())).isEqualTo(4);
+
+    moveRanges(4, otherIds.reversed());
+
+    assertThat(countLedRanges(otherIds.getFirst())).as("ranges of the first broker").isEqualTo(4);
   }
 
   private void splitTopic() {

@@ -11,14 +11,17 @@ import io.rangelog.protocol.proto.BrokerLost;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store loses more released streams than the health lists at once. */
 class LostArchiveTest {
   private static final int TOPIC_COUNT = 15;
+  private static final int EARLY_TOPIC_COUNT = 5;
   private static final int STREAMS_PER_TOPIC = 20;
   private static final int MAX_ACCEPTANCE_COUNT = 5;
 
@@ -49,6 +52,54 @@ class LostArchiveTest {
     assertThat(topics)
         .map(topic -> cluster.await(startSend(createProducer(topic), 0, Keys.LOWER)))
         .containsOnly(SendResult.APPENDED);
+  }
+
+  @Test
+  void acceptanceDuringTheChecksCoversAllStreams() {
+    assertThat(resendAfterEarlyAcceptance(/* restartsCoordinator= */ false))
+        .hasSize(EARLY_TOPIC_COUNT)
+        .containsOnly(SendResult.APPENDED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lost-archive-reported-in-part.md",
+      withExceptions = AssertionError.class)
+  void acceptanceCoversTheStreamsThatAnEarlierCoordinatorLeftUnchecked() {
+    assertThat(resendAfterEarlyAcceptance(/* restartsCoordinator= */ true))
+        .doesNotContain(SendResult.DUPLICATE);
+  }
+
+  /**
+   * Accepts the loss once the health names its first stream, and resends one record per topic.
+   * Returns the results that arrive within 10 s, or none if no acceptance has exited with 0.
+   */
+  private List<SendResult> resendAfterEarlyAcceptance(boolean restartsCoordinator) {
+    List<String> topics =
+        IntStream.range(0, EARLY_TOPIC_COUNT).mapToObj(index -> "parcels" + index).toList();
+    topics.forEach(this::createClosedStreams);
+    cluster.runForSeconds(90);
+    cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
+    cluster.getBrokers().forEach(StoreSteps::restartBroker);
+    long deadlineNanos = cluster.getWallClockNanos() + Duration.ofSeconds(20).toNanos();
+    while (cluster.await(admin.getHealthWithoutAsync(List.of())).getFindingsList().stream()
+        .noneMatch(finding -> finding.getWait().getNeedsDataLoss())) {
+      assertThat(cluster.getWallClockNanos()).isLessThan(deadlineNanos);
+    }
+    failListingsOfManifests();
+    if (restartsCoordinator) {
+      int coordinatorId =
+          cluster.await(admin.getClusterStatusAsync()).getShards(0).getCoordinatorBrokerId();
+      StoreSteps.restartBroker(cluster.getBrokers().get(coordinatorId));
+      cluster.runForSeconds(5);
+    }
+    if (IntStream.range(0, MAX_ACCEPTANCE_COUNT).noneMatch(_ -> acceptLoss())) {
+      return List.of();
+    }
+    List<CompletableFuture<SendResult>> sends =
+        topics.stream().map(topic -> startSend(createProducer(topic), 0, Keys.LOWER)).toList();
+    cluster.runForSeconds(10);
+    return sends.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join).toList();
   }
 
   /** A real coordinator lists them once an hour, and a simulated one every 30 s. */

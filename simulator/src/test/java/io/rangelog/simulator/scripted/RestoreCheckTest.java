@@ -20,6 +20,7 @@ import io.rangelog.client.SendResult;
 import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore concludes from the objects that its points name. */
 class RestoreCheckTest {
@@ -627,6 +629,41 @@ class RestoreCheckTest {
     isMounted.set(true);
     cluster.runForSeconds(30);
     assertThat(cluster.getHealth().getAdvisoriesList()).isEmpty();
+  }
+
+  @Test
+  void stopOfAllFoundersIsSafeIfTheAddedBrokersCanReadTheSource() {
+    assertThat(isStopOfFoundersApproved(/* addedBrokersHaveSource= */ true)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/added-brokers-block-restored-records.md",
+      withExceptions = AssertionError.class)
+  void stopOfTheLastBrokersThatCanReadTheSourceIsRefused() {
+    assertThat(isStopOfFoundersApproved(/* addedBrokersHaveSource= */ false)).isFalse();
+  }
+
+  /** Adds six brokers to a restored cluster, and drains the first three. No consumer reads. */
+  private static boolean isStopOfFoundersApproved(boolean addedBrokersHaveSource) {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    restoreCluster(cluster, cluster.replaceCluster(3));
+    cluster.runForSeconds(10);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    for (int brokerId = 3; brokerId < 9; brokerId++) {
+      if (!addedBrokersHaveSource) {
+        cluster.getArchive().setSourceView(brokerId, store.createEmptyStore());
+      }
+      cluster.addBroker();
+    }
+    cluster.runForSeconds(10);
+    List<Integer> founderIds = List.of(0, 1, 2);
+    founderIds.forEach(id -> cluster.await(cluster.getAdmin().drainBrokerAsync(id, _ -> {})));
+    cluster.runForSeconds(60);
+    return Findings.isSafeToStop(
+        cluster.await(cluster.getAdmin().getHealthWithoutAsync(founderIds)));
   }
 
   @SeededTest

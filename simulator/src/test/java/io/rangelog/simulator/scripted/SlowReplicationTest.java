@@ -3,9 +3,11 @@ package io.rangelog.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.simulator.observation.ProtocolStep;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Blocks that take longer than the leader timeout to reach the followers. */
 class SlowReplicationTest {
@@ -36,6 +38,35 @@ class SlowReplicationTest {
     run.runFor(Duration.ofSeconds(5));
 
     assertThat(run.getReplicaIds(Keys.UPPER).getFirst()).isNotEqualTo(leaderId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/large-block-causes-recovery.md",
+      withExceptions = AssertionError.class)
+  void recordThatTakesSecondsOnTheLinkOfItsLeaderCausesNoRecovery() {
+    assertRecordCausesNoRecovery(/* bytesPerSecond= */ 625_000);
+  }
+
+  @Test
+  void recordThatTakesOneSecondOnTheLinkOfItsLeaderCausesNoRecovery() {
+    assertRecordCausesNoRecovery(LEADER_BYTES_PER_SECOND);
+  }
+
+  private static void assertRecordCausesNoRecovery(long bytesPerSecond) {
+    ScriptedRun run = startCluster();
+    var stream = run.getOwner(Keys.UPPER);
+    int leaderId = run.getReplicaIds(Keys.UPPER).getFirst();
+    run.getNetwork().setBandwidth(Hosts.formatBrokerHost(leaderId), bytesPerSecond);
+    run.getNetwork().applyBandwidthsToOpenConnections();
+    run.runFor(Duration.ofSeconds(10));
+    TestProducer producer = run.startProducer("producer");
+    producer.setValueBytes(VALUE_BYTES);
+    assertThat(run.getOwner(Keys.UPPER)).as("the stream before the send").isSameAs(stream);
+
+    producer.sendAndWait(Keys.UPPER);
+
+    assertThat(run.getStepCount(ProtocolStep.FENCE_COMMAND)).as("fence commands").isZero();
   }
 
   private static ScriptedRun startCluster() {

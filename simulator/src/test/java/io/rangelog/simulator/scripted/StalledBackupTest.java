@@ -107,6 +107,42 @@ class StalledBackupTest {
     assertThat(StoreSteps.restoreAndRead(cluster, request)).containsExactly("0");
   }
 
+  @Test
+  void lastPointOutlastsAStallAfterOneRebuild() {
+    assertLastPointOutlastsStall(/* rebuildCount= */ 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stalled-backup-deletes-last-point.md",
+      withExceptions = AssertionError.class)
+  void lastPointOutlastsAStallAfterTwoRebuildsAndLostObjects() {
+    assertLastPointOutlastsStall(/* rebuildCount= */ 2);
+  }
+
+  private static void assertLastPointOutlastsStall(int rebuildCount) {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    List<String> earlierKeys = listKeys(cluster, "/data/");
+    discardNewPoints(
+        cluster,
+        () ->
+            listKeys(cluster, "/data/").stream()
+                .filter(key -> !earlierKeys.contains(key))
+                .forEach(store::deleteObject));
+    for (int index = 0; index < rebuildCount; index++) {
+      BackupSteps.loseDisks(cluster, List.of(0, 1));
+      cluster.runForSeconds(20);
+    }
+    cluster.runForSeconds(120);
+
+    assertThat(listKeys(cluster, "/points/")).as("restore points").isNotEmpty();
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    store.setPutListener(_ -> {});
+    assertThat(StoreSteps.restoreAndRead(cluster, request)).containsExactly("0");
+  }
+
   private static void discardNewPoints(UncheckedCluster cluster, Runnable onDiscarded) {
     SimulatedObjectStore store = cluster.getArchive().getStore();
     store.setPutListener(

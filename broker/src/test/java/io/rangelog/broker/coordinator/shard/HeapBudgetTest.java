@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The metadata of all topics together stays within one broker's {@link RangeBudget}. */
 class HeapBudgetTest {
@@ -236,6 +237,28 @@ class HeapBudgetTest {
   @Test
   void concurrentCreationsOfTwoCoordinatorsStayWithinTheLimitOnTopics() {
     assertThat(createTopicsOnTwoCoordinators(/* intervalSeconds= */ 0)).isOne();
+  }
+
+  /** Each broker has an outdated copy of the other shard, and knows no coordinator of it. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/concurrent-large-creations.md",
+      withExceptions = AssertionError.class)
+  void coordinatorsThatAreCutOffFromEachOtherStayWithinTheLimitOnTopics() {
+    List<FakeCluster> shards = List.of(cluster, new FakeCluster(3));
+    for (FakeCluster shard : shards) {
+      shard.rangeBudget.addShard(4, () -> new RangeBudget.Usage(0, 0, 0, 0));
+      shard.rangeBudget.addShard(5, () -> new RangeBudget.Usage(1, MAX_TOPIC_COUNT - 1, 0, 0));
+      addRemoteShard(
+          shard,
+          responder -> responder.accept(Failures.createResponse(StatusCode.UNAVAILABLE, "")));
+      sendCreation(shard, /* retryDelayNanos= */ 50_000_000L);
+      shard.runForSeconds(1);
+    }
+
+    assertThat(shards.stream().mapToInt(shard -> shard.getMetadata().getTopics().size()).sum())
+        .as("topics in the one free slot")
+        .isLessThanOrEqualTo(1);
   }
 
   @Test
