@@ -680,6 +680,7 @@ class RevocationTest(FaultTestCase):
         for text, expected in [
             (comment + ca_text, "APPENDED"),
             (comment + ca_text + list_text, "TLS_FAILED NOT_STORED"),
+            (ca_text + "# no final newline" + list_text, "TLS_FAILED NOT_STORED"),
             ("\ufeff" + ca_text.replace("\n", "\r\n"), "APPENDED"),
             ("\ufeff" + (list_text + ca_text).replace("\n", "\r\n"), "TLS_FAILED NOT_STORED"),
         ]:

@@ -13,3 +13,6 @@ They still match elsewhere in a line, so that an indented list is applied or ref
 **Tests.** `test_ca_file_can_have_comments_a_byte_order_mark_and_crlf` and `RevocationTest.commentedObjectsAreIgnored`.
 
 **Cost.** A broker no longer trusts a certificate of which only the first line is commented out.
+
+**A regression of this fix.** An independent model tester appended a revocation list to a file whose last line was a comment without a newline. The list's first line then counted as a comment, and all three clients trusted the revoked broker.
+A comment that ends with the start of an uncommented list is now kept. `RevocationTest.listThatIsAppendedToACommentWithoutANewlineApplies` and a further input of the clients' test of comments show it.

@@ -11,7 +11,10 @@ from cryptography import x509
 
 # It also matches an incomplete list, which must not be ignored.
 _PEM_LIST = re.compile(rb"-----BEGIN X509 CRL-----[^-]*(?:-----END X509 CRL-----)?")
-_COMMENT_LINE = re.compile(rb"^(?:\xef\xbb\xbf)?[ \t]*#[^\r\n]*", re.MULTILINE)
+# A list that is appended to a comment without a final newline starts in that comment's line.
+_COMMENT_LINE = re.compile(
+    rb"^(?:\xef\xbb\xbf)?[ \t]*#(?![^\r\n]*BEGIN X509 CRL-----\r?\n\w)[^\r\n]*", re.MULTILINE
+)
 
 
 def apply_revocation_lists(context: ssl.SSLContext, ca_text: bytes) -> None:

@@ -196,19 +196,12 @@ final class ProduceHandler implements AutoCloseable {
 
   private boolean needsFullTimeout(ValidBatch valid) {
     return valid.mayBeRenumbered()
-        || client.isThrottled()
         || context.lateLookups().hasEventWithin(valid.owner.topic(), SLOW_TOPIC_PERIOD);
   }
 
-  private ValidBatch startRun(ValidBatch valid, Deadline deadline) {
+  private static ValidBatch startRun(ValidBatch valid, Deadline deadline) {
     try {
       Objects.requireNonNull(valid.producer).startRun(valid.batch, deadline);
-    } catch (UnavailableTopicException e) {
-      // That error would move the producer to a listener that knows none of its pending batches.
-      valid.refusal =
-          client.isThrottled()
-              ? new NotEnoughReplicasException("a quota delays this token; repeat the batch")
-              : e;
     } catch (RuntimeException e) {
       valid.refusal = e;
     }

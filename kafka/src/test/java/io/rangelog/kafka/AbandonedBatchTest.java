@@ -71,11 +71,12 @@ class AbandonedBatchTest extends ProduceFixture {
   }
 
   @Test
-  void refusalDuringAQuotaDelayKeepsTheProducerAtItsListener() {
+  void refusalDuringAQuotaDelayMovesTheTopicToAnotherConnection() {
     timeoutMillis = 1000;
     cluster.isThrottled = true;
 
-    assertThat(sendBatch(openConnection(listener), 2, "c")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(sendBatch(openConnection(listener), 2, "c"))
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test

@@ -37,7 +37,9 @@ final class CaFile {
   private static final Pattern PEM_OBJECT =
       Pattern.compile("-----BEGIN (X509 CRL|[A-Z0-9 ]*CERTIFICATE)-----[^-]*(-----END \\1-----)?");
 
-  private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^[\\uFEFF \\t]*#.*");
+  /** A list that is appended to a comment without a final newline starts in that comment's line. */
+  private static final Pattern COMMENT_LINE =
+      Pattern.compile("(?m)^[\\uFEFF \\t]*#(?!.*BEGIN X509 CRL-----\\r?\\n\\w).*");
 
   private record CertificateId(X500Principal issuer, BigInteger serialNumber) {}
 

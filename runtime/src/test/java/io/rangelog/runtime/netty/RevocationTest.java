@@ -255,6 +255,14 @@ class RevocationTest {
     assertRevocation(broker, revoked, "revoked", "is revoked");
   }
 
+  @Test
+  void listThatIsAppendedToACommentWithoutANewlineApplies() throws Exception {
+    Path caFile = directory.resolve("ca.pem");
+    Files.writeString(caFile, Files.readString(caFile) + "# no final newline");
+
+    assertRevocation(new Node("broker"), new Node("revoked"), "revoked", "is revoked");
+  }
+
   /** The list's next update is overdue, which must neither void it nor refuse other brokers. */
   private void revokeCertificate(String name) throws Exception {
     String command = "ca -config ca.cnf -cert ca.pem -keyfile ca.key ";

@@ -40,17 +40,21 @@ record RecoveryOperator(
     long deadlineNanos = getScheduler().getNowNanos() + RECOVERY_TIMEOUT_NANOS;
     history.addRestoreRequest();
     CompletableFuture<?> call = getAdmin().restoreClusterAsync();
-    if (Draws.drawChance(random, 0.2)) {
+    // The client repeats the request if its broker restarts.
+    boolean mayBeRepetition = Draws.drawChance(random, 0.2);
+    if (mayBeRepetition) {
       restartRandomBroker();
     }
     RestoreCluster.Builder request = RestoreCluster.newBuilder();
     while (!waitForCall(call, ErrorCode.TIMEOUT, ErrorCode.INVALID_ARGUMENT)) {
-      if (getScheduler().getNowNanos() > deadlineNanos) {
+      boolean isRefused = ClientSession.hasCode(call.exceptionNow(), ErrorCode.INVALID_ARGUMENT);
+      if (getScheduler().getNowNanos() > deadlineNanos || (isRefused && !mayBeRepetition)) {
         throw new Violation(Property.CONVERGENCE, "the restore fails: %s", call.exceptionNow());
       }
-      if (ClientSession.hasCode(call.exceptionNow(), ErrorCode.INVALID_ARGUMENT)) {
+      if (isRefused) {
         request.setIsRepetition(true);
       }
+      mayBeRepetition = true;
       call = getAdmin().restoreClusterAsync(request.build());
     }
   }

@@ -102,6 +102,26 @@ class ClusterRestoreTest {
         .endsWith("0", DATA_LOST, "1", "2", DATA_LOST, "3", "4", "5");
   }
 
+  /** The first request to a shard waits for its election, which itself applies the restore. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void firstCommandIsNotRefusedAlthoughItsClockIsAhead(int distantBrokerId) {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(1).setBrokerCount(4).setShardCount(16),
+            TopicSettings.getDefaultInstance());
+    startOnNewMachines(takeBackupBetweenTwoRecords(cluster));
+    cluster
+        .getNetwork()
+        .setExtraLatency(
+            cluster.getBrokers().get(distantBrokerId).getProcess().getHost(), 20_000_000);
+    cluster.runForSeconds(10);
+
+    cluster.await(advanceClocks(cluster, "client").restoreClusterAsync());
+
+    assertOnlySecondRecordIsLost(cluster);
+  }
+
   @Test
   void usedNameChangesNothingInNewProcesses() {
     UncheckedCluster cluster = createRestoredCluster();
@@ -147,9 +167,6 @@ class ClusterRestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restore-name-edge-cases.md",
-      withExceptions = AssertionError.class)
   void newNameIsAppliedOrRefusedIfTheBrokerDropsItAsThePreviousReleaseDoes() {
     assertNewNameIsAppliedOrRefused(/* dropsOptions= */ true);
   }

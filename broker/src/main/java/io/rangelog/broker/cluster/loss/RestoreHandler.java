@@ -73,6 +73,12 @@ public final class RestoreHandler {
     /** A broker that answers later may not have run since an earlier restore. */
     private long answeredMonotonicNanos;
 
+    /**
+     * A request that has waited for a group's election arrives with an outdated command age, so the
+     * restore of that election looks like an earlier one. Only a repeated refusal is final.
+     */
+    private boolean wasRefused;
+
     Call(RestoreCluster request, Consumer<ControlResponse> responder) {
       this.request = request;
       this.responder = responder;
@@ -174,7 +180,12 @@ public final class RestoreHandler {
       for (Map.Entry<Integer, ControlResponse> entry : responsesByGroup.entrySet()) {
         Failure failure = entry.getValue().getFailure();
         if (failure.getCode() == StatusCode.INVALID_ARGUMENT) {
-          responder.accept(ControlResponse.newBuilder().setFailure(failure).build());
+          if (wasRefused) {
+            responder.accept(ControlResponse.newBuilder().setFailure(failure).build());
+          } else {
+            wasRefused = true;
+            restoreGroups();
+          }
           return;
         }
         if (!request.getName().isEmpty() && entry.getValue().getRestoreApplied()) {

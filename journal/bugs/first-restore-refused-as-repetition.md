@@ -1,0 +1,13 @@
+# The first `cluster restore` was taken for a later one
+
+**Found by** an independent model tester, on real processes.
+
+**How it showed.** After a restore of data directories, a command whose machine's clock was over 3 s ahead failed with `INVALID_ARGUMENT`, although it had applied the restore. [An earlier fix](repeated-restore-reports-new-loss.md) had caused that, and was never released.
+
+**Cause.** The request to a shard waited for its election, and arrived with the age that the command had at its start. The election's restore then seemed to precede the command.
+
+**Fix.** `RestoreHandler` asks the groups again after the first refusal, with the present age. The simulator's operator now accepts a refusal only for a repetition. With `--name`, a group can still apply the restore twice, which consumers see as one `DATA_LOST`.
+
+**Test.** `ClusterRestoreTest.firstCommandIsNotRefusedAlthoughItsClockIsAhead`, whose four inputs fail without the fix.
+
+**Cost.** A refusal takes one more round of requests.
