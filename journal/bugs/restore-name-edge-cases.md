@@ -10,8 +10,8 @@
 
 **Test.** `ClusterRestoreTest#usedNameChangesNothingInNewProcesses`, `#newNameIsAppliedIfTheCommandHasWaitedForPausedBrokers` and `#nameIsRefusedWhileBrokersOfThePreviousReleaseRun`.
 
-**What remains.** A broker of 0.3.0 that receives the command drops both options. After a pause, a repetition then reports another loss, and without missing time, a new name does nothing.
+**What remains.** The client refuses both options on a connection to a broker of 0.3.0, which would drop them. Through such a broker, a repetition after a pause reports another loss, and without missing time, a new restore does nothing.
 A command without a name still counts as a new restore in a shard whose leader has started since the last one, as in 0.3.0.
 A leader that has missed the restore's election counts in the same way, because `RaftNode.declareRestore` takes the first vote of a process for its start. One simulated run showed that with a broker that was added 10 s before the first command.
 
-`ClusterRestoreTest#newNameIsAppliedOrRefusedIfTheBrokerDropsItAsThePreviousReleaseDoes` and `#repeatedCommandChangesNothingIfAnAddedBrokerLeadsTheShard` are expected to fail. The first removes the options from the request in transit.
+`ClusterRestoreTest#newNameIsAppliedOrRefusedIfTheBrokerDropsItAsThePreviousReleaseDoes` removes the options from the request in transit, and fails without that refusal. `#repeatedCommandChangesNothingIfAnAddedBrokerLeadsTheShard` is expected to fail.
