@@ -238,7 +238,7 @@ After that review, the test of the CA reload got both inputs. The allowance of t
 
 # The last batch
 
-A model fixer wrote these replacements. No independent model had reviewed them when this was written.
+A model fixer wrote these replacements. The independent reviews follow below.
 
 | Earlier test | Replacement | Difference |
 |---|---|---|
@@ -249,3 +249,77 @@ A model fixer wrote these replacements. No independent model had reviewed them w
 | `MemoryBudgetsTest` expects 524,288 spans in a heap of 128 MiB | It expects 131,072, and has a new row for 256 MiB | The limit is lowered on purpose. The test no longer shows that such a broker keeps the limit of release 0.3.0. |
 
 `TailIndexTest` fails if `TailIndex.computeSmallPartBytes` ignores the budget, which is the behavior before its fix.
+
+## Review of earlier changes and of the core
+
+No change hides a defect. I ran none of these tests and tried no mutation.
+
+| Test | Verdict |
+|---|---|
+| `FinalizationTest` | As strict. Each version moved up by one. The gated field is now `instance_id` of a join, and the former one has the opposite test. Six tests are new. |
+| `WorkerRegistryTest` | As strict. The stall test keeps its inputs and both assertions, and only its set-up moved to `joinGroup`. Two tests are new. |
+| `LossCheckerTest` | Stricter. The deleted test covered an allowance (`archivedEnds`, `mayAdopt`) that ee5e4d07 removed from the checker. The retention of 1,000 ns excuses nothing in the older tests, whose time stays below 50 ns. Five tests are new. |
+| `DuckDbQueryTest`, b5f27fc2 | As strict. The first test keeps its objects, its order and its count of 5,000, and still reads the query from the manual. The deleted project case `trial/duckdb-query-merges-clusters` survives as the shared `trial/04`, which fills in both placeholders. |
+| `DuckDbQueryTest`, later | fbc80e18 only formats. bda80601 adds manifests to the test that was expected to fail, which is fair, because real uploads have them. Two gaps are below. |
+| `RecoveredKeyTest` | As strict now. de759e6a and 21ad4125 enlarged the first record of `recoveredKeyIsNotShed` to 40 KB and 270 KB. It still asserts that this record is shed, so it still reaches a route without a probe. The original input is in `recoveredKeyWhoseProbeRemainsIsNotShed`. Two gaps are below. |
+| `ExtentChecksTest` | As strict. d68d3c6d keeps the 24 rounds, the delay of 2 s, the bounds of 4 to 12 and the completion of each round. d6a70322 is stricter, because it names the one damaged extent. |
+| CA reload, `test_faults.py` | As strict. ccef573c had dropped the input without a certificate, and 0ae3a9af restored it. Both inputs run, and the cleanup asserts that each text was written. |
+| CA reload, `RevocationTest.java` | As strict. The direct revocation still expects "is revoked". Only the new test of an intermediate CA accepts "not trusted". |
+| `FakeShard`, `ClusterMemoryTest`, `ProducerTableTest` | As strict: a flag that is off by default, a helper's parameter, and a new field. |
+| `QuotaTest`, `ConsumerLimitTest` | Stricter: each lost an `@ExpectedToFail`, with the same body. |
+
+**Gaps.**
+
+1. `DuckDbQueryTest` writes its own manifests, with invented names and times. It would not notice a change of the brokers' layout. Its abandoned upload has no manifest, so no test has an upload that completes after its replacement.
+2. No DuckDB test uses a real restore's printed time to the nanosecond. `contracts/07`'s replacement pauses around it, as the journal says.
+3. `unavailableKeyIsShedDuringQuotaPauses` tests only that records are shed. The commit adds no test for the opposite guard, `keepsFailing`, that a key whose probe waits for the quota is not shed.
+4. `recordsAboveAQuarterOfTheBufferDoNotFillItAgain` offers 27 MB/s to a buffer of 1 MiB, so `BUFFER_FULL` may have another cause than its bug. It may keep failing after a fix.
+5. 61cd2792 deleted a case in which running clients reloaded a file with comments and a revocation. The new Python and TypeScript test starts new clients only. The reload uses the same parser, so the risk is small.
+
+**Later commits, up to de61bd13.**
+
+- f152a7aa closes gap 3.
+- f70deb39 and its revert leave `FakeCluster` with a limit that is off by default, and restore the deleted case. `PartialHandoffTargetTest` only gains a test.
+- `cases/outages/old-clients-waste-produce-quota` requires 65% of the quota, but its control stores 56% to 59%. It would keep failing after a fix. 30% separates the two.
+- I did not review the changed tests of the archive, of restores, of the HTTP clients, or of 232adcd4.
+
+## Review of the clients and limits
+
+This review is model-written. I read these tests, and ran only those that say so.
+
+| Commit | Test | Verdict |
+|---|---|---|
+| b68728e2 | `test_failure_at_a_broker_of_release_0_3_is_not_repeated` became two tests. | As strict for the order. It now uses one key and adds the outcome `UNKNOWN`. A repeat of lines with different keys is now expected, and cannot reorder a key. |
+| b68728e2 | `abandoned-request-reorders-keys-during-upgrade`: `run` became `verify`. | Unchanged, but weak: it passes however many sends fail, and does not check that its trigger occurred. In my run, all 5,040 sends succeeded, where the journal reports 2,816 failures, so that run probably had no gap. |
+| e38e67b3 | `JsonBodyTest.readsTheMarkersOfAnyCountOfResets` is deleted. | Acceptable. Both clients have a test with 50,000 markers. A plain HTTP caller must now omit markers by itself. |
+| c9a0e357 | `handler-that-imports-client-drops-sends` and `exit-handler-slow-with-multiprocessing` are deleted. | The replacement has all three triggers. Its bound of fewer than 200 requests for 200 sends is looser than the old deadline, but fails for one request per send. It missed `fixclients-01`, which now has a test. |
+| 61cd2792 | `commented-certificate-breaks-typescript-ca-file` is deleted. | **Slightly weaker.** The old case also added a comment and a revocation to the file of running clients. The new test covers only new clients. The reload uses the same parser. |
+| f22638c3 | `QuotaTest` loses an `@ExpectedToFail`, and `ProducerTableTest` gets an argument. | As strict. |
+| 55282025 | `ClusterMemoryTest`'s helper | As strict. |
+| aa499cf3 | `BrokerOptionsTest` expects 8 MiB instead of 32, and `MemoryBudgetsTest` a quarter of the spans. | They are as exact, for limits that are really lower. The journal states that cost. |
+| aa499cf3, 32e57d9d | `all-budgets-fill-smallest-heap` became `verify`, and then `run` again. | As before. An exit of the broker, which is fixed, still fails no required case. |
+| 5554f16d | `FakeCluster` answers `isThrottled`. | As strict. No test has a throttled token with unavailable keys at a new listener (`fixclients-04`). |
+| 0dfe57cb, 69b4581d, 8c7a49b1, 83a8f3f3, f3db9fed, c028826e | They only add tests. | |
+
+## Review of restores and the archive
+
+A model that wrote none of the product read these diffs of `3c996f6e..de61bd13`. It ran none of the JUnit tests.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| f8f4549f | `ClusterRestoreTest#secondCommandIsApplied…` became `…IsRefused…` and `#eachNameIsAppliedOnce…`. | As strict for the new contract. Both compare exact histories, in all earlier clock variants. |
+| f8f4549f | `repeated-restore-after-pause-reports-new-loss` became a `verify`, and accepts a refusal that names `--repeat`. | It follows the new contract, which is weaker than RL4. It still requires no new loss, and adds a check of `--name`. Its first command has a correct clock, so it misses `fixoperator-07`. |
+| f8f4549f | `RecoveryOperator.declareRestore` answers every `INVALID_ARGUMENT` with `--repeat`. | **Weaker.** It also excuses a refusal of the *first* command, which is `fixoperator-07`. It should accept a refusal only after an earlier attempt. The random runs never use `--name`. |
+| f8f4549f, fa700a62 | Two mutations follow renamed code. | Equivalent. |
+| 54edb442 | `S3ResponseTest` expects `StoreUnavailableException` for a timeout. | As strict. |
+| 7a2d4c7a | `BackedUpLossTest` and `DamagedOpenStreamTest` extract helpers. | The assertions are unchanged. |
+| edcb134d | A new test in `FormationTest` sits between an older test and its Javadoc. | Nothing is weakened, but the comment now describes the wrong test. |
+| 564cbad7 | `SimulatedArchive` gains per-broker views of a source. | The default is unchanged. |
+| bda80601 | `DuckDbQueryTest#omitsTheRecordsThatAnAcceptedLoss…` is no longer expected to fail, and writes manifests with chosen times. | The assertion is unchanged. The files are synthetic, so nothing shows that real uploads have that order. |
+| 2bce395e, fd04bcef | `RebuildFromArchiveTest#rebuildBeforeTheNextPoint…` is seeded and must pass. | Stricter. |
+| 8d61bfe8 | `SiteLoss` excuses skew only for a later coordinator. | Stricter. I did not review the replacement of K03. |
+| aed2ffd5 | `TimeSelectionTest` moves the row "after both passes" to over a minute after the step, and the old input now expects an occurrence. | It follows the intended change, and covers both sides. |
+
+a5fd0267, 77c934fd, 625960bc, 693722bb, 55cb0bac, 21e2aaaa and 87b02f0a only add tests. I did not read the test of 41f7e180.
+
+After these reviews, `RecoveryOperator` accepts a refusal only for a repetition. On its tester's advice, the expected failure `old-clients-waste-produce-quota` demands 30% of the quota instead of 65%, because its control reaches only 56% to 59%.
