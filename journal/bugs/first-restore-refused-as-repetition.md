@@ -11,3 +11,7 @@
 **Test.** `ClusterRestoreTest.firstCommandIsNotRefusedAlthoughItsClockIsAhead`, whose four inputs fail without the fix.
 
 **Cost.** A refusal takes one more round of requests.
+
+**What remains.** In seed 37000464, the clocks differ by 115 s, and the second request also reaches its leader 130 ms late, so the first command is still refused. `--repeat` then completes the restore.
+An allowance for late requests would let a real second restore pass for a repetition, which loses records silently. An exact fix needs the leader to return the age of its last restore, for comparison with the command's age at that response.
+`LossSimulationTest.firstRestoreIsNotRefusedAfterTwoLateRequests` is expected to fail.

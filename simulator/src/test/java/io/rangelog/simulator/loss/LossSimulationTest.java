@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loss runs of the build. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -48,6 +49,14 @@ class LossSimulationTest {
   @Test
   void rolledBackReplicasOfAStreamLoseNothingSilently() {
     runCleanSeeds(17, 24);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/first-restore-refused-as-repetition.md",
+      withExceptions = AssertionError.class)
+  void firstRestoreIsNotRefusedAfterTwoLateRequests() {
+    runCleanSeeds(7_000_464);
   }
 
   private static List<RunResult> runCleanSeeds(long... offsets) {
