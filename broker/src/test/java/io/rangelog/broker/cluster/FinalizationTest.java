@@ -9,6 +9,7 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.FinalizeUpgrade;
+import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,16 @@ class FinalizationTest {
 
     assertThat(cluster.callBroker(last, request).getFailure().getCode())
         .isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
+  }
+
+  @Test
+  void occurrenceOfARestoreWaitsForTheFinalization() {
+    startUpgraded();
+    ControlRequest.Builder request = ControlRequest.newBuilder();
+    request.getRestoreFromArchiveBuilder().setOccurrence(RestoreFromArchive.Occurrence.FIRST);
+
+    assertThat(cluster.callBroker(last, request).getFailure().getCode())
+        .isEqualTo(StatusCode.UNSUPPORTED_VERSION);
   }
 
   @Test
