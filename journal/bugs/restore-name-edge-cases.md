@@ -15,3 +15,5 @@ A command without a name still counts as a new restore in a shard whose leader h
 A leader that has missed the restore's election counts in the same way, because `RaftNode.declareRestore` takes the first vote of a process for its start. One simulated run showed that with a broker that was added 10 s before the first command.
 
 `ClusterRestoreTest#newNameIsAppliedOrRefusedIfTheBrokerDropsItAsThePreviousReleaseDoes` removes the options from the request in transit, and fails without that refusal. `#repeatedCommandChangesNothingIfAnAddedBrokerLeadsTheShard` is expected to fail.
+
+An independent model tester showed that a leader of 0.3.0 also ignores a second restore that reaches it through an upgraded broker. `cases/restores/old-leader-skips-second-restore/run` is expected to fail.

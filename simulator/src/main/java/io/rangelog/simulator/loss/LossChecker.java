@@ -242,7 +242,8 @@ record LossChecker(
         if (incident instanceof Incident.DiskLoss loss
             && loss.getStartNanos() <= goneNanos
             && loss.hasDestroyed(stored)
-            && !loss.wasArchived(stored)) {
+            && !loss.wasArchived(stored)
+            && !hasSurvivedInTransit(stored, loss)) {
           // An application that has received the record would get its resend without a warning.
           List<ReadLog> uninformedReads = listReadsWithoutReport(stored);
           if (loss.isAccepted() && uninformedReads.isEmpty()) {
@@ -258,6 +259,12 @@ record LossChecker(
     }
     throw new Violation(
         Property.P1, "%s lacks a record, but %s: %s, %s", finalRead, reason, candidates, evidence);
+  }
+
+  /** A block that was on the network at a fault reaches the intact disks afterwards. */
+  private boolean hasSurvivedInTransit(StoredRecord stored, Incident.DiskLoss loss) {
+    return !loss.isAccepted()
+        && ledger.wasCopiedBetween(stored, loss.getStartNanos(), loss.getEndNanos());
   }
 
   private boolean mayHaveExpired(StoredRecord stored, long nowNanos) {

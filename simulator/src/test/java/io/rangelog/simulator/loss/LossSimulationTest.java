@@ -52,6 +52,11 @@ class LossSimulationTest {
   }
 
   @Test
+  void recordThatWasInTransitAtOneFaultIsReportedAtItsLaterLoss() {
+    runCleanSeeds(7_002_295);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/first-restore-refused-as-repetition.md",
       withExceptions = AssertionError.class)
