@@ -9,3 +9,6 @@
 **Fix.** The checker passes over an incident without an acceptance if a broker appended a copy of the record during it. A later incident must still explain the record's absence.
 
 **Test.** `LossSimulationTest.recordThatWasInTransitAtOneFaultIsReportedAtItsLaterLoss`.
+
+**Review.** A model that did not write the change confirmed from the trace that the seed is no loss. A record still needs a later restore or accepted loss, and a `DATA_LOST` that covers it.
+The checker cannot tell whether such a record vanished before that later, reported loss, as for every other record that survives a first fault. The condition also matches a copy from the backup. Only the seed tests it.
