@@ -233,3 +233,62 @@ The figure includes replication and the fsyncs of small batches, so a cost of up
 
 That rate is near the limit of one such producer, which has five requests of 16 KB in flight. In the five undisturbed pairs, the new commit ended 0 to 4.6 s behind its schedule, and the old one had always caught up.
 The mean request latency was 3.4 and 3.6 ms against 3.3 and 3.5 ms in the two of those pairs that measured it. A cost of a few percent in one producer's highest rate is therefore likely.
+
+## Commit 1ec8feab
+
+These runs compare `1071f3f4` with `1ec8feab`, 279 commits later, on 10 January 2027. The three scenarios show no cost in CPU time or latency. One Kafka producer's rate is 6% to 8% lower.
+
+They used three fresh, otherwise idle virtual machines with 32 AMD EPYC cores, on hosts with other tenants: one for `surge.json`, one for the other two scenarios, and one for the Kafka producer.
+The commits alternated, the older one first, with no warm-up run and no run discarded. The scenarios were unchanged, and each run was `bin/rangelog bench run scenarios/SCENARIO --report report.json`.
+A difference between medians counts only if it exceeds the width of the older commit's range.
+
+The catch-up time is the report's `consumerClasses.resumed.lag.catchUpSeconds`. The host wait is the time that the virtual CPUs waited for the host.
+Each run of `cpu/small-records.json` directly followed the same commit's run of `catch-up.json`, and their host wait is one total for both.
+
+| Scenario | Pair | Commit | Violations | Records/s | p50, ms | p99, ms | Maximum, ms | Broker CPU, s | Catch-up, s | Host wait, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `surge.json` | 1 | `1071f3f4` | 0 | 89,956 | 6.66 | 14.3 | 155 | 706.04 | | 10.4 |
+| `surge.json` | 1 | `1ec8feab` | 0 | 89,958 | 6.75 | 14.0 | 172 | 712.23 | | 9.5 |
+| `surge.json` | 2 | `1071f3f4` | 0 | 89,954 | 6.53 | 13.5 | 159 | 687.17 | | 2.5 |
+| `surge.json` | 2 | `1ec8feab` | 0 | 89,956 | 6.53 | 12.7 | 155 | 690.36 | | 2.8 |
+| `surge.json` | 3 | `1071f3f4` | 0 | 89,958 | 6.34 | 12.0 | 116 | 669.21 | | 1.9 |
+| `surge.json` | 3 | `1ec8feab` | 0 | 89,956 | 7.01 | 13.8 | 99 | 685.10 | | 2.5 |
+| `catch-up.json` | 1 | `1071f3f4` | 0 | 35,956 | 11.90 | 44.5 | 104 | 82.58 | 9 | 0.5 |
+| `catch-up.json` | 1 | `1ec8feab` | 0 | 35,949 | 11.07 | 40.4 | 218 | 76.28 | 6 | 18.2 |
+| `catch-up.json` | 2 | `1071f3f4` | 0 | 35,956 | 15.74 | 55.3 | 379 | 91.92 | 11 | 134.7 |
+| `catch-up.json` | 2 | `1ec8feab` | 0 | 35,941 | 17.02 | 69.1 | 330 | 94.07 | 11 | 153.3 |
+| `catch-up.json` | 3 | `1071f3f4` | 0 | 35,949 | 14.59 | 44.8 | 100 | 80.37 | 8 | 29.5 |
+| `catch-up.json` | 3 | `1ec8feab` | 0 | 35,954 | 12.99 | 48.6 | 96 | 80.27 | 8 | 0.5 |
+| `cpu/small-records.json` | 1 | `1071f3f4` | 0 | 599,422 | 6.18 | 10.8 | 23 | 20.77 | | 0.5 |
+| `cpu/small-records.json` | 1 | `1ec8feab` | 0 | 599,531 | 6.82 | 37.1 | 104 | 24.73 | | 18.2 |
+| `cpu/small-records.json` | 2 | `1071f3f4` | 0 | 599,313 | 6.75 | 18.7 | 70 | 25.26 | | 134.7 |
+| `cpu/small-records.json` | 2 | `1ec8feab` | 0 | 599,360 | 6.40 | 18.3 | 51 | 23.20 | | 153.3 |
+| `cpu/small-records.json` | 3 | `1071f3f4` | 0 | 599,240 | 6.11 | 13.4 | 101 | 19.66 | | 29.5 |
+| `cpu/small-records.json` | 3 | `1ec8feab` | 0 | 599,444 | 6.21 | 13.7 | 61 | 20.68 | | 0.5 |
+
+No run had a violation, and all kept the offered rate to within 0.2%. No difference in this table counts.
+
+In `surge.json`, the median broker CPU time went from 687.2 s to 690.4 s, against a range of 36.8 s, although it was 0.5% to 2.4% higher in each pair.
+The median of `brokerPeakResidentBytes` rose by 2%, which does exceed the range: 641, 640 and 645 MB against 640, 655 and 660 MB on the newer commit.
+
+The host was contended in four of the six runs on the second machine, and heavily in the second pair, so those two scenarios could hide a moderate cost.
+In `catch-up.json`, the median broker CPU time went from 82.6 s to 80.3 s, and the catch-up time from 9 s to 8 s.
+In `cpu/small-records.json`, the median broker CPU time rose by 12%, from 20.8 s to 23.2 s, and the median p99 from 13.4 ms to 18.3 ms.
+Both differences are smaller than the older commit's ranges of 5.6 s and 7.9 ms, and the pairs disagree on the CPU time (+19%, -8% and +5%). The two uncontended runs, one of each commit, used 20.8 s and 20.7 s.
+
+The Kafka measurement repeats that of the previous section. All 6 million records were acknowledged in every run, and the schedule takes 60 s.
+
+| Pair | Commit | Broker CPU per record, µs | Time until the last acknowledgement, s | Host wait, s |
+|---|---|---|---|---|
+| 1 | `1071f3f4` | 24.3 | 60.1 | 0.4 |
+| 1 | `1ec8feab` | 25.7 | 65.0 | 0.3 |
+| 2 | `1071f3f4` | 25.4 | 60.0 | 0.1 |
+| 2 | `1ec8feab` | 25.5 | 63.8 | 0.2 |
+| 3 | `1071f3f4` | 23.6 | 60.0 | 0.1 |
+| 3 | `1ec8feab` | 25.4 | 65.4 | 0.2 |
+
+The newer commit ended 3.8 to 5.4 s behind the schedule in every run, on an uncontended host, so this difference counts. The producer averaged 92,000 to 94,000 records/s instead of 100,000.
+The offered rate limited the older commit, so the loss in one producer's highest rate may be larger. Several producers were not measured.
+The median CPU time per record rose by 5%, from 24.3 µs to 25.5 µs. It was higher in each pair, but the difference is smaller than the older commit's range of 1.8 µs.
+
+No run was profiled, so no difference is attributed to any one change.
