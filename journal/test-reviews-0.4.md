@@ -323,3 +323,33 @@ A model that wrote none of the product read these diffs of `3c996f6e..de61bd13`.
 a5fd0267, 77c934fd, 625960bc, 693722bb, 55cb0bac, 21e2aaaa and 87b02f0a only add tests. I did not read the test of 41f7e180.
 
 After these reviews, `RecoveryOperator` accepts a refusal only for a repetition. On its tester's advice, the expected failure `old-clients-waste-produce-quota` demands 30% of the quota instead of 65%, because its control reaches only 56% to 59%.
+
+## Review of the last changes to clients and checkers
+
+This review is model-written. I read the two Java changes, and ran both cases with their controls.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `AbandonedBatchTest` | As strict | The input is the same, and it still demands one exact code. That is now `NOT_LEADER_OR_FOLLOWER`, because the behavior was undone on purpose. Its timeout of 1 s cannot detect the other half of the undo, the admission timeout of 5 s under a quota. `fixclients-04` shows that, but is not in the repository. |
+| `RecoveryOperator` | Stricter than de61bd13 | A refusal of a first command without a broker's restart is now a violation. The random draws are the same. It remains looser than 3c996f6e, which accepted no `INVALID_ARGUMENT`: after a timeout or a restart it accepts any, whatever its message. |
+| `old-clients-waste-produce-quota/run` | Looser, and justified | The threshold falls from 65% to 30% of the quota. The case stored 7% and fails. Its control stored 57% and passes, which it could not before. A fix that reaches only 30% would pass too, although the docstring says "about their produce quota". |
+| `known/release-blocks-hide-lost-records/verify` | As strict as K03 | The batches, the four flipped bits, the waits and the verdict are the same. Only `--offline-upgrade` is new. The original's set-up fails at fc0d55ca. |
+
+In the last case, all four retries get status 409. The original gets the same four on 0.3.0, so both show only that no retry is answered wrongly.
+The control stores the 100 lost records and reports 250 duplicates. Neither script would notice if its control were refused too.
+
+K03 has no file `REPLACED` among the shared cases, so their runner still runs the original and reports an error. The replacement is not in `cases/quick-cases`.
+
+## Review of the last changes to restores
+
+A model that wrote none of the product read these diffs. It ran none of the JUnit tests.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 9c3c946a | `RecoveryOperator` accepts a refusal only after a restart or an earlier attempt. | Stricter. |
+| 9c3c946a | `ClusterRestoreTest#newNameIsAppliedOrRefusedIfTheBrokerDropsIt…` must now pass. | Stricter. The client refuses before it sends, so the interceptor matters only without the fix. No test has a leader that behaves as 0.3.0 does (`lastoperator-02`). |
+| 2bce395e | `RebuildFromArchiveTest#rebuildBeforeTheNextPoint…` is seeded and must pass. | Stricter. |
+| 7a2d4c7a | `BackedUpLossTest` and `DamagedOpenStreamTest` extract helpers. | The assertions are unchanged. |
+
+232adcd4, 77c934fd, a5fd0267, 540efb7b, 49420ed8 and edcb134d delete no line of a test. Neither does 564cbad7; I did not review its change of `SimulatedArchive`.
+fc0d55ca has only a journal entry and a quick case. The code that its message describes is in 9c3c946a.

@@ -15,7 +15,7 @@ That applies only to clients with exact retries. While a quota delays the token,
 **Cost.** A Java or librdkafka batch has one more map entry while it is pending, under a lock of its listener. Each listener keeps up to 1,024 stored ones.
 
 **Failed attempt.** 8c7a49b1 also kept a throttled producer at its listener after a refused admission. It showed no benefit, and an independent model tester found that one unavailable topic then blocked the producer's healthy topics for 27 s at a time.
-It is undone, and `AbandonedBatchTest.refusalDuringAQuotaDelayMovesTheTopicToAnotherConnection` demands the earlier answer.
+It is undone, and `AbandonedBatchTest.refusalDuringAQuotaDelayMovesTheTopicToAnotherConnection` demands the earlier answer. `cases/listeners/quota-lets-outage-block-healthy-topic` is the tester's case.
 
 **Still open.** Acknowledgements continue, but at only a sixth to a third of the quota in two runs of the tester's case, `cases/listeners/quota-repeats-kafka-batches`, which is expected to fail.
 After its timeout, librdkafka often reconnects to another broker, which does not know the pending copy and sends its own. A full fix must keep requests below the clients' timeouts, as Apache Kafka does with `throttle_time_ms`. That was not tried.

@@ -239,3 +239,92 @@ Each showed at least twice, for 03, 04, 05 and 07 counting an exploratory script
 - **Ran without aiming at their exact trigger:** 77c934fd, 2bce395e and edcb134d.
 - **Only read:** a5fd0267, 7a2d4c7a, bda80601, fd04bcef and the manual's changes.
 - **Not examined:** the alert of 69b4581d, 28cae41c, 9d420942 and 232adcd4.
+
+## The last fixes of the clients, and client histories
+
+There is no find. The provisional `lastclients-01` did not repeat, and is now lead 1. This list is model-written.
+The scripts in `lastclients-lib` are unlinted drafts, and run from a checkout's root.
+
+**Leads.**
+
+1. **A worker that polls again after `ARCHIVE_DAMAGED` rebalances its group each time** (83a8f3f3). The journal lists that cost, and the manual does not. Four workers without a retry delay used about 45 generations per second.
+   The healthy keys slow down with either client. In `damaged_live.py`, one object of one of eight ranges is missing. The table shows how many of 2,400 live records were processed. Without damage, all were.
+
+   | Retry delay | fc0d55ca | Python client of `83a8f3f3^` |
+   |---|---|---|
+   | 1 s | 24, 706, 719, 760, 760 | 520, 760, 1,280 |
+   | 0.1 s | 189, 523 | 520, 640 |
+
+   The Python client of 3c996f6e processed 718 in one run. I did not explain the run with 24.
+2. **A revocation list of which only the two delimiter lines are commented out makes the CA file invalid** for Java and Python, and TypeScript applies it (9c3c946a). By reading, de61bd13 ignored it, as security.md says. It fails closed.
+3. **A list after a comment without a final newline is still silently ignored if its lines are indented or end in spaces.** All three clients then trust the revoked broker. OpenSSL writes neither form. A certificate after such a comment is ignored too, which gives `TLS_FAILED`.
+
+**Recorded histories, without a violation.**
+
+| Run | Size |
+|---|---|
+| `core-lib/run-history`, seed 91301 | 34,905, 15,267, 38,630 and 128,858 records in its four loads |
+| The same, seed 91302 | 40,201, 15,505, 39,105 and 103,290 records |
+| `chaos2.py` of `clients-lib`, seed 91303: five secured brokers with an archive | 193,931 records; 15 restarts, pauses, partitions, dropped responses, and changes of certificates and tokens |
+| The same, seed 91304 | 246,474 records; 21 faults, with kills of all brokers, connection resets, a paused worker, and forced splits, merges and handoffs |
+| `java_repeats.py`: five Kafka Java 4.4 producers under a quota, which is then raised | 75,000 records, 8 faults, 89 request timeouts |
+
+The checkers of `run-history` have checks for these promises, some of them only in part. I took the IDs from the checks' names, and did not run their mutation controls again.
+
+- B1 to B4, D1, D3, D13, O1, O2, O4, O5, U1 to U3, U5, U9 and U10
+- C1 to C3, C5, C7 to C14, RL2, RL3 and RL13
+- G1, G7, G10 to G12, G16, G17, S1, SK1, SK2, SK5, HF1, HF6, I6, I8, J2, J5 and J7
+- B8 by one stall in a seal per seed, and A10 only as final convergence
+
+`chaos2.py` has Python (automatic and named), TypeScript, Kafka Java, librdkafka, aiokafka, kafka-python and KafkaJS producers. It checks that no acknowledged record is missing, repeated or reordered (B1, B2, B4, O2, U1).
+It also compares a Python consumer, and Python and TypeScript workers with PostgreSQL, with the topic (B3, G1, S1). All its sends were acknowledged, so it does not test failed sends.
+
+These records do not cover delays, throughput, the scale of B6, B7 and B11, B5's "other ranges keep serving", upgrades, S3 or Flink. No cluster was large enough for forwarders.
+
+**The commits.**
+
+| Commit | Run | Result |
+|---|---|---|
+| 9c3c946a, CA files | `ca_files.py`: 27 variants in three clients | The list after a comment applies, also with CRLF or a byte order mark. Leads 2 and 3. |
+| 9c3c946a, Kafka | `fixclients-04`, and `java_healthy_topic.py` | The healthy topic's longest delay is 5.5 s with librdkafka. Java's longest gap is 6.1 s, and 5.2 s without a quota. |
+| 5554f16d | `java_repeats.py` | Exact |
+| f3db9fed | `raise_produce.py`: seven Java, Python and TypeScript producers with 140 MB | They finish within 5 s of the raise, exact. |
+| 83a8f3f3 | `fixclients-01`, and `damaged_store.py`: four workers with PostgreSQL | The case passes. After the repair, all 6,000 records are stored once and in order. |
+| 69b4581d | `promtool test rules` | It passes. I only read the rules against `scrapeMetrics`, and scraped no real broker. |
+
+The restore parts of 9c3c946a and fc0d55ca, and the tests of 232adcd4, were not in my part.
+
+## The last fixes of restores, and the rollback
+
+A model that wrote none of the product ran unchanged brokers of both releases on three busy cores, so nothing here judges a delay.
+A pause imitated each snapshot with memory, and every archive was a directory. `lastoperator-lib/` has the scripts, which run from a checkout's root.
+
+**Finds.**
+
+- **01:** a broker of 0.3.0 drops `--occurrence`, and restores the other occurrence.
+- **02:** a second restore does nothing through an upgraded broker too, if 0.3.0 leads all groups.
+
+**What held.**
+
+Each variant ran once.
+
+- A rolling upgrade under load, its rollback, a second upgrade, the finalization and two kills of all brokers were exact (`upgrade.py`). Release 0.3.0 read, released and restored the uploads of 0.4.0. The restarts used SIGTERM without a drain.
+- Two of three disks were lost twice, after a rollback and after a finalization, and no record was missing or repeated (`rebuild_rollback.py`).
+- Mixed and unfinalized clusters restored an archive, and 0.3.0 then served and restored the result. Both releases refuse a finalized source on such a cluster (`restore_rollback.py`).
+- A mixed cluster restored its directories through either release. `--name` was refused through both, and `--repeat` through 0.3.0. A repetition without a pause changed nothing (`mixed_restore.py`).
+- Directories that were copied right after `cluster init` were restored. A caught-up cursor survived two kills of all brokers and its records' expiry (`formation.py`).
+- `fixoperator-07` and `fixoperator-02` pass. With `--no-name`, the latter's second command is still refused, which is right.
+- `records/lib/run_history.py` on four brokers had 26,468 records and no violation, with two directory restores, an accepted loss and a restore from the archive.
+
+**Leads.**
+
+- In a mixed cluster, a directory restore returned records from after the backup, in 4 of 6 topics and then in 1 of 6. The cause is probably a coordinator or disk of 0.3.0, which I did not confirm. No row of `known-issues.md` names that trigger. Resends were exact.
+- With a bootstrap list of both releases, `--repeat` succeeds or gets `UNSUPPORTED_VERSION`, depending on the broker that the client selects. It tries no other.
+- After a pause, the command of 0.3.0 gets the advice to pass `--name` or `--repeat`, which it lacks.
+- From reading: the client's own retry starts a new `RestoreHandler.Call` with an old `wall_clock_nanos`. With a clock that is ahead, a first command can then still be refused.
+
+**Commits.**
+
+- **Ran:** the restore changes of 9c3c946a and fc0d55ca, and the object format and `--occurrence` of 564cbad7.
+- **Ran without proof that their exact trigger occurred:** 2bce395e, 77c934fd, a5fd0267, 49420ed8 and edcb134d.
+- **Only read:** 7a2d4c7a, 540efb7b, the rest of 564cbad7, and the restore tests of 232adcd4.
