@@ -64,6 +64,14 @@ class LossSimulationTest {
     runCleanSeeds(7_000_464);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/backup-age-too-low-after-coordinator-change.md",
+      withExceptions = AssertionError.class)
+  void newCoordinatorDoesNotUnderstateTheAgeOfTheBackup() {
+    runCleanSeeds(17_002_366);
+  }
+
   private static List<RunResult> runCleanSeeds(long... offsets) {
     List<RunResult> results =
         LongStream.of(offsets)
