@@ -5,7 +5,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.rangelog</groupId>
   <artifactId>rangelog-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Rangelog</name>
   <description>A log broker whose key ranges split, merge and move unnoticed by clients.</description>
@@ -28,6 +28,10 @@
     <module>storage</module>
     <module>archive</module>
     <module>s3</module>
+    <module>cluster</module>
+    <module>data-plane</module>
+    <module>control-plane</module>
+    <module>backup</module>
     <module>broker</module>
     <module>server</module>
     <module>simulator</module>
@@ -132,6 +136,26 @@
       <dependency>
         <groupId>io.rangelog</groupId>
         <artifactId>rangelog-s3</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-data-plane</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-control-plane</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.rangelog</groupId>
+        <artifactId>rangelog-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.rangelog</groupId>
     <artifactId>rangelog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>rangelog-archive</artifactId>
   <description>The format of archived streams: Parquet objects, their indexes and manifests.</description>

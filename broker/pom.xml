@@ -6,27 +6,23 @@
   <parent>
     <groupId>io.rangelog</groupId>
     <artifactId>rangelog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>rangelog-broker</artifactId>
-  <description>Replication, producer state, delivery, metadata and coordinator.</description>
+  <description>Assembles the planes into a broker, and routes requests to them.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.rangelog</groupId>
-      <artifactId>rangelog-consensus</artifactId>
+      <artifactId>rangelog-data-plane</artifactId>
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
-      <artifactId>rangelog-archive</artifactId>
+      <artifactId>rangelog-control-plane</artifactId>
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
-      <artifactId>rangelog-storage</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.agrona</groupId>
-      <artifactId>agrona</artifactId>
+      <artifactId>rangelog-backup</artifactId>
     </dependency>
     <dependency>
       <groupId>io.rangelog</groupId>
@@ -34,27 +30,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-        <configuration>
-          <ignoreProjectDependencies>true</ignoreProjectDependencies>
-          <importPaths>
-            <importPath>${project.basedir}/../archive/src/main/proto</importPath>
-            <importPath>${project.basedir}/../protocol/src/main/proto</importPath>
-          </importPaths>
-          <importDependencies>
-            <importDependency>
-              <groupId>com.google.protobuf</groupId>
-              <artifactId>protobuf-java</artifactId>
-              <version>${protobuf.version}</version>
-            </importDependency>
-          </importDependencies>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.rangelog</groupId>
     <artifactId>rangelog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>rangelog-kafka</artifactId>
   <description>A listener that takes records from Kafka producers.</description>

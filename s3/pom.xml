@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.rangelog</groupId>
     <artifactId>rangelog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>rangelog-s3</artifactId>
   <description>The object store on Amazon S3 and compatible servers.</description>

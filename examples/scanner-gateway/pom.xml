@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.rangelog</groupId>
     <artifactId>rangelog-examples</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>rangelog-example-scanner-gateway</artifactId>
   <description>Produces parcel scans from a local outbox, exactly once.</description>

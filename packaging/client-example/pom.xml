@@ -17,7 +17,7 @@
     <dependency>
       <groupId>io.rangelog</groupId>
       <artifactId>rangelog-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <!-- The client needs neither. They check that it runs beside an application's older versions. -->
     <dependency>

@@ -15,15 +15,15 @@ import io.rangelog.broker.dataplane.common.TransferClient;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.forwarding.ForwardingService;
 import io.rangelog.broker.dataplane.leader.FlushPacer;
-import io.rangelog.broker.dataplane.leader.FollowerLinks;
 import io.rangelog.broker.dataplane.leader.LeaderServices;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
+import io.rangelog.broker.dataplane.leader.OutboundReplicationConnections;
 import io.rangelog.broker.dataplane.leader.StreamLeader;
 import io.rangelog.broker.dataplane.produce.ProduceService;
 import io.rangelog.broker.dataplane.producerstate.ProducerStates;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerAdmission;
 import io.rangelog.broker.dataplane.replica.CommitWatcher;
-import io.rangelog.broker.dataplane.replica.LeaderConnection;
+import io.rangelog.broker.dataplane.replica.InboundReplicationConnection;
 import io.rangelog.broker.dataplane.replica.ReplicaStore;
 import io.rangelog.broker.dataplane.replica.StreamReplica;
 import io.rangelog.broker.dataplane.replica.TransferScheduler;
@@ -87,7 +87,7 @@ final class DataNode {
         new LeaderServices(
             context,
             clock,
-            new FollowerLinks(context, totals),
+            new OutboundReplicationConnections(context, totals),
             new FlushPacer(context.loop(), flushPolicy, commitCycle, totals),
             producerStates,
             new CommitWatcher(replicas, transferClient),
@@ -226,7 +226,8 @@ final class DataNode {
       case CLIENT_PRODUCE -> produceService.acceptConnection(hello, connection, access);
       case CLIENT_FORWARDING -> forwarding.acceptClient(hello, connection);
       case PEER_FORWARDING -> forwarding.acceptPeer(hello, connection);
-      case PEER_REPLICATION -> new LeaderConnection(replicas, hello.getSender(), connection);
+      case PEER_REPLICATION ->
+          new InboundReplicationConnection(replicas, hello.getSender(), connection);
       case PEER_TRANSFER -> new TransferServer(replicas, transferScheduler, connection);
       default -> throw new IllegalArgumentException(hello.getKind() + " is not a data connection");
     };

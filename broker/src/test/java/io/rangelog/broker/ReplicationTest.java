@@ -210,7 +210,7 @@ class ReplicationTest extends DataPlaneFixture {
     fenced.fence(b);
     fenced.fence(c);
     b.process.crash();
-    b.disk.restoreSnapshot(backup);
+    b.disk.loadSnapshot(backup);
     b.start();
 
     Operation open = createOpen(ALL, 0);

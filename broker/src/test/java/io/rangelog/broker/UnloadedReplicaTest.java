@@ -50,7 +50,7 @@ class UnloadedReplicaTest extends DataPlaneFixture {
     }
     runForMillis(CHECKPOINT_MILLIS);
     d.losePower();
-    d.disk.restoreSnapshot(a.disk.takeSnapshot());
+    d.disk.loadSnapshot(a.disk.takeSnapshot());
     long initialBytes = measureLiveHeapBytes();
 
     d.start();

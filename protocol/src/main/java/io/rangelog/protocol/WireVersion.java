@@ -13,9 +13,10 @@ public final class WireVersion {
 
   public static final int V0_3 = 4;
   public static final int V0_4 = 5;
+  public static final int V0_5 = 6;
 
   /** The highest version of this release. */
-  public static final int CURRENT = V0_4;
+  public static final int CURRENT = V0_5;
 
   /** The lowest version between a client and a broker. */
   public static final int MIN_CLIENT = V0_2;

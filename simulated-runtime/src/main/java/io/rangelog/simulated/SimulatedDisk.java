@@ -96,7 +96,7 @@ public final class SimulatedDisk {
 
   /** Crashes the process and empties the disk. */
   public void wipe() {
-    restoreSnapshot(new Snapshot(new TreeMap<>()));
+    loadSnapshot(new Snapshot(new TreeMap<>()));
   }
 
   /** Copies the durable state, as a snapshot of the block device would. */
@@ -116,14 +116,14 @@ public final class SimulatedDisk {
     Map<Long, long[]> memoryByDiskId = new TreeMap<>();
     persistentMemoryByDiskId.forEach((id, values) -> memoryByDiskId.put(id, values.clone()));
     return () -> {
-      restoreSnapshot(snapshot);
+      loadSnapshot(snapshot);
       moveToNewMachine();
       memoryByDiskId.forEach((id, values) -> persistentMemoryByDiskId.put(id, values.clone()));
     };
   }
 
   /** Crashes the process and returns the disk to an earlier state. */
-  public void restoreSnapshot(Snapshot snapshot) {
+  public void loadSnapshot(Snapshot snapshot) {
     crashProcess();
     unsyncedEntryChanges.clear();
     durableEntries.clear();

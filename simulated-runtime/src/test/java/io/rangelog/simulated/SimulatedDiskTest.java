@@ -68,7 +68,7 @@ final class SimulatedDiskTest {
     writeDurably("aa");
     SimulatedDisk.Snapshot snapshot = device.takeSnapshot();
     writeDurably("bb");
-    device.restoreSnapshot(snapshot);
+    device.loadSnapshot(snapshot);
     assertThat(remountAndRead()).isEqualTo("aa");
   }
 

@@ -35,7 +35,7 @@ class AbandonedHistoryTest {
   private void restoreCluster() {
     cluster.brokers.forEach(TestBroker::crash);
     cluster.brokers.forEach(
-        broker -> broker.disk.restoreSnapshot(restoredBackups.get(broker.getBrokerId())));
+        broker -> broker.disk.loadSnapshot(restoredBackups.get(broker.getBrokerId())));
     cluster.restoreAll().writeName(cluster.getBroker(0), "present");
     cluster.runFor(2_000);
   }
@@ -71,7 +71,7 @@ class AbandonedHistoryTest {
     TestBroker later = cluster.addBroker(3);
     cluster.startAll().runFor(10_000);
     cluster.brokers.forEach(TestBroker::crash);
-    founders.forEach(founder -> founder.disk.restoreSnapshot(backups.get(founder.getBrokerId())));
+    founders.forEach(founder -> founder.disk.loadSnapshot(backups.get(founder.getBrokerId())));
     founders.forEach(TestBroker::startProcess);
     cluster.runFor(5_000);
     cluster.declareRestore();
@@ -237,7 +237,7 @@ class AbandonedHistoryTest {
 
   private void moveBackupToNewMachine(TestBroker broker, List<SimulatedDisk.Snapshot> backups) {
     broker.crash();
-    broker.disk.restoreSnapshot(backups.get(broker.getBrokerId()));
+    broker.disk.loadSnapshot(backups.get(broker.getBrokerId()));
     broker.disk.moveToNewMachine();
   }
 

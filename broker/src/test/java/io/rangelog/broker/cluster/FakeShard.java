@@ -50,7 +50,7 @@ final class FakeShard implements ShardStateMachine<Integer> {
   }
 
   @Override
-  public void restoreSnapshot(byte[] snapshot) {
+  public void loadSnapshot(byte[] snapshot) {
     assertThat(context).isNull();
     restoreCount++;
     names.clear();

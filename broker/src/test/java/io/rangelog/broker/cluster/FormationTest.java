@@ -401,7 +401,7 @@ class FormationTest {
     TestBroker original = cluster.getBroker(2);
     cluster.writeName(original, "parcels");
     TestBroker copy = cluster.addBroker(2);
-    copy.disk.restoreSnapshot(original.disk.takeSnapshot());
+    copy.disk.loadSnapshot(original.disk.takeSnapshot());
     copy.startProcess();
     assertThatThrownBy(() -> cluster.runFor(10_000))
         .isInstanceOf(MembershipException.class)
@@ -413,7 +413,7 @@ class FormationTest {
     TestCluster cluster = TestCluster.startFounders(3);
     TestBroker original = cluster.getBroker(2);
     TestBroker copy = cluster.addBroker(2);
-    copy.disk.restoreSnapshot(original.disk.takeSnapshot());
+    copy.disk.loadSnapshot(original.disk.takeSnapshot());
     original.process.pause();
     copy.startProcess();
     cluster.runFor(6_000);
@@ -503,7 +503,7 @@ class FormationTest {
     cluster.waitUntilHealthy(5_000);
 
     broker.crash();
-    broker.disk.restoreSnapshot(foreignDisk);
+    broker.disk.loadSnapshot(foreignDisk);
     broker.startProcess();
     assertThatThrownBy(() -> cluster.runFor(2_000))
         .isInstanceOf(MembershipException.class)

@@ -48,7 +48,7 @@ class OldDiskTest {
     SimulatedDisk.Snapshot backup = subject.disk.takeSnapshot();
     cluster.writeName(subject, "acknowledged");
     subject.crash();
-    subject.disk.restoreSnapshot(backup);
+    subject.disk.loadSnapshot(backup);
   }
 
   private void assertNoCoordinatorStarts() {
@@ -122,7 +122,7 @@ class OldDiskTest {
     SimulatedDisk.Snapshot backup = rolledBack.disk.takeSnapshot();
     cluster.runFor(5_000);
     cluster.brokers.subList(1, 3).forEach(TestBroker::crash);
-    rolledBack.disk.restoreSnapshot(backup);
+    rolledBack.disk.loadSnapshot(backup);
     rolledBack.startProcess();
     cluster.network.heal();
     cluster.runFor(10_000);
@@ -219,7 +219,7 @@ class OldDiskTest {
 
     cluster.getBroker(1).crash();
     restored.crash();
-    restored.disk.restoreSnapshot(backup);
+    restored.disk.loadSnapshot(backup);
     restored.startProcess();
 
     assertNoCoordinatorStarts();
@@ -236,7 +236,7 @@ class OldDiskTest {
     cluster.writeName(founders.getFirst(), "acknowledged");
 
     cluster.brokers.forEach(reboots ? TestBroker::losePower : TestBroker::crash);
-    founders.forEach(broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
+    founders.forEach(broker -> broker.disk.loadSnapshot(backups.get(broker.getBrokerId())));
     founders.forEach(TestBroker::startProcess);
     return founders;
   }
@@ -323,7 +323,7 @@ class OldDiskTest {
 
     cluster.brokers.stream().filter(TestBroker::isRunning).forEach(TestBroker::losePower);
     for (TestBroker restored : voters.subList(1, 3)) {
-      restored.disk.restoreSnapshot(backups.get(restored.getBrokerId()));
+      restored.disk.loadSnapshot(backups.get(restored.getBrokerId()));
       if (usesNewMachines) {
         restored.disk.moveToNewMachine();
       }
@@ -353,7 +353,7 @@ class OldDiskTest {
     cluster.writeName(subject, "acknowledged");
     cluster.brokers.forEach(TestBroker::losePower);
 
-    subject.disk.restoreSnapshot(backup);
+    subject.disk.loadSnapshot(backup);
     subject.startProcess();
 
     assertNoCoordinatorStarts();
@@ -461,8 +461,7 @@ class OldDiskTest {
         cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
     cluster.startAll().brokers.forEach(TestBroker::crash);
 
-    cluster.brokers.forEach(
-        broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
+    cluster.brokers.forEach(broker -> broker.disk.loadSnapshot(backups.get(broker.getBrokerId())));
 
     assertThat(cluster.restoreAll().readNames(subject)).containsExactly("saved");
   }
@@ -479,7 +478,7 @@ class OldDiskTest {
         cluster.brokers.stream().map(broker -> broker.disk.takeSnapshot()).toList();
     cluster.runFor(3_000);
     voters.forEach(TestBroker::crash);
-    voters.forEach(broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
+    voters.forEach(broker -> broker.disk.loadSnapshot(backups.get(broker.getBrokerId())));
     voters.forEach(TestBroker::startProcess);
     assertNoCoordinatorStarts();
 
@@ -496,7 +495,7 @@ class OldDiskTest {
     subject.disk.wipe();
     cluster.startAll().writeName(holder, "acknowledged");
     subject.crash();
-    subject.disk.restoreSnapshot(original);
+    subject.disk.loadSnapshot(original);
     cluster.startAll().runFor(2_000);
 
     holder.crash();

@@ -66,7 +66,7 @@ class RandomFaultTest {
           diskVictim.disk.wipe();
           wipedBrokers.add(diskVictim);
         } else {
-          diskVictim.disk.restoreSnapshot(backup);
+          diskVictim.disk.loadSnapshot(backup);
         }
       }
       injectFault(pickBroker());

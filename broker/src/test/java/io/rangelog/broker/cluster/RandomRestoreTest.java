@@ -70,7 +70,7 @@ class RandomRestoreTest {
       List<TestBroker> restored =
           cluster.brokers.stream().filter(_ -> isComplete || random.nextInt(4) > 0).toList();
       cluster.brokers.forEach(TestBroker::crash);
-      restored.forEach(broker -> broker.disk.restoreSnapshot(backups.get(broker.getBrokerId())));
+      restored.forEach(broker -> broker.disk.loadSnapshot(backups.get(broker.getBrokerId())));
       cluster.brokers.forEach(broker -> changeMachine(broker, random));
       cluster.brokers.forEach(TestBroker::startProcess);
       if (restored.equals(cluster.brokers)) {

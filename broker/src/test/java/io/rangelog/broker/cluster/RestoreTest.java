@@ -274,7 +274,7 @@ class RestoreTest {
 
   private void restoreBackups(List<TestBroker> restored) {
     cluster.brokers.stream().filter(TestBroker::isRunning).forEach(TestBroker::crash);
-    restored.forEach(broker -> broker.disk.restoreSnapshot(backups.get(broker)));
+    restored.forEach(broker -> broker.disk.loadSnapshot(backups.get(broker)));
     cluster.getHistory(0).remove("lost");
   }
 

@@ -85,7 +85,7 @@ class GroupShardTest {
     GroupShard<Effects> restored = createShard(createTopicShard());
 
     replayed.apply(command);
-    restored.restoreSnapshot(topics.createSnapshot());
+    restored.loadSnapshot(topics.createSnapshot());
 
     assertThat(replayed.createSnapshot()).isEqualTo(topics.createSnapshot());
     assertThat(restored.createSnapshot()).isEqualTo(topics.createSnapshot());
@@ -120,7 +120,7 @@ class GroupShardTest {
     runFor(Duration.ofSeconds(100));
 
     GroupShard<Effects> restored = createShard(createTopicShard());
-    restored.restoreSnapshot(shard.createSnapshot());
+    restored.loadSnapshot(shard.createSnapshot());
     assertThat(restored.createSnapshot()).isEqualTo(shard.createSnapshot());
     assertThat(readSnapshot().getGroups(0).getWorkersBeforeLeaveCount()).isEqualTo(2);
 
@@ -137,7 +137,7 @@ class GroupShardTest {
     assertThat(expected.getAssignment().getRevokedList()).containsExactly(UPPER_HALF.toProto());
 
     GroupShard<Effects> restored = createShard(createTopicShard());
-    restored.restoreSnapshot(shard.createSnapshot());
+    restored.loadSnapshot(shard.createSnapshot());
 
     assertThat(restored.createSnapshot()).isEqualTo(shard.createSnapshot());
     ControlRequest request =
@@ -220,7 +220,7 @@ class GroupShardTest {
 
     assertThat(describeGroup("group").getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_OK);
     GroupShard<Effects> restored = createShard(createTopicShard());
-    restored.restoreSnapshot(shard.createSnapshot());
+    restored.loadSnapshot(shard.createSnapshot());
     assertThat(restored.createSnapshot()).isEqualTo(shard.createSnapshot());
     assertThat(readSnapshot().getAppliedJoinKeysList()).hasSize(4096).endsWith(4199L);
   }
@@ -309,7 +309,7 @@ class GroupShardTest {
     sendHeartbeat(createHeartbeat(worker).setCursor(createCursor(9)).setCursorSequence(1));
     sendHeartbeat(createHeartbeat(worker).setCursor(createCursor(5)).setCursorSequence(2));
     GroupShard<Effects> restored = createShard(createTopicShard());
-    restored.restoreSnapshot(shard.createSnapshot());
+    restored.loadSnapshot(shard.createSnapshot());
     sendHeartbeat(createHeartbeat(worker).setCursor(createCursor(9)).setCursorSequence(1));
 
     assertThat(describeGroup("group").getGroups(0).getCursor()).isEqualTo(createCursor(5));

@@ -27,7 +27,7 @@ class DataLossTest {
     recoverWithLoss(topic.getOwner(0), 80);
 
     assertThat(other.getAssignmentVersion()).isGreaterThan(version);
-    assertThat(restoreSnapshot().getLossEpoch()).isEqualTo(1);
+    assertThat(loadSnapshot().getLossEpoch()).isEqualTo(1);
   }
 
   @Test
@@ -60,7 +60,7 @@ class DataLossTest {
             LongStream.of(29, 30, 49, 50)
                 .mapToObj(position -> fixture.locate(UPPER.first(), position).lost()))
         .containsExactly(false, true, true, false);
-    assertThat(restoreSnapshot().getLostRuns()).hasSize(2).isEqualTo(topic.getLostRuns());
+    assertThat(loadSnapshot().getLostRuns()).hasSize(2).isEqualTo(topic.getLostRuns());
     MetadataAssertions.assertConsistent(topic, List.of());
   }
 
@@ -107,7 +107,7 @@ class DataLossTest {
     assertThat(fixture.locate(0, 100).lost()).isFalse();
     assertThat(fixture.locate(UPPER.first(), 99).lost()).isFalse();
     assertThat(fixture.locate(UPPER.first(), 100).lost()).isTrue();
-    Topic restored = restoreSnapshot();
+    Topic restored = loadSnapshot();
     assertThat(new LossSpans(restored).getStartPosition(restored.getLostRuns().getLast()))
         .isEqualTo(50);
     assertThat(restored.history.cuts()).singleElement().returns(IntervalSet.of(UPPER), Cut::keys);
@@ -162,7 +162,7 @@ class DataLossTest {
                     .setPossibleLoss(true)));
   }
 
-  private Topic restoreSnapshot() {
+  private Topic loadSnapshot() {
     SnapshotDecoder decoder =
         new SnapshotDecoder(MetadataFixture.SHARD, SnapshotEncoder.encode(fixture.metadata));
     while (decoder.decodeNext()) {}

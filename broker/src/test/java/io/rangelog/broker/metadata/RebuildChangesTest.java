@@ -20,10 +20,10 @@ class RebuildChangesTest {
     long openId = fixture.getTopic().getOwner(0).getStreamId();
     fixture.metadata.startEpoch(5L << Integer.SIZE);
     fixture.metadata.applyLossOfEntries(1);
-    restoreTopic();
+    recreateTopic();
     fixture.apply(Change.newBuilder().setAdoptStream(createAdoption(openId + 1, 10, 50)));
 
-    restoreTopic();
+    recreateTopic();
     fixture.apply(Change.newBuilder().setAdoptStream(createAdoption(openId + 2, 30, 60)));
     reopenTopic(List.of(createAdoption(openId, 0, 10).build()));
 
@@ -52,7 +52,7 @@ class RebuildChangesTest {
     fixture.metadata.startEpoch(5L << Integer.SIZE);
     fixture.metadata.applyLossOfEntries(1);
 
-    restoreTopic();
+    recreateTopic();
     reopenTopic(
         List.of(
             createAdoption(source.getStreamId(), 0, 50)
@@ -78,7 +78,7 @@ class RebuildChangesTest {
                             .addIntervals(HashInterval.ALL.toProto()))));
   }
 
-  private void restoreTopic() {
+  private void recreateTopic() {
     fixture.apply(
         Change.newBuilder()
             .setRestoreTopic(

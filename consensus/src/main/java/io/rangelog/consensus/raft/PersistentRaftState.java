@@ -64,7 +64,7 @@ final class PersistentRaftState {
       if (record.hasSnapshot()) {
         byte[] snapshot = storeEntries.next();
         log.reset(record.getSnapshot());
-        stateMachine.restoreSnapshot(snapshot);
+        stateMachine.loadSnapshot(snapshot);
         snapshotIndex = record.getSnapshot().getIndex();
         snapshotSizeBytes = snapshot.length;
       }
@@ -162,7 +162,7 @@ final class PersistentRaftState {
           && previous.getSnapshot().getIndex() > log.getCommitIndex()
           && previous.getSnapshotChecksum() == SalvagedRecords.computeChecksum(storeEntry)) {
         log.reset(previous.getSnapshot());
-        stateMachine.restoreSnapshot(storeEntry);
+        stateMachine.loadSnapshot(storeEntry);
       }
       StoredRecord record = SalvagedRecords.parseRecord(storeEntry);
       if (record != null) {

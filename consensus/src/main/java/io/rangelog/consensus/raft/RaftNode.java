@@ -415,7 +415,7 @@ public final class RaftNode<R> {
   private void applyCommittedEntries() {
     if (installedSnapshot != null) {
       LOGGER.info("{}: {} installs a snapshot at index {}", groupName, self, log.getBaseIndex());
-      stateMachine.restoreSnapshot(installedSnapshot);
+      stateMachine.loadSnapshot(installedSnapshot);
       installedSnapshot = null;
       appliedIndex = log.getBaseIndex();
     }

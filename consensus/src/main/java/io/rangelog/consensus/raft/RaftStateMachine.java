@@ -37,5 +37,5 @@ public interface RaftStateMachine<R> {
   byte[] createSnapshot();
 
   /** Replaces the whole state. Never called between the start and the end of leadership. */
-  void restoreSnapshot(byte[] snapshot);
+  void loadSnapshot(byte[] snapshot);
 }

@@ -40,7 +40,7 @@ final class HashingStateMachine implements RaftStateMachine<Long> {
   }
 
   @Override
-  public void restoreSnapshot(byte[] snapshot) {
+  public void loadSnapshot(byte[] snapshot) {
     ByteBuffer buffer = ByteBuffer.wrap(snapshot);
     commandCount = buffer.getLong();
     stateHash = buffer.getLong();

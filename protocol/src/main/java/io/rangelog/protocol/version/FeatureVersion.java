@@ -9,14 +9,15 @@ public enum FeatureVersion {
   /** Also that of all data without a feature version, which Protobuf reads as 0. */
   V0_2(0, "0.2", WireVersion.V0_2),
   V0_3(1, "0.3", WireVersion.V0_3),
-  V0_4(2, "0.4", WireVersion.V0_4);
+  V0_4(2, "0.4", WireVersion.V0_4),
+  V0_5(3, "0.5", WireVersion.V0_5);
 
   public static final FeatureVersion OLDEST = V0_2;
 
   /** The lowest version at which brokers of this release run. They only read older data. */
-  public static final FeatureVersion PREVIOUS = V0_3;
+  public static final FeatureVersion PREVIOUS = V0_4;
 
-  public static final FeatureVersion NEWEST = V0_4;
+  public static final FeatureVersion NEWEST = V0_5;
 
   private final int number;
   private final String release;

@@ -198,7 +198,7 @@ public final class BrokerHost {
   /** Kills the process and returns the disk to an earlier state. */
   public void restoreDisk(SimulatedDisk.Snapshot snapshot) {
     crash();
-    disk.restoreSnapshot(snapshot);
+    disk.loadSnapshot(snapshot);
     cluster.getModel().recordDiskLoss(getBrokerId());
   }
 

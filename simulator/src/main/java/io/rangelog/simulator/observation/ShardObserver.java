@@ -1,6 +1,6 @@
 package io.rangelog.simulator.observation;
 
-import io.rangelog.broker.cluster.KeyHistory;
+import io.rangelog.broker.cluster.IdempotencyKeyLog;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
@@ -113,7 +113,7 @@ public final class ShardObserver {
     }
 
     @Override
-    public KeyHistory getKeyHistory(ControlRequest request) {
+    public IdempotencyKeyLog getKeyHistory(ControlRequest request) {
       return delegate.getKeyHistory(request);
     }
 
@@ -126,9 +126,9 @@ public final class ShardObserver {
     }
 
     @Override
-    public void restoreSnapshot(byte[] snapshot) {
+    public void loadSnapshot(byte[] snapshot) {
       appliedCount = new WireReader(snapshot).readInt();
-      delegate.restoreSnapshot(Arrays.copyOfRange(snapshot, Integer.BYTES, snapshot.length));
+      delegate.loadSnapshot(Arrays.copyOfRange(snapshot, Integer.BYTES, snapshot.length));
       model.publish(listener -> listener.onSnapshotRestore(brokerId, shard));
     }
 

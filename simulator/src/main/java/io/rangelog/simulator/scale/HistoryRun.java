@@ -84,7 +84,7 @@ final class HistoryRun {
   /** Restores {@code snapshot}, takes a snapshot, starts a coordinator and fails a rack. */
   Report measureShard(byte[] snapshot) {
     long emptyHeapBytes = measureLiveHeapBytes();
-    loop.execute(() -> shard.restoreSnapshot(snapshot));
+    loop.execute(() -> shard.loadSnapshot(snapshot));
     TaskCost restoreCost = measureLongestTask(2);
     long heapBytes = measureLiveHeapBytes() - emptyHeapBytes;
     TaskCost snapshotCost = TaskCost.measureTask(shard::createSnapshot);

@@ -52,7 +52,7 @@ final class DiskFiles {
 
   static byte[] readFile(BrokerHost broker, String name) {
     SimulatedDisk copy = new SimulatedDisk(new SplittableRandom(0));
-    copy.restoreSnapshot(broker.getDisk().takeSnapshot());
+    copy.loadSnapshot(broker.getDisk().takeSnapshot());
     Disk disk = copy.mount(new Scheduler(0).createProcess("reader").createLoop("disk"), _ -> {});
     try (DiskFile file = disk.open(name, Disk.OpenMode.EXISTING)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSizeBytes()));

@@ -91,7 +91,7 @@ final class RestorableCluster {
     return () -> {
       stopBrokers();
       for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
-        disks.get(brokerId).restoreSnapshot(backups.get(brokerId));
+        disks.get(brokerId).loadSnapshot(backups.get(brokerId));
       }
       if (replacesMachines) {
         disks.forEach(SimulatedDisk::moveToNewMachine);

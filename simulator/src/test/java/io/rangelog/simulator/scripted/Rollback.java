@@ -36,7 +36,7 @@ enum Rollback {
               .orElseThrow();
       long offset = disk.getLastSyncedOffset(name);
       switch (this) {
-        case RESTORE -> disk.restoreSnapshot(backup);
+        case RESTORE -> disk.loadSnapshot(backup);
         case TRUNCATED_LOG -> disk.truncateFile(name, Math.toIntExact(offset));
         case FLIPPED_LAST_GROUP -> disk.flipBurst(name, offset * Byte.SIZE);
       }

@@ -203,7 +203,7 @@ class RolledBackReplicasTest {
         brokers.forEach(
             broker -> {
               broker.crash();
-              broker.getDisk().restoreSnapshot(snapshots.get(brokers.indexOf(broker)));
+              broker.getDisk().loadSnapshot(snapshots.get(brokers.indexOf(broker)));
             });
   }
 

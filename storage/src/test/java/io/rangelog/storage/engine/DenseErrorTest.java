@@ -23,7 +23,7 @@ final class DenseErrorTest {
     var snapshot = fixture.disk.takeSnapshot();
 
     for (int firstOffset = 0; firstOffset < KIB; firstOffset += 3) {
-      fixture.disk.restoreSnapshot(snapshot);
+      fixture.disk.loadSnapshot(snapshot);
       long sizeBytes = fixture.disk.getFileSizeBytes("wal-0");
       for (long offset = firstOffset; offset < sizeBytes; offset += KIB) {
         fixture.disk.flipBit("wal-0", offset * Byte.SIZE);

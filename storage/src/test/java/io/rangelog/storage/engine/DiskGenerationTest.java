@@ -74,7 +74,7 @@ final class DiskGenerationTest {
   void restoreStartsNewDiskGeneration() {
     SimulatedDisk.Snapshot snapshot = fixture.disk.takeSnapshot();
     fixture.writeStream(2, 1, 10);
-    fixture.disk.restoreSnapshot(snapshot);
+    fixture.disk.loadSnapshot(snapshot);
     assertRestartStartsNewDiskGeneration(/* isRolledBack= */ true);
   }
 
@@ -83,9 +83,9 @@ final class DiskGenerationTest {
     SimulatedDisk.Snapshot oldCopy = fixture.disk.takeSnapshot();
     fixture.writeStream(2, 1, 10);
     SimulatedDisk.Snapshot newestCopy = fixture.disk.takeSnapshot();
-    fixture.disk.restoreSnapshot(oldCopy);
+    fixture.disk.loadSnapshot(oldCopy);
     fixture.restart();
-    fixture.disk.restoreSnapshot(newestCopy);
+    fixture.disk.loadSnapshot(newestCopy);
     assertRestartStartsNewDiskGeneration(/* isRolledBack= */ true);
   }
 
@@ -107,11 +107,11 @@ final class DiskGenerationTest {
     fixture.writeStream(2, 1, 10);
     long syncCounter = fixture.storage.getSyncCounter();
     SimulatedDisk.Snapshot otherCopy = fixture.disk.takeSnapshot();
-    fixture.disk.restoreSnapshot(commonAncestor);
+    fixture.disk.loadSnapshot(commonAncestor);
     fixture.restart();
     fixture.writeStream(3, 1, 10);
     assertThat(fixture.storage.getSyncCounter()).isEqualTo(syncCounter);
-    fixture.disk.restoreSnapshot(otherCopy);
+    fixture.disk.loadSnapshot(otherCopy);
     assertRestartStartsNewDiskGeneration(/* isRolledBack= */ true);
   }
 
@@ -120,7 +120,7 @@ final class DiskGenerationTest {
     SimulatedDisk.Snapshot backup = fixture.disk.takeSnapshot();
     long forgottenIncarnation = fixture.restart().getDiskGeneration().getIncarnation();
     fixture.writeStream(2, 1, 10);
-    fixture.disk.restoreSnapshot(backup);
+    fixture.disk.loadSnapshot(backup);
     long restoredIncarnation = fixture.restartAfterPowerLoss().getDiskGeneration().getIncarnation();
     fixture.writeStream(3, 1, 10);
 
@@ -135,7 +135,7 @@ final class DiskGenerationTest {
   void snapshotOfTheLastProcessIsDetectedAfterAReboot() {
     SimulatedDisk.Snapshot snapshot = fixture.disk.takeSnapshot();
     fixture.writeStream(2, 1, 10);
-    fixture.disk.restoreSnapshot(snapshot);
+    fixture.disk.loadSnapshot(snapshot);
 
     DiskGeneration diskGeneration = fixture.restartAfterPowerLoss().getDiskGeneration();
 

@@ -150,7 +150,7 @@ final class ErrorCorrectionTest {
   private void flipEachByte(String fileName, Consumer<StateLog> checkState) {
     var snapshot = fixture.disk.takeSnapshot();
     for (long offset = 0; offset < fixture.disk.getFileSizeBytes(fileName); offset++) {
-      fixture.disk.restoreSnapshot(snapshot);
+      fixture.disk.loadSnapshot(snapshot);
       fixture.disk.flipBit(fileName, offset * Byte.SIZE + offset % Byte.SIZE);
       assertThat(fixture.restart().getDiskGeneration().isDamaged())
           .as("offset %d", offset)

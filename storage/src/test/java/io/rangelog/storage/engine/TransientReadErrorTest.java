@@ -73,10 +73,10 @@ final class TransientReadErrorTest {
       }
       SimulatedDisk.Snapshot snapshot = fixture.disk.takeSnapshot();
       for (int attempt = 0; attempt < 100; attempt++) {
-        fixture.disk.restoreSnapshot(snapshot);
+        fixture.disk.loadSnapshot(snapshot);
         startCounts[tryStartWithRandomReadErrors() ? 1 : 0]++;
       }
-      fixture.disk.restoreSnapshot(snapshot);
+      fixture.disk.loadSnapshot(snapshot);
     }
     assertThat(IntStream.of(startCounts)).allMatch(count -> count > 100);
   }

@@ -4,7 +4,7 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.history.ClosureDriver;
 import io.rangelog.broker.coordinator.loss.TruncationDriver;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
-import io.rangelog.broker.coordinator.sealing.FailureDetector;
+import io.rangelog.broker.coordinator.sealing.StreamHealthUpdater;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.BrokerModes;
@@ -27,7 +27,7 @@ public final class HealthRequests {
 
   private final CoordinatorContext services;
   private final AssignmentDriver assignments;
-  private final FailureDetector detector;
+  private final StreamHealthUpdater detector;
   private final ClosureDriver closures;
   private final TruncationDriver truncations;
   private final List<Consumer<Health>> generalCallbacks = new ArrayList<>();
@@ -42,7 +42,7 @@ public final class HealthRequests {
   public HealthRequests(
       CoordinatorContext services,
       AssignmentDriver assignments,
-      FailureDetector detector,
+      StreamHealthUpdater detector,
       ClosureDriver closures,
       TruncationDriver truncations) {
     this.services = services;

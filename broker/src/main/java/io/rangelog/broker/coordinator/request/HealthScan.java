@@ -6,11 +6,11 @@ import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.StalledOpens;
 import io.rangelog.broker.coordinator.history.ClosureDriver;
-import io.rangelog.broker.coordinator.loss.DiskGenerationCheckDriver;
+import io.rangelog.broker.coordinator.history.DiskGenerationCheckDriver;
 import io.rangelog.broker.coordinator.loss.TruncationDriver;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.DiskWaits;
-import io.rangelog.broker.coordinator.sealing.FailureDetector;
+import io.rangelog.broker.coordinator.sealing.StreamHealthUpdater;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -73,7 +73,7 @@ final class HealthScan {
 
   private final CoordinatorContext services;
   private final AssignmentDriver assignments;
-  private final FailureDetector detector;
+  private final StreamHealthUpdater detector;
   private final ClosureDriver closures;
   private final TruncationDriver truncations;
   private final PlacementView cluster;
@@ -93,7 +93,7 @@ final class HealthScan {
   HealthScan(
       CoordinatorContext services,
       AssignmentDriver assignments,
-      FailureDetector detector,
+      StreamHealthUpdater detector,
       ClosureDriver closures,
       TruncationDriver truncations,
       List<Integer> stoppedIds) {

@@ -4,7 +4,7 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.Responses;
 import io.rangelog.broker.coordinator.history.ClosureDriver;
 import io.rangelog.broker.coordinator.history.RetentionDriver;
-import io.rangelog.broker.coordinator.placement.Planner;
+import io.rangelog.broker.coordinator.placement.PlanSubmitter;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.LossSpans;
 import io.rangelog.broker.metadata.OpenStream;
@@ -31,14 +31,14 @@ public final class TopicDescriber {
   private static final int MAX_RESPONSE_BYTES = Limits.MAX_FRAME_BYTES - 1024;
 
   private final CoordinatorContext services;
-  private final Planner planner;
+  private final PlanSubmitter planner;
 
   private final RetentionDriver retention;
   private final ClosureDriver closures;
 
   public TopicDescriber(
       CoordinatorContext services,
-      Planner planner,
+      PlanSubmitter planner,
       RetentionDriver retention,
       ClosureDriver closures) {
     this.services = services;

@@ -1,7 +1,7 @@
 package io.rangelog.broker.coordinator.shard;
 
 import io.rangelog.broker.archive.Backups;
-import io.rangelog.broker.cluster.KeyHistory;
+import io.rangelog.broker.cluster.IdempotencyKeyLog;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.ShardCoordinator;
 import io.rangelog.broker.cluster.ShardStateMachine;
@@ -80,7 +80,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
     rangeBudget.addSealLogs(shard, () -> metadata.getTopics());
   }
 
-  /** Returns the live state. {@link #restoreSnapshot} replaces the object. */
+  /** Returns the live state. {@link #loadSnapshot} replaces the object. */
   public ShardMetadata getMetadata() {
     while (decoder != null) {
       advanceRestore();
@@ -89,14 +89,14 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   }
 
   @Override
-  public KeyHistory getKeyHistory(ControlRequest request) {
+  public IdempotencyKeyLog getKeyHistory(ControlRequest request) {
     ShardMetadata state = getMetadata();
     // A deleted topic's entry also has the key of its creation.
     return request.hasCreateTopic() || request.hasDeleteTopic()
-        ? new KeyHistory(
+        ? new IdempotencyKeyLog(
             state.getDeletedTopics().stream().map(DeletedTopic::getTopicId).toList(),
             ShardMetadata.MAX_DELETED_TOPIC_COUNT)
-        : new KeyHistory(state.listAppliedCallKeys(), ShardMetadata.MAX_APPLIED_CALL_COUNT);
+        : new IdempotencyKeyLog(state.listAppliedCallKeys(), ShardMetadata.MAX_APPLIED_CALL_COUNT);
   }
 
   @Override
@@ -151,7 +151,7 @@ public final class TopicShard implements ShardStateMachine<Effects> {
   }
 
   @Override
-  public void restoreSnapshot(byte[] snapshot) {
+  public void loadSnapshot(byte[] snapshot) {
     decoder = new SnapshotDecoder(metadata.getShard(), snapshot);
     metadata = decoder.getMetadata();
     currentSnapshot = snapshot;

@@ -136,7 +136,7 @@ final class FakeCluster {
     coordinator.stop();
     byte[] snapshot = shard.createSnapshot();
     shard = new TopicShard(3, config, rangeBudget, loop);
-    shard.restoreSnapshot(snapshot);
+    shard.loadSnapshot(snapshot);
     coordinator = shard.startCoordinator(new Context(++term));
   }
 
@@ -144,7 +144,7 @@ final class FakeCluster {
   void loseEntriesAfter(byte[] snapshot) {
     coordinator.stop();
     shard = new TopicShard(3, config, rangeBudget, loop);
-    shard.restoreSnapshot(snapshot);
+    shard.loadSnapshot(snapshot);
     shard.onEpochStarted((long) ++term << Integer.SIZE);
     shard.onEntriesLost(term);
     coordinator = shard.startCoordinator(new Context(term));

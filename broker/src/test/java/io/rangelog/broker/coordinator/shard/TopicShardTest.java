@@ -38,7 +38,7 @@ class TopicShardTest {
   void startRestore() {
     cluster.createTopic(RANGE_COUNT);
     snapshot = SnapshotEncoder.encode(cluster.getMetadata());
-    follower.restoreSnapshot(snapshot);
+    follower.loadSnapshot(snapshot);
   }
 
   @Test
@@ -73,7 +73,7 @@ class TopicShardTest {
 
   /** Only a shard of feature version 0.2 forks. */
   private void restoreReleasedSnapshot() {
-    follower.restoreSnapshot(
+    follower.loadSnapshot(
         SnapshotEncoder.encode(new ShardMetadata(cluster.getMetadata().getShard())));
   }
 
@@ -116,7 +116,7 @@ class TopicShardTest {
     cluster.getMetadata().apply(createRetentionChange(2000));
     byte[] laterSnapshot = SnapshotEncoder.encode(cluster.getMetadata());
 
-    follower.restoreSnapshot(laterSnapshot);
+    follower.loadSnapshot(laterSnapshot);
     cluster.runForSeconds(0.1);
 
     assertThat(follower.createSnapshot()).isEqualTo(laterSnapshot);

@@ -1,5 +1,0 @@
-/**
- * Handles lost writes: it checks the copies of rolled-back disks, truncates streams after an
- * accepted loss, and rebuilds a shard's lost metadata from the surviving copies of its streams.
- */
-package io.rangelog.broker.coordinator.loss;

@@ -1,0 +1,486 @@
+package io.rangelog.broker.consumergroup;
+
+import com.google.protobuf.ByteString;
+import io.rangelog.broker.cluster.IdempotencyKeyLog;
+import io.rangelog.broker.consumergroup.proto.GroupChange;
+import io.rangelog.broker.consumergroup.proto.GroupCommand;
+import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
+import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.HeaderFilter;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.PositionMaps;
+import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.protocol.proto.RecordSkip;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of all groups of one shard. Changes are validated before they get here. */
+final class GroupTable {
+  private static final int MAX_APPLIED_KEY_COUNT = 4096;
+
+  private final TreeMap<GroupKey, Group> groups = new TreeMap<>(GroupKey.ORDER);
+
+  /** The idempotency keys of the latest changes, whose retries do nothing. */
+  private final SequencedSet<Long> appliedKeys = new LinkedHashSet<>();
+
+  /** From feature version 0.4, joins are kept apart, so that they evict no key of an operator. */
+  private final SequencedSet<Long> appliedJoinKeys = new LinkedHashSet<>();
+
+  private final GenerationCounter generations;
+  private final GroupLoss loss;
+
+  private final GroupUsage usage = new GroupUsage(groups.values());
+
+  /** Of the command that is being applied. */
+  private boolean remembersSlices;
+
+  GroupTable(GroupSnapshot snapshot) {
+    generations = new GenerationCounter(snapshot);
+    loss = new GroupLoss(snapshot);
+    appliedKeys.addAll(snapshot.getAppliedIdempotencyKeysList());
+    appliedJoinKeys.addAll(snapshot.getAppliedJoinKeysList());
+    snapshot
+        .getGroupsList()
+        .forEach(group -> addGroup(Group.fromSnapshot(group, generations::createGeneration)));
+  }
+
+  GroupSnapshot toSnapshot() {
+    return generations
+        .toSnapshot()
+        .setLossWallClockMillis(loss.getLossMillis())
+        .addAllAppliedIdempotencyKeys(appliedKeys)
+        .addAllAppliedJoinKeys(appliedJoinKeys)
+        .addAllGroups(groups.values().stream().map(Group::toSnapshot).toList())
+        .build();
+  }
+
+  Collection<Group> getGroups() {
+    return Collections.unmodifiableCollection(groups.values());
+  }
+
+  @Nullable Group findGroup(GroupKey key) {
+    return groups.get(key);
+  }
+
+  GenerationCounter getGenerations() {
+    return generations;
+  }
+
+  IdempotencyKeyLog getKeyHistory() {
+    return new IdempotencyKeyLog(List.copyOf(appliedKeys), MAX_APPLIED_KEY_COUNT);
+  }
+
+  GroupLoss getLoss() {
+    return loss;
+  }
+
+  List<Outcome> applyCommand(GroupCommand command) {
+    remembersSlices = command.getRemembersSlices();
+    // Every command of feature version 0.4 has that flag, and no earlier one has.
+    usage.setAdmitsCommitsAboveLimit(remembersSlices);
+    usage.setMaxStateBytes(command.getMaxStateBytes());
+    loss.observeClock(command.getWallClockMillis());
+    generations.observeClock(command.getWallClockMillis());
+    return command.getChangesList().stream().map(this::applyChange).toList();
+  }
+
+  private Outcome applyChange(GroupChange change) {
+    GroupKey key = GroupKey.fromChange(change);
+    Group group = groups.get(key);
+    long idempotencyKey = change.getIdempotencyKey();
+    if (appliedKeys.contains(idempotencyKey) || appliedJoinKeys.contains(idempotencyKey)) {
+      GroupMember joined = group == null ? null : group.findJoinedWorker(idempotencyKey);
+      if (joined != null) {
+        return Outcome.createJoined(joined.workerId());
+      }
+      return change.hasJoin() ? Outcome.FENCED : Outcome.OK;
+    }
+    Outcome outcome =
+        switch (change.getKindCase()) {
+          case JOIN -> joinGroup(key, group, change);
+          case HEARTBEAT -> applyHeartbeat(group, change.getHeartbeat());
+          case RESET ->
+              group == null && change.getCreatesGroup()
+                  ? createResetGroup(key, change)
+                  : resetGroup(group, change.getReset(), change.getResetId());
+          case DELETE -> deleteGroup(group);
+          case SKIP -> group == null ? Outcome.NOT_FOUND : addSkip(group, change.getSkip());
+          case ACKNOWLEDGE_LOSS -> {
+            loss.acknowledgeLoss();
+            yield Outcome.OK;
+          }
+          case IMPORT_GROUPS -> importGroups(change.getImportGroups());
+          case DROP -> dropGroup(group);
+          case TARGETS -> setTargets(group, change.getTargets());
+          // Skipping it would let this member diverge from those that know the change.
+          case KIND_NOT_SET -> throw new MalformedDataException("unknown group change: " + change);
+        };
+    if (outcome.isOk() && group == null && change.hasJoin() && change.getCreatesGroup()) {
+      clearStartPositions(Objects.requireNonNull(groups.get(key)));
+    }
+    if (outcome.isOk() && idempotencyKey != 0) {
+      // A change has an instance ID only from feature version 0.4.
+      SequencedSet<Long> keys =
+          change.hasJoin() && change.getInstanceId() != 0 ? appliedJoinKeys : appliedKeys;
+      keys.add(idempotencyKey);
+      if (keys.size() > MAX_APPLIED_KEY_COUNT) {
+        keys.removeFirst();
+      }
+    }
+    return outcome;
+  }
+
+  private Outcome importGroups(GroupSnapshot source) {
+    generations.skipTo(source.getLastGeneration());
+    // The source may have created groups after its restore point.
+    loss.recordLoss();
+    loss.requireAcknowledgement();
+    source.getGroupsList().stream()
+        .map(group -> Group.fromSnapshot(group, generations::createGeneration))
+        .filter(group -> !groups.containsKey(group.getKey()))
+        .forEach(this::addGroup);
+    return Outcome.OK;
+  }
+
+  private Outcome joinGroup(GroupKey key, @Nullable Group existing, GroupChange change) {
+    GroupRequest.Join join = change.getJoin();
+    observeGeneration(existing, join.getMaxSeenGeneration());
+    if (existing == null && join.getStartCursor().isEmpty()) {
+      return Outcome.NOT_FOUND;
+    }
+    if (join.getInstanceId() != 0
+        && (existing == null || existing.getInstanceId() != join.getInstanceId())) {
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_NOT_FOUND,
+          "the group that this worker has joined no longer exists; another one may have its name");
+    }
+    long ownerId =
+        existing == null || existing.ownerId == 0 ? change.getOwnerId() : existing.ownerId;
+    Outcome capacity = usage.checkNewWorker(ownerId);
+    if (!capacity.isOk()) {
+      return capacity;
+    }
+    Group group =
+        existing != null
+            ? existing
+            : new Group(
+                key,
+                change.getInstanceId(),
+                decodeCursor(join.getStartCursor()),
+                generations::createGeneration);
+    group.ownerId = ownerId;
+    Outcome admission = existing == null ? usage.checkNewGroup(group) : checkNewWorker(group, join);
+    if (!admission.isOk()) {
+      return admission;
+    }
+    if (existing == null) {
+      addGroup(group);
+    }
+    group.usesCheckpointStore = join.getUsesCheckpointStore();
+    group.filter = HeaderFilter.fromProto(join.getFilter());
+    usage.addWorkers(1);
+    return Outcome.createJoined(
+        group.addWorker(
+            change.getIdempotencyKey(), join.getWorkerName(), join.getSessionTimeoutMillis()));
+  }
+
+  /**
+   * The group's start then counts as progress, so a claim refuses the keys that its store lacks.
+   */
+  private void clearStartPositions(Group group) {
+    usage.addSteps(-group.getStepCount());
+    group.startPositions = new IntervalMap<>();
+    group.startPositions.put(HashInterval.ALL, 0L);
+    usage.addSteps(group.getStepCount());
+  }
+
+  private static Outcome checkNewWorker(Group group, GroupRequest.Join join) {
+    if (group.getWorkers().size() >= GroupLimits.MAX_WORKERS_PER_GROUP) {
+      return Outcome.createLimitExceeded(GroupLimits.MAX_WORKERS_PER_GROUP, "workers per group");
+    }
+    if (!group.getWorkers().isEmpty()
+        && group.usesCheckpointStore != join.getUsesCheckpointStore()) {
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH,
+          group.usesCheckpointStore
+              ? "its workers use a checkpoint store, and this one has none"
+              : "its workers use no checkpoint store, and this one has one");
+    }
+    HeaderFilter filter = HeaderFilter.fromProto(join.getFilter());
+    if (group.filter != null && !group.filter.equals(filter)) {
+      // The worker would skip records that the others need, or get records that they skip.
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH,
+          "its filter is '%s', and this worker's is '%s'; another filter needs another group"
+              .formatted(group.filter, filter));
+    }
+    return Outcome.OK;
+  }
+
+  /** A generation that this history has not issued proves that the members' may be too low. */
+  private void observeGeneration(@Nullable Group group, long generation) {
+    if (generations.skipTo(generation) && group != null) {
+      group.renewGenerations();
+    }
+  }
+
+  private Outcome applyHeartbeat(@Nullable Group group, GroupRequest.Heartbeat heartbeat) {
+    observeGeneration(group, heartbeat.getMaxSeenGeneration());
+    GroupMember worker = group == null ? null : group.findSender(heartbeat);
+    if (group == null || worker == null) {
+      return Outcome.FENCED;
+    }
+    Outcome historyOutcome = matchHistory(group, heartbeat);
+    if (!historyOutcome.isOk()) {
+      return historyOutcome;
+    }
+    if (heartbeat.getStoreId() != 0 && heartbeat.getStoreId() != group.storeId) {
+      // The progress so far is that of another store, and thus the start of this one.
+      group.storeId = heartbeat.getStoreId();
+      setPositions(group, group.timeline, group.positionMap, null);
+    }
+    if (!heartbeat.getCursor().isEmpty()) {
+      Outcome outcome = commitCursor(group, worker, heartbeat);
+      if (!outcome.isOk()) {
+        return outcome;
+      }
+    }
+    if (heartbeat.getResetApplied()) {
+      group.completeReset(heartbeat.getReplacedCursorHash());
+    }
+    if (heartbeat.getLeave()) {
+      removeWorker(group, worker);
+    } else if (needsNewGeneration(heartbeat, worker)) {
+      group.renewGeneration(worker.workerId());
+    } else if (heartbeat.getRelease() && heartbeat.getGeneration() == worker.generation()) {
+      group.releaseKeys(worker.workerId());
+    }
+    return Outcome.OK;
+  }
+
+  private void removeWorker(Group group, GroupMember worker) {
+    if (remembersSlices && group.getWorkers().size() > 1 && !worker.targetKeys().isEmpty()) {
+      usage.rememberWorkers(group, group.getWorkers());
+    }
+    group.removeWorker(worker.workerId());
+    usage.addWorkers(-1);
+  }
+
+  /** The generation of another epoch may stand for other keys, or be below a previous owner's. */
+  boolean needsNewGeneration(GroupRequest.Heartbeat heartbeat, GroupMember worker) {
+    return (heartbeat.getJoinKey() != 0 && heartbeat.getEpochId() != generations.getEpochId())
+        || (heartbeat.getClaimRefused() && worker.generation() <= heartbeat.getMaxSeenGeneration());
+  }
+
+  /**
+   * Returns whether a commit has the forks of a restore that a later restore may have erased. Its
+   * worker must look up the topic's timeline first. The leader decides that before its proposal,
+   * because members of release 0.2.0 apply every such commit.
+   */
+  boolean needsTimelineLookup(GroupKey key, GroupRequest.Heartbeat heartbeat) {
+    Group group = groups.get(key);
+    if (group == null
+        || heartbeat.getCursor().isEmpty()
+        || heartbeat.getEpochId() == generations.getEpochId()
+        || group.findSender(heartbeat) == null) {
+      return false;
+    }
+    Timeline committed = decodeCursor(heartbeat.getCursor()).timeline();
+    return committed.hasRestoreUnknownTo(group.timeline)
+        && !committed.isPrefixOf(group.timeline)
+        && !committed.equals(Timeline.fromBytes(heartbeat.getCurrentTimeline()));
+  }
+
+  /**
+   * Refuses a commit with another history ID than the group's. A stale worker could otherwise move
+   * the group back, so only the result of a lookup moves it, and only to a descendant.
+   */
+  private Outcome matchHistory(Group group, GroupRequest.Heartbeat heartbeat) {
+    if (heartbeat.getCursor().isEmpty()) {
+      return Outcome.OK;
+    }
+    long historyId = CursorCodec.readHistoryId(heartbeat.getCursor());
+    if (historyId == group.timeline.history().id()) {
+      return Outcome.OK;
+    }
+    Timeline current = Timeline.fromBytes(heartbeat.getCurrentTimeline());
+    if (historyId == 0
+        || historyId != current.history().id()
+        || group.timeline.divergesFrom(current)) {
+      return Outcome.HISTORY_MISMATCH;
+    }
+    return setPositions(
+        group,
+        current.removeCuts(),
+        current.rebasePositions(group.positionMap, group.timeline),
+        group.startPositions == null
+            ? null
+            : current.rebasePositions(group.startPositions, group.timeline));
+  }
+
+  private Outcome commitCursor(Group group, GroupMember worker, GroupRequest.Heartbeat heartbeat) {
+    TopicCursor cursor = decodeCursor(heartbeat.getCursor());
+    Timeline timeline =
+        isSuperseded(group.timeline, cursor.timeline(), heartbeat)
+            ? group.timeline.advanceTo(cursor.timeline())
+            : group.timeline;
+
+    IntervalMap<Long> positionMap = timeline.rebasePositions(group.positionMap, group.timeline);
+    IntervalMap<Long> committed =
+        PositionMaps.restrictPositions(
+            cursor.forceRebaseOnto(timeline).positions(), worker.ownedKeys());
+    if (heartbeat.getCursorSequence() == 0) {
+      return setPositions(
+          group, timeline, PositionMaps.mergePositions(positionMap, committed), null);
+    }
+    if (heartbeat.getCursorSequence() < worker.cursorSequence()) {
+      return Outcome.OK;
+    }
+    // The store decides, and a restore of it moves the cursor back.
+    group.setCursorSequence(worker.workerId(), heartbeat.getCursorSequence());
+    return setPositions(
+        group,
+        timeline,
+        PositionMaps.overlayPositions(positionMap, committed),
+        timeline.rebasePositions(group.getStartPositions(), group.timeline));
+  }
+
+  /**
+   * Returns whether {@code committed} is known to be at least as recent as {@code stored}. A worker
+   * looks up the topic's timeline before it names a new epoch, which covers restores. A loss in the
+   * topic's shard starts no epoch in this one, so the worker must have seen {@code stored} itself.
+   */
+  private boolean isSuperseded(
+      Timeline stored, Timeline committed, GroupRequest.Heartbeat heartbeat) {
+    return stored.isPrefixOf(committed)
+        || (heartbeat.getEpochId() == generations.getEpochId()
+            && (!stored.hasLossUnknownTo(committed)
+                || stored.toBytes().equals(heartbeat.getSupersededTimeline())));
+  }
+
+  private Outcome resetGroup(@Nullable Group group, GroupRequest.Reset reset, long resetId) {
+    if (group == null || !group.getWorkers().isEmpty()) {
+      return refuseChange(group);
+    }
+    TopicCursor cursor = decodeCursor(reset.getCursor());
+    Outcome outcome = setPositions(group, cursor.timeline(), cursor.positions(), null);
+    if (outcome.isOk()) {
+      group.startReset(resetId);
+      usage.changeSkips(group, group.skips::clearSkips);
+    }
+    return outcome;
+  }
+
+  private Outcome createResetGroup(GroupKey key, GroupChange change) {
+    GroupRequest.Reset reset = change.getReset();
+    Group group =
+        new Group(
+            key,
+            change.getInstanceId(),
+            decodeCursor(reset.getCursor()),
+            generations::createGeneration);
+    Outcome admission = usage.checkNewGroup(group);
+    if (!admission.isOk()) {
+      return admission;
+    }
+    addGroup(group);
+    group.filter = change.getAwaitsFilter() ? null : HeaderFilter.MATCH_ALL;
+    return resetGroup(group, reset, change.getResetId());
+  }
+
+  private Outcome addSkip(Group group, RecordSkip skip) {
+    if (PendingSkips.isPassed(skip, group.positionMap, group.timeline)) {
+      return Outcome.createRefusal(
+          GroupStatus.GROUP_STATUS_ALREADY_COMMITTED,
+          "it has committed those records, so nothing was skipped");
+    }
+    if (group.skips.containsSkip(skip)) {
+      return Outcome.OK;
+    }
+    Outcome outcome = usage.checkNewSkip(group, skip);
+    if (outcome.isOk()) {
+      usage.changeSkips(group, () -> group.addSkip(skip));
+    }
+    return outcome;
+  }
+
+  private Outcome deleteGroup(@Nullable Group group) {
+    return group == null || !group.getWorkers().isEmpty() ? refuseChange(group) : dropGroup(group);
+  }
+
+  private Outcome dropGroup(@Nullable Group group) {
+    if (group != null) {
+      groups.remove(group.getKey());
+      usage.removeGroup(group);
+    }
+    return Outcome.OK;
+  }
+
+  private Outcome setTargets(@Nullable Group group, GroupChange.Targets targets) {
+    if (group == null) {
+      return Outcome.NOT_FOUND;
+    }
+    Map<Long, IntervalSet> targetsByWorkerId = new HashMap<>();
+    for (GroupChange.Targets.Target target : targets.getTargetsList()) {
+      targetsByWorkerId.put(target.getWorkerId(), IntervalSet.fromProto(target.getKeysList()));
+    }
+    group.setTargets(targetsByWorkerId);
+    if (targets.getForgetsSlices()
+        && targetsByWorkerId.keySet().stream().allMatch(id -> group.findWorker(id) != null)) {
+      usage.forgetWorkers(group);
+    }
+    return Outcome.OK;
+  }
+
+  private static Outcome refuseChange(@Nullable Group group) {
+    return group == null
+        ? Outcome.NOT_FOUND
+        : Outcome.createRefusal(
+            GroupStatus.GROUP_STATUS_NOT_EMPTY,
+            "its worker count is %d; stop the workers first".formatted(group.getWorkers().size()));
+  }
+
+  private void addGroup(Group group) {
+    groups.put(group.getKey(), group);
+    usage.addGroup(group);
+  }
+
+  private Outcome setPositions(
+      Group group,
+      Timeline timeline,
+      IntervalMap<Long> positionMap,
+      @Nullable IntervalMap<Long> startPositions) {
+    int stepCount = Group.countSteps(positionMap, startPositions);
+    Outcome outcome = usage.checkStepCount(group.ownerId, group.getStepCount(), stepCount);
+    if (outcome.isOk()) {
+      usage.addSteps(stepCount - group.getStepCount());
+      if (group.skips.getCount() > 0) {
+        usage.changeSkips(
+            group, () -> group.skips.removeObsoleteSkips(positionMap, timeline, group.timeline));
+      }
+      group.timeline = timeline;
+      group.positionMap = positionMap;
+      group.startPositions = startPositions;
+    }
+    return outcome;
+  }
+
+  private static TopicCursor decodeCursor(ByteString cursor) {
+    return CursorCodec.decode(cursor.toByteArray());
+  }
+}

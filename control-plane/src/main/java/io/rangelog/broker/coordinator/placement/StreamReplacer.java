@@ -1,0 +1,290 @@
+package io.rangelog.broker.coordinator.placement;
+
+import io.rangelog.broker.coordinator.CoordinatorContext;
+import io.rangelog.broker.coordinator.MaintenanceConfig;
+import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
+import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
+import io.rangelog.broker.coordinator.sealing.ChangeFactory;
+import io.rangelog.broker.coordinator.sealing.RecoveryDriver;
+import io.rangelog.broker.coordinator.sealing.StreamHealthUpdater;
+import io.rangelog.broker.metadata.HandoffStep;
+import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.Topic;
+import io.rangelog.broker.metadata.proto.PendingOperation;
+import io.rangelog.broker.policy.PlacementView;
+import io.rangelog.broker.policy.Plan;
+import io.rangelog.broker.policy.ReplicaReplacementPolicy;
+import io.rangelog.broker.policy.ReplicaSelector;
+import io.rangelog.broker.proto.LeaderStatus;
+import io.rangelog.protocol.proto.ForceOperations;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Proposes to replace whole streams: to improve a replica set, or at the size or age limit. */
+public final class StreamReplacer {
+  private static final int ROLLS_PER_RETENTION = 4;
+
+  /** A stream lives for more intervals than this, so that rolls leave time for splits and moves. */
+  private static final int MIN_AGE_INTERVALS = 2;
+
+  /** A stream without records rolls only with this many bytes of barriers, so an idle one never. */
+  private static final long MIN_MARKER_ROLL_SIZE_BYTES = 64 << 10;
+
+  /** Barriers roll a stream with records only while its topic has fewer closed streams. */
+  private static final int MAX_MARKER_ROLL_STREAM_COUNT = 168;
+
+  /** A follower that failed on a live broker is tried again after this many replacement delays. */
+  private static final int RETRY_DELAY_FACTOR = 3;
+
+  /** Rack spread waits this many replacement delays for the rest of a returning rack. */
+  private static final int RACK_RETURN_DELAY_FACTOR = 6;
+
+  private final CoordinatorContext services;
+  private final MaintenanceConfig config;
+  private final AssignmentDriver assignments;
+  private final RecoveryDriver recoveries;
+  private final StreamHealthUpdater detector;
+  private final PlanSubmitter planner;
+  private final HandoffScheduler scheduler;
+
+  /** Since when each stream has had a better replica set. */
+  private final Map<Long, Long> improvableNanosByStreamId = new HashMap<>();
+
+  /** Since when each stream's leader has been draining. */
+  private final Map<Long, Long> drainNanosByStreamId = new HashMap<>();
+
+  private final Set<Long> preemptedStreamIds = new HashSet<>();
+  private FollowerBalance balance;
+
+  public StreamReplacer(
+      CoordinatorContext services,
+      AssignmentDriver assignments,
+      RecoveryDriver recoveries,
+      StreamHealthUpdater detector,
+      PlanSubmitter planner,
+      HandoffScheduler scheduler) {
+    this.services = services;
+    this.config = services.config().maintenance();
+    this.assignments = assignments;
+    this.recoveries = recoveries;
+    this.detector = detector;
+    this.planner = planner;
+    this.scheduler = scheduler;
+    this.balance = new FollowerBalance(services.brokers().getView(), List.of());
+  }
+
+  public void recountReplicas() {
+    balance = new FollowerBalance(services.brokers().getView(), services.metadata().getTopics());
+  }
+
+  public void onStreamEnded(long streamId) {
+    improvableNanosByStreamId.remove(streamId);
+    drainNanosByStreamId.remove(streamId);
+    preemptedStreamIds.remove(streamId);
+  }
+
+  /** Moves the topic's streams off draining and saturated brokers, without delay or pacing. */
+  public void drainStreams(Topic topic) {
+    PlacementView cluster = services.brokers().getView();
+    for (OpenStream stream : topic.getOpenStreams()) {
+      if (stream.getBrokerIds().stream().noneMatch(cluster::requiresDrain)) {
+        continue;
+      }
+      if (cluster.requiresDrain(stream.getLeaderId())
+          && preemptedStreamIds.add(stream.getStreamId())) {
+        dropPreparingHandoffs(stream);
+      }
+      if (isDrainOverdue(stream)) {
+        recoveries.startRecovery(stream, RecoveryDriver.Cause.LEADER_DRAINING);
+      } else if (assignments.isAvailable(stream) && StreamReplacement.isReady(stream)) {
+        findBetterReplicas(stream, services.brokers().createSelector(topic))
+            .map(brokerIds -> new StreamReplacement(stream, brokerIds).createMoves(planner))
+            .ifPresent(moves -> planner.submitPlan(topic, Plan.ofMoves(moves), 0));
+      }
+    }
+  }
+
+  /** A copy of producer state can take seconds, for which the stream could not be replaced. */
+  private void dropPreparingHandoffs(OpenStream stream) {
+    for (OpenStream target : stream.getTopic().getOpenStreams()) {
+      for (PendingOperation operation : target.getOperations()) {
+        if (HandoffStep.findStep(operation) instanceof HandoffStep.Prepare(long sourceStreamId)
+            && (target.equals(stream) || sourceStreamId == stream.getStreamId())) {
+          services.proposer().propose(ChangeFactory.createDropHandoff(target, operation));
+        }
+      }
+    }
+  }
+
+  public void proposeReplacements(Topic topic) {
+    ReplicaSelector selector = services.brokers().createSelector(topic);
+    List<StreamReplacement> healings = new ArrayList<>();
+    List<StreamReplacement> rolls = new ArrayList<>();
+    List<StreamReplacement> followerMoves = new ArrayList<>();
+    for (OpenStream stream : topic.getOpenStreams()) {
+      selector.addMemberships(stream.getBrokerIds(), -1);
+      List<Integer> brokerIds =
+          addReplacement(healings, stream, planReplacement(stream, selector))
+              .or(() -> addReplacement(rolls, stream, planRoll(stream, selector)))
+              .or(() -> addReplacement(followerMoves, stream, planFollowerMove(stream, selector)))
+              .orElse(stream.getBrokerIds());
+      selector.addMemberships(brokerIds, 1);
+      balance.addReplicas(stream.getBrokerIds(), -1);
+      balance.addReplicas(brokerIds, 1);
+    }
+    scheduler.proposeHandoffs(topic, Priority.HEALING, healings);
+    scheduler.proposeHandoffs(topic, Priority.ROLL, rolls);
+    scheduler.proposeHandoffs(topic, Priority.FOLLOWER_BALANCE, followerMoves);
+  }
+
+  private static Optional<List<Integer>> addReplacement(
+      List<StreamReplacement> replacements, OpenStream stream, Optional<List<Integer>> brokerIds) {
+    brokerIds.ifPresent(ids -> replacements.add(new StreamReplacement(stream, ids)));
+    return brokerIds;
+  }
+
+  private Optional<List<Integer>> planReplacement(OpenStream stream, ReplicaSelector selector) {
+    Optional<List<Integer>> better = findBetterReplicas(stream, selector);
+    if (better.isEmpty()) {
+      improvableNanosByStreamId.remove(stream.getStreamId());
+      return better;
+    }
+    long nowNanos = services.getElapsedNanos();
+    long sinceNanos =
+        improvableNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos);
+    if (nowNanos - sinceNanos < getReplacementDelayNanos(stream)
+        || !assignments.isAvailable(stream)
+        || isAwaitingRack(stream, better.get(), nowNanos - sinceNanos)) {
+      return Optional.empty();
+    }
+    return better;
+  }
+
+  private boolean isAwaitingRack(OpenStream stream, List<Integer> brokerIds, long waitedNanos) {
+    return waitedNanos < RACK_RETURN_DELAY_FACTOR * config.replacementDelayNanos()
+        && areAllReplicasWorking(stream)
+        && brokerIds.stream()
+            .anyMatch(id -> !stream.getBrokerIds().contains(id) && balance.isAheadOfItsRack(id));
+  }
+
+  private Optional<List<Integer>> planFollowerMove(OpenStream stream, ReplicaSelector selector) {
+    return balance
+        .findLessLoadedReplicas(stream.getBrokerIds(), selector)
+        .filter(_ -> !keepsFollowers(stream.getTopic()))
+        .filter(_ -> areAllReplicasWorking(stream));
+  }
+
+  private boolean areAllReplicasWorking(OpenStream stream) {
+    return stream.getBrokerIds().stream().allMatch(services.brokers().getView()::isUsable)
+        && detector.getFailedFollowerIds(stream).isEmpty();
+  }
+
+  /**
+   * A dead broker may return. A slow disk makes each commit wait for both other replicas, so it is
+   * replaced as soon as a second evaluation confirms it. If all replicas work, waiting gains
+   * nothing, and leaves the quorum in one rack.
+   */
+  private long getReplacementDelayNanos(OpenStream stream) {
+    PlacementView cluster = services.brokers().getView();
+    if (areAllReplicasWorking(stream)) {
+      return 0;
+    }
+    return stream.getBrokerIds().stream().anyMatch(cluster::isSlow)
+        ? config.intervalNanos() / 2
+        : config.replacementDelayNanos();
+  }
+
+  private Optional<List<Integer>> planRoll(OpenStream stream, ReplicaSelector selector) {
+    long ageNanos = getAgeNanos(stream);
+    long maxAgeNanos = stream.getTopic().getRetentionNanos() / ROLLS_PER_RETENTION;
+    if (stream.getTopic().getSettings().hasLocalRetentionMillis()
+        && !planner.isHistoryFull(stream.getTopic())) {
+      maxAgeNanos = Math.min(maxAgeNanos, stream.getTopic().getLocalRetentionNanos());
+    }
+    if (ageNanos < config.rollAgeNanos() || !planner.isHistoryFull(stream.getTopic())) {
+      maxAgeNanos = Math.min(maxAgeNanos, config.rollAgeNanos());
+    }
+    LeaderStatus status = assignments.getStatus(stream);
+    boolean hasRecords = status.getLastRecordPosition() > 0;
+    long markerBytes = status.getMarkerSizeBytes();
+    // Barriers stay as long as their stream's records, so a roll moves the later ones to a stream
+    // that may get none. Under a trickle of records, that only multiplies the closed streams.
+    boolean countsMarkers =
+        markerBytes >= MIN_MARKER_ROLL_SIZE_BYTES
+            && stream.getTopic().getClosedStreams().size() < MAX_MARKER_ROLL_STREAM_COUNT;
+    long sizeBytes =
+        hasRecords ? Math.max(status.getSizeBytes(), countsMarkers ? markerBytes : 0) : markerBytes;
+    if (ageNanos <= MIN_AGE_INTERVALS * config.intervalNanos()
+        || (ageNanos < maxAgeNanos
+            && status.getSizeBytes() + status.getMarkerSizeBytes() < config.rollSizeBytes()
+            && sizeBytes < getRetentionRollSizeBytes(stream.getTopic()))) {
+      return Optional.empty();
+    }
+    if (!hasRecords && sizeBytes < MIN_MARKER_ROLL_SIZE_BYTES) {
+      // The only report of a short burst may have been lost.
+      assignments.refreshStatus(stream, maxAgeNanos);
+      return Optional.empty();
+    }
+    // Choosing the followers anew lets brokers that have joined take their share.
+    return Optional.of(
+        selector.selectReplicas(
+            List.of(stream.getLeaderId()),
+            keepsFollowers(stream.getTopic()) ? stream.getBrokerIds() : List.of(),
+            detector.getFailedFollowerIds(stream)));
+  }
+
+  /** Only closed streams are deleted, so the open ones hold a fraction of the retention size. */
+  private static long getRetentionRollSizeBytes(Topic topic) {
+    long retentionBytes = topic.getSettings().getRetentionBytes();
+    return retentionBytes == 0
+        ? Long.MAX_VALUE
+        : retentionBytes / ROLLS_PER_RETENTION / topic.getOpenStreams().size();
+  }
+
+  private Optional<List<Integer>> findBetterReplicas(OpenStream stream, ReplicaSelector selector) {
+    PlacementView cluster = services.brokers().getView();
+    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
+    // An operator may have chosen a set with a poor rack spread.
+    if (failedIds.isEmpty()
+        && stream.getBrokerIds().stream().allMatch(cluster::isUsable)
+        && !cluster.isShedding(stream.getLeaderId())
+        && ForcedRequestDriver.isChosenByOperator(services, stream)) {
+      return Optional.empty();
+    }
+    boolean mayRetryFailed =
+        getAgeNanos(stream) >= RETRY_DELAY_FACTOR * config.replacementDelayNanos();
+    return new ReplicaReplacementPolicy(cluster, selector, services.loop().getRandom())
+        .findBetterReplicas(stream.getBrokerIds(), failedIds, mayRetryFailed)
+        // A set that needs brokers which are declared lost would be created without them.
+        .filter(ids -> services.brokers().createMembers(ids).getReplicasCount() == ids.size());
+  }
+
+  /**
+   * A handoff pauses nothing, but a broker that is about to stop cannot wait long for one. A broker
+   * that an operator drains keeps running, so it can.
+   */
+  private boolean isDrainOverdue(OpenStream stream) {
+    PlacementView cluster = services.brokers().getView();
+    if (!cluster.getLoad(stream.getLeaderId()).draining()
+        || stream.getBrokerIds().stream().noneMatch(cluster::isLeaderCandidate)) {
+      return false;
+    }
+    long nowNanos = services.getElapsedNanos();
+    return nowNanos - drainNanosByStreamId.computeIfAbsent(stream.getStreamId(), id -> nowNanos)
+        >= services.config().seal().quorumTimeoutNanos();
+  }
+
+  private boolean keepsFollowers(Topic topic) {
+    return !topic.getSettings().getAutoscale()
+        || ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF);
+  }
+
+  private long getAgeNanos(OpenStream stream) {
+    return services.getElapsedNanos() - stream.getOpenElapsedNanos();
+  }
+}

@@ -1,0 +1,276 @@
+package io.rangelog.broker.policy;
+
+import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.protocol.BrokerModes;
+import io.rangelog.protocol.proto.BrokerMode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/** An immutable classification of the registered brokers. */
+public final class PlacementView {
+  public static final int MAX_REPLICATION_FACTOR = 3;
+
+  // Rough costs relative to one led record. They only rank the candidates for a new leadership.
+  private static final double REPLICATED_BYTE_COST = 1.0 / 1024;
+  private static final double DELIVERED_BYTE_COST = 1.0 / 4096;
+  private static final double LED_STREAM_COST = 10;
+
+  /** For a saturated broker that has to lead all the same. */
+  private static final double MIN_LEADER_WEIGHT = 0.25;
+
+  private final TreeMap<Integer, BrokerState> brokers = new TreeMap<>();
+  private final TreeMap<String, List<Integer>> usableIdsByRack = new TreeMap<>();
+  private final List<Integer> leaderCandidateIds = new ArrayList<>();
+  private final Set<Integer> shortOfSpaceIds;
+  private final Set<Integer> sheddingIds;
+
+  /** The saturated brokers whose rack has others to follow in their stead. */
+  private final Set<Integer> excludedIds = new HashSet<>();
+
+  private final long slowWriteDelayNanos;
+  private final double busyStreamRecordsPerSecond;
+
+  public PlacementView(List<BrokerState> brokerStates, PlacementConfig config) {
+    brokerStates.forEach(broker -> brokers.put(broker.brokerId(), broker));
+    slowWriteDelayNanos =
+        BrokerLoad.computeSlowWriteDelayNanos(
+            brokerStates.stream().filter(BrokerState::alive).map(BrokerState::load).toList(),
+            config.slowWriteDelayNanos());
+    busyStreamRecordsPerSecond = config.recordsPerSecondPerLeader() / 2;
+    shortOfSpaceIds = DiskSpacePolicy.findAvoidedBrokers(brokerStates, getReplicationFactor());
+    List<Integer> workingIds = brokers.keySet().stream().filter(this::isUsable).toList();
+    sheddingIds = findSheddingBrokers(workingIds);
+    if (!sheddingIds.isEmpty()) {
+      workingIds.stream()
+          .collect(Collectors.groupingBy(this::getRack))
+          .forEach((_, rackIds) -> excludedIds.addAll(findSheddingBrokers(rackIds)));
+    }
+    for (BrokerState broker : brokers.values()) {
+      if (isUsable(broker.brokerId())) {
+        usableIdsByRack
+            .computeIfAbsent(broker.rack(), rack -> new ArrayList<>())
+            .add(broker.brokerId());
+        if (isLeaderCandidate(broker.brokerId())) {
+          leaderCandidateIds.add(broker.brokerId());
+        }
+      }
+    }
+  }
+
+  public int getReplicationFactor() {
+    return Math.min(MAX_REPLICATION_FACTOR, brokers.size());
+  }
+
+  public Collection<Integer> getBrokerIds() {
+    return Collections.unmodifiableSet(brokers.keySet());
+  }
+
+  public boolean isAlive(int brokerId) {
+    return getBroker(brokerId).alive();
+  }
+
+  long getDownNanos(int brokerId) {
+    return getBroker(brokerId).downNanos();
+  }
+
+  public int countAlive(Collection<Integer> brokerIds) {
+    return (int) brokerIds.stream().filter(this::isAlive).count();
+  }
+
+  public boolean isSuspected(int brokerId) {
+    return getBroker(brokerId).suspected();
+  }
+
+  public BrokerMode getMode(int brokerId) {
+    return getBroker(brokerId).mode();
+  }
+
+  /** Returns whether the broker is about to stop, or an operator has taken it out of service. */
+  public boolean isDraining(int brokerId) {
+    return getLoad(brokerId).draining() || getMode(brokerId) != BrokerMode.ACTIVE;
+  }
+
+  /** Returns whether the broker is being decommissioned, or has been. */
+  public boolean isLeaving(int brokerId) {
+    return BrokerModes.isLeaving(getMode(brokerId));
+  }
+
+  public boolean isSlow(int brokerId) {
+    return hasSlowDisk(brokerId) || isShedding(brokerId);
+  }
+
+  /** Returns whether the broker asks to lead nothing, and enough others can take its load. */
+  public boolean isShedding(int brokerId) {
+    return sheddingIds.contains(brokerId);
+  }
+
+  /** Returns whether the broker's streams move to others without delay or pacing. */
+  public boolean requiresDrain(int brokerId) {
+    return isDraining(brokerId) || isShedding(brokerId);
+  }
+
+  /** Returns the broker's share of a topic's load, relative to a broker that is not slow. */
+  public double getLeaderWeight(int brokerId) {
+    return Math.max(
+        MIN_LEADER_WEIGHT, getLoad(brokerId).utilization().leaderWeightPercent() / 100.0);
+  }
+
+  /**
+   * Returns those of {@code brokerIds} that ask for no load, unless the others would be saturated
+   * by it. The estimate is the same before and after the load has moved, so it does not oscillate.
+   */
+  private Set<Integer> findSheddingBrokers(List<Integer> brokerIds) {
+    Set<Integer> ids = new HashSet<>();
+    double totalBytesPerSecond = 0;
+    double otherBytesPerSecond = 0;
+    double otherPercentSum = 0;
+    for (int brokerId : brokerIds) {
+      BrokerLoad load = getLoad(brokerId);
+      totalBytesPerSecond += load.replicatedBytesPerSecond();
+      if (load.utilization().leaderWeightPercent() == 0) {
+        ids.add(brokerId);
+      } else {
+        otherBytesPerSecond += load.replicatedBytesPerSecond();
+        otherPercentSum += load.utilization().percent();
+      }
+    }
+    int otherCount = brokerIds.size() - ids.size();
+    double growthFactor = otherBytesPerSecond == 0 ? 1 : totalBytesPerSecond / otherBytesPerSecond;
+    boolean hasRoom =
+        otherPercentSum * growthFactor <= otherCount * (double) BrokerUtilization.SATURATED_PERCENT;
+    return ids.size() <= otherCount && hasRoom ? ids : Set.of();
+  }
+
+  private boolean hasSlowDisk(int brokerId) {
+    return getLoad(brokerId).writeDelayNanos() > slowWriteDelayNanos;
+  }
+
+  /** Returns whether the broker's disk is filling, and others can take its open streams. */
+  public boolean isShortOfSpace(int brokerId) {
+    return shortOfSpaceIds.contains(brokerId);
+  }
+
+  /** Returns whether the broker should hold replicas of open streams. */
+  public boolean isUsable(int brokerId) {
+    return isAlive(brokerId)
+        && !isDraining(brokerId)
+        && !hasSlowDisk(brokerId)
+        && !excludedIds.contains(brokerId)
+        && !isShortOfSpace(brokerId);
+  }
+
+  /** Returns whether the broker should keep the streams that it leads. */
+  boolean mayLead(int brokerId) {
+    return isUsable(brokerId) && !isShedding(brokerId);
+  }
+
+  public boolean isLeaderCandidate(int brokerId) {
+    return mayLead(brokerId) && !isSuspected(brokerId);
+  }
+
+  public List<Integer> getLeaderCandidateIds() {
+    return Collections.unmodifiableList(leaderCandidateIds);
+  }
+
+  public String getRack(int brokerId) {
+    return getBroker(brokerId).rack();
+  }
+
+  public int countRacks(Collection<Integer> brokerIds) {
+    return (int) brokerIds.stream().map(this::getRack).distinct().count();
+  }
+
+  public BrokerLoad getLoad(int brokerId) {
+    return getBroker(brokerId).load();
+  }
+
+  /** Returns whether one of the broker's streams could overload the broker that takes it over. */
+  public boolean leadsBusyStreams(int brokerId) {
+    BrokerLoad load = getLoad(brokerId);
+    return load.ledRecordsPerSecond()
+        > busyStreamRecordsPerSecond * Math.max(1, load.ledStreamCount());
+  }
+
+  /** Returns the broker's total load, deliveries included, in led records per second. */
+  public double getCost(int brokerId) {
+    BrokerLoad load = getLoad(brokerId);
+    return load.ledRecordsPerSecond()
+        + load.replicatedBytesPerSecond() * REPLICATED_BYTE_COST
+        + load.deliveredBytesPerSecond() * DELIVERED_BYTE_COST
+        + load.ledStreamCount() * LED_STREAM_COST;
+  }
+
+  /**
+   * Returns up to {@code count} leader candidates outside {@code excludedIds}: the least loaded of
+   * a random sample of twice that size. The sample keeps the coordinators of all shards, which
+   * share one stale view, from choosing the same broker.
+   */
+  public List<Integer> selectLeaders(
+      int count, Collection<Integer> excludedIds, RandomGenerator random) {
+    List<Integer> candidates = new ArrayList<>(leaderCandidateIds);
+    candidates.removeAll(excludedIds);
+    Collections.shuffle(candidates, random);
+    return candidates.stream()
+        .limit(2L * count)
+        .sorted(Comparator.comparingDouble(this::getWeightedCost))
+        .limit(count)
+        .toList();
+  }
+
+  /**
+   * Returns up to {@code count} leaders for a new topic: those that lead the fewest streams of the
+   * shard. Ties go to the least loaded of the next {@code 2 * count} candidates after an index that
+   * differs between shards.
+   */
+  public List<Integer> selectInitialLeaders(
+      int count, Map<Integer, Integer> shardStreamCounts, int shard) {
+    List<Integer> candidates = new ArrayList<>(leaderCandidateIds);
+    // Reversed bits spread any count of shards evenly over the candidates.
+    long startIndex = (Integer.toUnsignedLong(Integer.reverse(shard)) * candidates.size()) >>> 32;
+    Collections.rotate(candidates, (int) -startIndex);
+    Comparator<Integer> byStreamCount =
+        Comparator.comparingInt(id -> shardStreamCounts.getOrDefault(id, 0));
+    return candidates.stream()
+        .sorted(byStreamCount)
+        .limit(2L * count)
+        .sorted(byStreamCount.thenComparingDouble(this::getWeightedCost))
+        .limit(count)
+        .toList();
+  }
+
+  private double getWeightedCost(int brokerId) {
+    return getCost(brokerId) / getLeaderWeight(brokerId);
+  }
+
+  /** Returns {@code brokerIds} with those of a reduced leader weight last, for copying from. */
+  public List<Integer> sortSlowLast(List<Integer> brokerIds) {
+    return brokerIds.stream()
+        .sorted(Comparator.comparingDouble(id -> -getLeaderWeight(id)))
+        .toList();
+  }
+
+  /** Returns the racks that have a usable broker, in name order. */
+  public List<String> getUsableRacks() {
+    return List.copyOf(usableIdsByRack.keySet());
+  }
+
+  List<Integer> getUsableBrokerIds(String rack) {
+    return usableIdsByRack.getOrDefault(rack, List.of());
+  }
+
+  /** The local copy of the registry may lag behind the metadata, so an unknown ID is not alive. */
+  private BrokerState getBroker(int brokerId) {
+    BrokerState broker = brokers.get(brokerId);
+    return broker != null ? broker : new BrokerState(brokerId, "", false, false, BrokerLoad.NONE);
+  }
+}
