@@ -28,6 +28,7 @@ public final class LocalBrokerProcess {
   private Duration endedProcessesCpuTime = Duration.ZERO;
   private long endedProcessesDiskReadBytes;
   private long peakResidentBytes;
+  private @Nullable CpuLimiter cpuLimiter;
 
   /** Lets {@link #hasExitedUnexpectedly} answer while {@link #stop} holds the lock. */
   private volatile boolean isStopping;
@@ -129,6 +130,16 @@ public final class LocalBrokerProcess {
   /** Sends SIGCONT. */
   public synchronized void resume() throws IOException, InterruptedException {
     sendSignal("CONT");
+  }
+
+  /** Lets the current process run for only {@code share} of the time. 1 removes the limit. */
+  public synchronized void setCpuShare(double share) throws IOException, InterruptedException {
+    if (cpuLimiter != null) {
+      cpuLimiter.removeLimit();
+    }
+    Optional<ProcessHandle> process = findProcess();
+    cpuLimiter =
+        share < 1 && process.isPresent() ? new CpuLimiter(process.get().pid(), share) : null;
   }
 
   /** Returns the CPU time of the current process and of those that this object ended. */

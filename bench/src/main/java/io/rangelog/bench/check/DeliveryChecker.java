@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,7 @@ public final class DeliveryChecker {
       String workerName,
       TopicLedger ledger,
       IntervalSet keyHashes,
-      OptionalInt headerValueIndex,
+      List<Integer> filterValues,
       StartBounds bounds,
       Violations violations) {
     this.workerName = workerName;
@@ -81,7 +80,7 @@ public final class DeliveryChecker {
     progressByLane = new LaneProgress[ledger.getLaneCount()];
     for (int i = 0; i < progressByLane.length; i++) {
       Lane lane = ledger.getLanes().get(i);
-      if (lane.isSelected(keyHashes, headerValueIndex)) {
+      if (lane.isSelected(keyHashes, filterValues)) {
         ownLanes.add(new LaneProgress(lane, bounds.getExcludedBelow(i), bounds.getRequiredFrom(i)));
         progressByLane[i] = ownLanes.getLast();
       }

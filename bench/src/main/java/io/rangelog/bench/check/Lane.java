@@ -3,7 +3,7 @@ package io.rangelog.bench.check;
 import io.rangelog.bench.driver.SendOutcome;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
-import java.util.OptionalInt;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -90,9 +90,9 @@ public final class Lane {
   }
 
   /** Returns whether a consumer of {@code keyHashes} with this filter receives the lane. */
-  boolean isSelected(IntervalSet keyHashes, OptionalInt filterValueIndex) {
+  boolean isSelected(IntervalSet keyHashes, List<Integer> filterValues) {
     return keyHashes.contains(cell.first())
-        && filterValueIndex.orElse(headerValueIndex) == headerValueIndex;
+        && (filterValues.isEmpty() || filterValues.contains(headerValueIndex));
   }
 
   synchronized long getPendingCount() {

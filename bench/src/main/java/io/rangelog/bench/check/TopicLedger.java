@@ -40,7 +40,7 @@ public final class TopicLedger {
       Long next = firstHashes.higher(first);
       HashInterval cell = new HashInterval(first, next == null ? -1 : next - 1);
       firstLaneIndexes.put(cell, lanes.size());
-      for (int i = 0; i < generatorCount * Math.max(1, header.valueCount()); i++) {
+      for (int i = 0; i < generatorCount * Math.max(1, header.getValueCount()); i++) {
         lanes.add(new Lane(firstLaneId + lanes.size(), cell, i / generatorCount));
       }
     }

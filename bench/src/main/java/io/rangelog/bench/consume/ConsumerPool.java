@@ -260,7 +260,7 @@ public final class ConsumerPool implements AutoCloseable {
             isGroup ? "the group of " + plan.name() : plan.name(),
             ledgers.get(plan.topicIndex()),
             plan.keyHashes(),
-            plan.slice().headerValueIndex(),
+            plan.slice().filterValues(),
             bounds,
             context.violations);
     if (isGroup) {

@@ -51,7 +51,13 @@ public record WorkerPlan(
             String name = spec.name() + "[" + service + "] worker " + worker + " on " + topicName;
             KeySlice slice = slices.get(index);
             if (spec.filterCount() > 0) {
-              slice = slice.withFilter(service % spec.filterCount());
+              slice =
+                  slice.withFilter(
+                      scenario
+                          .topics()
+                          .get(topicIndex)
+                          .header()
+                          .listFilterValues(service % spec.filterCount(), spec.filterValueCount()));
             }
             plans.add(
                 new WorkerPlan(name, checkerIndex, spec, topicIndex, slice, keyHashes.get(index)));

@@ -12,6 +12,9 @@ public interface FaultControl extends BrokerControl {
 
   void setFsyncDelay(int brokerIndex, Duration delay) throws IOException;
 
+  /** Lets the broker's current process run for only {@code share} of the time; 1 is no limit. */
+  void setCpuShare(int brokerIndex, double share) throws IOException, InterruptedException;
+
   /** Returns when every running broker serves, and every shard has a coordinator. */
   void waitUntilReady() throws IOException, InterruptedException;
 

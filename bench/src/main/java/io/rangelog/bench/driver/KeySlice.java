@@ -1,24 +1,19 @@
 package io.rangelog.bench.driver;
 
-import java.util.OptionalInt;
+import java.util.List;
 
 /**
  * One worker's share of one service's slice of a topic's keys.
  *
- * @param headerValueIndex restricts the keys to those with this value of their header
+ * @param filterValues restricts the keys to those with one of these header values, unless empty
  */
 public record KeySlice(
-    int sliceIndex,
-    int sliceCount,
-    int workerIndex,
-    int workerCount,
-    OptionalInt headerValueIndex) {
+    int sliceIndex, int sliceCount, int workerIndex, int workerCount, List<Integer> filterValues) {
   public KeySlice(int sliceIndex, int sliceCount, int workerIndex, int workerCount) {
-    this(sliceIndex, sliceCount, workerIndex, workerCount, OptionalInt.empty());
+    this(sliceIndex, sliceCount, workerIndex, workerCount, List.of());
   }
 
-  public KeySlice withFilter(int valueIndex) {
-    return new KeySlice(
-        sliceIndex, sliceCount, workerIndex, workerCount, OptionalInt.of(valueIndex));
+  public KeySlice withFilter(List<Integer> values) {
+    return new KeySlice(sliceIndex, sliceCount, workerIndex, workerCount, values);
   }
 }

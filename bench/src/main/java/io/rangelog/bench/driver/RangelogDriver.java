@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /** Drives Rangelog through its public client, with default settings except the send timeout. */
 public final class RangelogDriver implements SharedClusterDriver {
@@ -108,6 +108,9 @@ public final class RangelogDriver implements SharedClusterDriver {
   }
 
   private static List<RangelogClient> connectClients(ClientConfig config, int count) {
-    return Stream.generate(() -> RangelogClient.connect(config)).limit(count).toList();
+    return IntStream.range(0, count)
+        .parallel()
+        .mapToObj(_ -> RangelogClient.connect(config))
+        .toList();
   }
 }

@@ -56,7 +56,7 @@ final class RangelogTopic implements Driver.Topic {
     this.name = name;
     this.spec = spec;
     headersByValueIndex =
-        IntStream.range(0, spec.header().valueCount())
+        IntStream.range(0, spec.header().getValueCount())
             .mapToObj(KeyHeader::formatValue)
             .map(
                 value ->
@@ -154,9 +154,10 @@ final class RangelogTopic implements Driver.Topic {
 
   private ConsumerOptions createOptions(KeySlice slice, int prefetchBytes) {
     ConsumerOptions options = consumerOptions;
-    if (slice.headerValueIndex().isPresent()) {
-      String value = KeyHeader.formatValue(slice.headerValueIndex().getAsInt());
-      options = options.withFilter(HeaderFilter.matchValues(KeyHeader.NAME, value));
+    if (!slice.filterValues().isEmpty()) {
+      String[] values =
+          slice.filterValues().stream().map(KeyHeader::formatValue).toArray(String[]::new);
+      options = options.withFilter(HeaderFilter.matchValues(KeyHeader.NAME, values));
     }
     return prefetchBytes == 0 ? options : options.withPrefetchBytes(prefetchBytes);
   }

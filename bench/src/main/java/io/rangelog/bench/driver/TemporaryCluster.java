@@ -124,6 +124,11 @@ public final class TemporaryCluster implements FaultControl, AutoCloseable {
   }
 
   @Override
+  public void setCpuShare(int brokerIndex, double share) throws IOException, InterruptedException {
+    cluster.getBroker(brokerIndex).setCpuShare(share);
+  }
+
+  @Override
   public void waitUntilReady() throws IOException, InterruptedException {
     cluster.waitUntilReady();
   }

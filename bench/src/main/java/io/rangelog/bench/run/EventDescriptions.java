@@ -55,6 +55,8 @@ final class EventDescriptions {
       case Effect.Stop.PAUSE -> "pause";
       case Effect.FsyncDelay(Duration delay) ->
           "set an fsync delay of " + Durations.formatDuration(delay) + " on";
+      case Effect.CpuLimit(double share) ->
+          "leave " + Math.round(share * 100) + "% of the CPU time to";
       case Effect.Cut cut ->
           "partition (" + formatEnum(cut.direction()) + ", " + formatEnum(cut.peers()) + ")";
       case Effect.Produce.DROP_ACKNOWLEDGEMENTS -> "drop the acknowledgements of";

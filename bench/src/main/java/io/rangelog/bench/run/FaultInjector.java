@@ -40,6 +40,11 @@ record FaultInjector(BrokerControl brokers, Duration normalFsyncDelay) {
               indexes,
               index -> getFaultControl().setFsyncDelay(index, delay),
               index -> getFaultControl().setFsyncDelay(index, normalFsyncDelay));
+      case Effect.CpuLimit(double share) ->
+          applyAction(
+              indexes,
+              index -> getFaultControl().setCpuShare(index, share),
+              index -> getFaultControl().setCpuShare(index, 1));
       case Effect.Cut cut -> addNetworkFault(new Partition(indexes, cut));
       case Effect.Produce.DROP_ACKNOWLEDGEMENTS ->
           addNetworkFault(new AcknowledgementDrop(indexes));

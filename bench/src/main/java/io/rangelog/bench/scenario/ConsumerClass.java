@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Services that behave alike. Service s reads slice {@code s % sliceCount} of each of its topics,
  * and divides that slice among its workers. Zero turns a limit, lag or restart off.
  *
- * @param filterCount service s filters for the header value {@code s % filterCount}; 0 for no
- *     filter
+ * @param filterCount service s has filter {@code s % filterCount}; 0 for no filter
+ * @param filterValueCount how many header values each filter passes
  * @param startTime the time that {@link Start#TIME} seeks to
  * @param maxRecordsPerSecond the rate limit of each worker
  * @param lag how far each worker stays behind the records' scheduled times
@@ -23,6 +23,7 @@ public record ConsumerClass(
     int sliceCount,
     int workerCount,
     int filterCount,
+    int filterValueCount,
     Start start,
     Duration startTime,
     Duration joinTime,
@@ -53,6 +54,7 @@ public record ConsumerClass(
     int slices = 1;
     int workers = 1;
     int filters;
+    int filterValues = 1;
     Start start = Start.EARLIEST;
     @Nullable Duration startTime;
     Duration joinAt = Duration.ZERO;
@@ -76,11 +78,13 @@ public record ConsumerClass(
       Duration seekTime =
           start == Start.TIME ? fields.requireValue("startTime", startTime) : Duration.ZERO;
       fields.check(seekTime.compareTo(joinTime) <= 0, "startTime", "must not be after joinAt");
+      fields.requireInteger("filterValues", filterValues, 1, 100);
       for (int index : topicIndexes) {
+        int maxFilterCount = allTopics.get(index).header().countFilters(filterValues);
         fields.check(
-            filters <= allTopics.get(index).header().valueCount(),
+            filters <= maxFilterCount,
             "filters",
-            "must not be above the topic's headerValues");
+            "the topic's headerValues allow at most " + maxFilterCount);
         Duration retention = allTopics.get(index).retention();
         fields.check(
             start == Start.LATEST
@@ -111,6 +115,7 @@ public record ConsumerClass(
           fields.requireInteger("slices", slices, 1, 4096),
           fields.requireInteger("workers", workers, 1, 4096),
           fields.requireInteger("filters", filters, 0, Integer.MAX_VALUE),
+          filterValues,
           start,
           seekTime,
           joinTime,

@@ -19,6 +19,9 @@ public sealed interface Effect {
   /** Replaces the cluster's fsync delay. */
   record FsyncDelay(Duration delay) implements Effect {}
 
+  /** Lets the process run for only {@code share} of the time. */
+  record CpuLimit(double share) implements Effect {}
+
   /** An effect that the proxy applies. */
   sealed interface Network extends Effect {}
 

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
       }),
   @JsonSubTypes.Type(value = EventJson.Restart.class, names = "restart"),
   @JsonSubTypes.Type(value = EventJson.FsyncDelay.class, names = "fsync-delay"),
+  @JsonSubTypes.Type(value = EventJson.CpuLimit.class, names = "limit-cpu"),
   @JsonSubTypes.Type(value = EventJson.Partition.class, names = "partition"),
   @JsonSubTypes.Type(value = EventJson.EvictPageCache.class, names = "evict-page-cache"),
   @JsonSubTypes.Type(value = EventJson.Join.class, names = "join")
@@ -189,6 +190,15 @@ abstract class EventJson {
     @Override
     Effect createEffect(FieldChecker fields) {
       return new Effect.FsyncDelay(fields.requireValue("delay", delay));
+    }
+  }
+
+  static final class CpuLimit extends Fault {
+    @Nullable Double share;
+
+    @Override
+    Effect createEffect(FieldChecker fields) {
+      return new Effect.CpuLimit(fields.requireNumber("share", share, 0.01, 0.99));
     }
   }
 

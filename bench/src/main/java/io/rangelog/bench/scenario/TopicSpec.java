@@ -68,6 +68,7 @@ public record TopicSpec(
     @Nullable Integer producerIds;
     boolean namedProducers;
     int headerValues;
+    double headerExponent;
     @Nullable List<KeysJson> keys;
     int keyBytes = MIN_KEY_BYTES;
     ValueFormat valueFormat = ValueFormat.RANDOM;
@@ -102,6 +103,10 @@ public record TopicSpec(
                   "valueSizes",
                   valueSizes,
                   (json, entry) -> json.createSize(entry, Limits.MAX_RECORD_BYTES - keyBytes));
+      KeyHeader header =
+          new KeyHeader(
+              fields.requireInteger("headerValues", headerValues, 0, 1000),
+              fields.requireNumber("headerExponent", headerExponent, 0, 1));
       List<TopicSpec> topics = new ArrayList<>();
       for (int i = 0; i < count; i++) {
         topics.add(
@@ -121,7 +126,7 @@ public record TopicSpec(
                     : fields.requireInteger(
                         "producerIds", producerIds, 1, LoadSpec.MAX_PRODUCER_ID_COUNT),
                 namedProducers,
-                new KeyHeader(fields.requireInteger("headerValues", headerValues, 0, 1000)),
+                header,
                 keySpecs,
                 keyBytes,
                 valueFormat,

@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -156,7 +155,7 @@ class DeliveryCheckerTest {
             "worker",
             ledger,
             IntervalSet.ALL,
-            OptionalInt.empty(),
+            List.of(),
             StartBounds.createEarliest(ledger),
             violations);
     RunVerifier verifier = new RunVerifier(List.of(ledger), violations);

@@ -159,10 +159,10 @@ final class FakeDriver implements Driver {
           };
       IntervalSet keyHashes = fault == Fault.IGNORE_SLICE ? IntervalSet.ALL : getKeyHashes(slice);
       LongPredicate isSelected = keyHashes::contains;
-      if (slice.headerValueIndex().isPresent() && fault != Fault.IGNORE_FILTER) {
-        int valueIndex =
-            fault == Fault.FILTER_PASSES_NOTHING ? -1 : slice.headerValueIndex().getAsInt();
-        isSelected = isSelected.and(hash -> header.findValueIndex(hash) == valueIndex);
+      if (!slice.filterValues().isEmpty() && fault != Fault.IGNORE_FILTER) {
+        List<Integer> values =
+            fault == Fault.FILTER_PASSES_NOTHING ? List.of() : slice.filterValues();
+        isSelected = isSelected.and(hash -> values.contains(header.findValueIndex(hash)));
       }
       return new FakeConsumer(clientIndex, isSelected, (int) Math.max(0, logIndex));
     }

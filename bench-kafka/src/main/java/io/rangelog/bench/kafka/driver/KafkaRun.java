@@ -42,7 +42,7 @@ public record KafkaRun(Scenario scenario, KafkaSettings settings) {
       throw new IllegalArgumentException(
           sourceName + ": $.consumers.classes: group cannot run on Kafka");
     }
-    if (scenario.topics().stream().anyMatch(topic -> topic.header().valueCount() > 0)) {
+    if (scenario.topics().stream().anyMatch(topic -> topic.header().getValueCount() > 0)) {
       throw new IllegalArgumentException(
           sourceName + ": $.topics: headerValues cannot run on Kafka");
     }
