@@ -1,5 +1,7 @@
 package io.rangelog.broker.cluster;
 
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
+import io.rangelog.broker.cluster.replicaset.ReplicaSets;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerMode;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.List;
  * @param downNanos how long it has not been alive, or 0; may include what peers observed before
  *     this process started
  * @param losses the declarations about all brokers. Unlike the other fields, they are no hint.
+ * @param replicaSets those of the whole cluster
  */
 public record BrokerInfo(
     BrokerEndpoint endpoint,
@@ -22,7 +25,34 @@ public record BrokerInfo(
     BrokerLoad load,
     BrokerMode mode,
     DeclaredLosses losses,
-    List<Long> retiredDiskIds) {
+    List<Long> retiredDiskIds,
+    BrokerLocation location,
+    ReplicaSets replicaSets) {
+  /** Describes a broker that has a machine to itself, in a cluster without replica sets. */
+  public BrokerInfo(
+      BrokerEndpoint endpoint,
+      long diskId,
+      long incarnation,
+      boolean alive,
+      long downNanos,
+      BrokerLoad load,
+      BrokerMode mode,
+      DeclaredLosses losses,
+      List<Long> retiredDiskIds) {
+    this(
+        endpoint,
+        diskId,
+        incarnation,
+        alive,
+        downNanos,
+        load,
+        mode,
+        losses,
+        retiredDiskIds,
+        new BrokerLocation(endpoint.getBrokerId(), endpoint.getRack()),
+        ReplicaSets.NONE);
+  }
+
   public int getBrokerId() {
     return endpoint.getBrokerId();
   }

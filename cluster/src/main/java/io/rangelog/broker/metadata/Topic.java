@@ -214,21 +214,21 @@ public final class Topic {
   }
 
   /**
-   * Returns the broker that takes the records of each hash. The source of a handoff keeps taking
+   * Returns the stream that takes the records of each hash. The source of a handoff keeps taking
    * them after the seal, until its end marker.
    */
-  public List<IntervalMap.Entry<Integer>> getServingLeaderIds() {
-    IntervalMap<Integer> leaderIds = new IntervalMap<>();
+  public List<IntervalMap.Entry<OpenStream>> getServingStreams() {
+    IntervalMap<OpenStream> streams = new IntervalMap<>();
     for (OpenStream stream : openStreams.values()) {
-      stream.getOwnedIntervals().forEach(interval -> leaderIds.put(interval, stream.getLeaderId()));
+      stream.getOwnedIntervals().forEach(interval -> streams.put(interval, stream));
       for (PendingOperation operation : stream.getOperations()) {
         OpenStream source = findEndingSource(operation.getOpen());
         if (source != null) {
-          leaderIds.put(HashInterval.fromProto(operation.getInterval()), source.getLeaderId());
+          streams.put(HashInterval.fromProto(operation.getInterval()), source);
         }
       }
     }
-    return leaderIds.getEntries();
+    return streams.getEntries();
   }
 
   /** Returns the stream whose unconfirmed end marker precedes {@code open}, if there is one. */

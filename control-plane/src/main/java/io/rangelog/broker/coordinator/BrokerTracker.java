@@ -6,6 +6,7 @@ import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.DiskWaitDiagnostics;
 import io.rangelog.broker.cluster.link.ClusterClock;
+import io.rangelog.broker.cluster.replicaset.ReplicaSets;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -54,6 +55,7 @@ public final class BrokerTracker {
   private final CoordinatorConfig config;
   private final TreeMap<Integer, Entry> entries = new TreeMap<>();
   private @Nullable PlacementView view;
+  private ReplicaSets replicaSets = ReplicaSets.NONE;
   private long endpointChangeCount;
 
   BrokerTracker(EventLoop loop, CoordinatorConfig config) {
@@ -92,6 +94,10 @@ public final class BrokerTracker {
         endpointChangeCount++;
       }
     }
+    if (!brokers.isEmpty() && !brokers.getFirst().replicaSets().equals(replicaSets)) {
+      replicaSets = brokers.getFirst().replicaSets();
+      endpointChangeCount++;
+    }
     view = null;
     return changed;
   }
@@ -127,15 +133,14 @@ public final class BrokerTracker {
         boolean suspected = loop.getMonotonicNanos() < entry.suspectedUntilNanos;
         states.add(
             new BrokerState(
-                entry.gossip.getBrokerId(),
-                entry.gossip.endpoint().getRack(),
+                entry.gossip.location(),
                 entry.gossip.alive() && entry.incarnation != 0 && !(suspected && entry.silent),
                 suspected,
                 entry.gossip.load(),
                 entry.gossip.mode(),
                 getDownNanos(entry)));
       }
-      view = new PlacementView(states, config.placement());
+      view = new PlacementView(states, replicaSets, config.placement());
     }
     return view;
   }
@@ -242,6 +247,7 @@ public final class BrokerTracker {
         .build();
   }
 
+  /** Returns a number that grows with each change of an endpoint or of the replica sets. */
   public long getEndpointChangeCount() {
     return endpointChangeCount;
   }

@@ -1,6 +1,7 @@
 package io.rangelog.broker.policy;
 
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
 import io.rangelog.protocol.proto.BrokerMode;
 
 /**
@@ -11,15 +12,34 @@ import io.rangelog.protocol.proto.BrokerMode;
  *     it is declared lost
  */
 public record BrokerState(
-    int brokerId,
-    String rack,
+    BrokerLocation location,
     boolean alive,
     boolean suspected,
     BrokerLoad load,
     BrokerMode mode,
     long downNanos) {
-  /** Creates the state of an active broker. */
+  /** Creates the state of a broker that has a machine to itself. */
+  public BrokerState(
+      int brokerId,
+      String rack,
+      boolean alive,
+      boolean suspected,
+      BrokerLoad load,
+      BrokerMode mode,
+      long downNanos) {
+    this(new BrokerLocation(brokerId, rack), alive, suspected, load, mode, downNanos);
+  }
+
+  /** Creates the state of an active broker that has a machine to itself. */
   public BrokerState(int brokerId, String rack, boolean alive, boolean suspected, BrokerLoad load) {
     this(brokerId, rack, alive, suspected, load, BrokerMode.ACTIVE, /* downNanos= */ 0);
+  }
+
+  public int brokerId() {
+    return location.brokerId();
+  }
+
+  public String rack() {
+    return location.rack();
   }
 }

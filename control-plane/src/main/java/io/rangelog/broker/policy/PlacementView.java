@@ -2,6 +2,10 @@ package io.rangelog.broker.policy;
 
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
+import io.rangelog.broker.cluster.replicaset.ReplicaSetPlanner;
+import io.rangelog.broker.cluster.replicaset.ReplicaSets;
+import io.rangelog.broker.cluster.replicaset.SpreadLimits;
 import io.rangelog.protocol.BrokerModes;
 import io.rangelog.protocol.proto.BrokerMode;
 import java.util.ArrayList;
@@ -40,8 +44,22 @@ public final class PlacementView {
   private final long slowWriteDelayNanos;
   private final double busyStreamRecordsPerSecond;
 
+  private final ReplicaSets replicaSets;
+  private final SpreadLimits spreadLimits;
+
   public PlacementView(List<BrokerState> brokerStates, PlacementConfig config) {
+    this(brokerStates, ReplicaSets.NONE, config);
+  }
+
+  /** If {@code knownSets} is empty, the view has the sets of a new cluster of these brokers. */
+  public PlacementView(
+      List<BrokerState> brokerStates, ReplicaSets knownSets, PlacementConfig config) {
     brokerStates.forEach(broker -> brokers.put(broker.brokerId(), broker));
+    List<BrokerLocation> locations =
+        brokers.keySet().stream().filter(id -> !isLeaving(id)).map(this::getLocation).toList();
+    replicaSets =
+        knownSets.isEmpty() ? ReplicaSetPlanner.planSets(knownSets, locations) : knownSets;
+    spreadLimits = SpreadLimits.fromBrokers(locations);
     slowWriteDelayNanos =
         BrokerLoad.computeSlowWriteDelayNanos(
             brokerStates.stream().filter(BrokerState::alive).map(BrokerState::load).toList(),
@@ -69,6 +87,18 @@ public final class PlacementView {
 
   public int getReplicationFactor() {
     return Math.min(MAX_REPLICATION_FACTOR, brokers.size());
+  }
+
+  public ReplicaSets getReplicaSets() {
+    return replicaSets;
+  }
+
+  public SpreadLimits getSpreadLimits() {
+    return spreadLimits;
+  }
+
+  public BrokerLocation getLocation(int brokerId) {
+    return getBroker(brokerId).location();
   }
 
   public Collection<Integer> getBrokerIds() {

@@ -2,6 +2,8 @@ package io.rangelog.broker.coordinator.request;
 
 import static java.util.Objects.requireNonNull;
 
+import io.rangelog.broker.cluster.replicaset.ReplicaSet;
+import io.rangelog.broker.cluster.replicaset.ReplicaSets;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.Responses;
 import io.rangelog.broker.coordinator.archive.ArchiveRoutes;
@@ -150,15 +152,21 @@ public final class RouteRequests {
   }
 
   private ControlResponse computeRoutes(Topic topic) {
-    IntervalMap<String> addresses = new IntervalMap<>();
-    for (IntervalMap.Entry<Integer> run : topic.getServingLeaderIds()) {
-      int leaderId = run.value();
+    record Destination(String leaderAddress, int replicaSetId) {}
+    ReplicaSets sets = services.brokers().getView().getReplicaSets();
+    IntervalMap<Destination> destinations = new IntervalMap<>();
+    for (IntervalMap.Entry<OpenStream> run : topic.getServingStreams()) {
+      int leaderId = run.value().getLeaderId();
       List<BrokerEndpoint> endpoints = services.brokers().getEndpoints(List.of(leaderId));
       if (endpoints.isEmpty()) {
         return Responses.createFailure(
             StatusCode.UNAVAILABLE, "the address of broker " + leaderId + " is not known yet");
       }
-      addresses.put(run.interval(), endpoints.getFirst().getAddress());
+      int setId =
+          sets.findSetOfStream(run.value().getBrokerIds())
+              .map(ReplicaSet::id)
+              .orElse(ReplicaSet.NO_ID);
+      destinations.put(run.interval(), new Destination(endpoints.getFirst().getAddress(), setId));
     }
     Routes.Builder routes =
         Routes.newBuilder()
@@ -166,11 +174,12 @@ public final class RouteRequests {
             .setTopicName(topic.getName())
             .setLossEpoch(topic.getLossEpoch())
             .setTimeline(services.metadata().getTimeline(topic).toBytes());
-    for (IntervalMap.Entry<String> run : addresses.getEntries()) {
+    for (IntervalMap.Entry<Destination> run : destinations.getEntries()) {
       routes.addRuns(
           Routes.Run.newBuilder()
               .setInterval(run.interval().toProto())
-              .setLeaderAddress(run.value()));
+              .setLeaderAddress(run.value().leaderAddress())
+              .setReplicaSetId(run.value().replicaSetId()));
     }
     return ControlResponse.newBuilder().setRoutes(routes).build();
   }

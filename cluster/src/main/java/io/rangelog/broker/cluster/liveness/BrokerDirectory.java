@@ -13,6 +13,7 @@ import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.RelayedFrame;
 import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.version.FeatureVersion;
@@ -64,6 +65,7 @@ public final class BrokerDirectory {
 
   private static final class Entry {
     Registration registration;
+    BrokerLocation location;
     Presence gossiped = Presence.NONE;
     @Nullable Presence direct;
     long directNanos;
@@ -97,6 +99,7 @@ public final class BrokerDirectory {
 
     Entry(Registration registration, long nowNanos) {
       this.registration = registration;
+      this.location = BrokerLocation.fromRegistration(registration);
       this.changedNanos = nowNanos;
       this.unreachableSinceNanos = nowNanos;
     }
@@ -128,6 +131,8 @@ public final class BrokerDirectory {
 
   /** The broker that has last sent from each address. */
   private final Map<String, Integer> senderIdsByAddress = new HashMap<>();
+
+  private ClusterView view = ClusterView.EMPTY;
 
   /**
    * Creates an empty directory.
@@ -323,6 +328,7 @@ public final class BrokerDirectory {
   }
 
   public void setView(ClusterView view) {
+    this.view = view;
     relays.setView(view);
     for (Registration broker : view.getBrokers()) {
       Entry entry =
@@ -335,6 +341,7 @@ public final class BrokerDirectory {
       }
       if (!entry.registration.equals(broker)) {
         entry.movedAddress = null;
+        entry.location = BrokerLocation.fromRegistration(broker);
       }
       entry.registration = broker;
       update(entry);
@@ -513,7 +520,9 @@ public final class BrokerDirectory {
         entry.load,
         entry.registration.getMode(),
         local.getLosses(),
-        entry.registration.getRetiredDiskIdsList());
+        entry.registration.getRetiredDiskIdsList(),
+        entry.location,
+        view.getReplicaSets());
   }
 
   private void reviewWriteDelays() {

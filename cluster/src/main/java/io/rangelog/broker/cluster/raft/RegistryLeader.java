@@ -17,6 +17,7 @@ import io.rangelog.broker.cluster.proto.Sender;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.ModeRules;
 import io.rangelog.broker.cluster.registry.RaftGroupPlanner;
+import io.rangelog.broker.cluster.registry.ReplicaSetUpdater;
 import io.rangelog.broker.cluster.registry.UpgradeFinalizer;
 import io.rangelog.broker.cluster.routing.IdempotencyTickets;
 import io.rangelog.broker.cluster.routing.LeaderTable;
@@ -48,8 +49,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader of the root group. It registers brokers, keeps their modes, marks the absent ones,
- * places the groups and finalizes upgrades. One proposal is in flight at a time, and carries
- * everything that has changed since the last.
+ * places the groups, forms the replica sets and finalizes upgrades. One proposal is in flight at a
+ * time, and carries everything that has changed since the last.
  */
 final class RegistryLeader implements RaftGroupService.Role {
   private static final Logger LOG = LoggerFactory.getLogger(RegistryLeader.class);
@@ -75,6 +76,7 @@ final class RegistryLeader implements RaftGroupService.Role {
   private final LeaderTable leaders;
   private final IdempotencyTickets idempotencyTickets;
   private final UpgradeFinalizer finalizer;
+  private final ReplicaSetUpdater replicaSets = new ReplicaSetUpdater();
 
   /** The committed registry with all changes that this leader has accepted since. */
   private final Map<Integer, Registration> brokersById = new TreeMap<>();
@@ -376,6 +378,7 @@ final class RegistryLeader implements RaftGroupService.Role {
     }
     next.clearBrokers().addAllBrokers(brokersById.values());
     commitCallbacks.addAll(finalizer.addNextStep(state, next));
+    replicaSets.updateSets(next, local.getLosses());
     List<Runnable> callbacks = commitCallbacks;
     commitCallbacks = new ArrayList<>();
     if (!next.build().equals(state)) {

@@ -1,8 +1,11 @@
 package io.rangelog.broker.cluster.registry;
 
+import io.rangelog.broker.cluster.DeclaredLosses;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.proto.RegistryPosition;
+import io.rangelog.broker.cluster.replicaset.ReplicaSetPlanner;
+import io.rangelog.broker.cluster.replicaset.ReplicaSets;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
@@ -20,6 +23,7 @@ public final class ClusterView {
 
   private final ClusterState state;
   private final Map<Integer, Registration> brokersById = new TreeMap<>();
+  private @Nullable ReplicaSets replicaSets;
 
   public ClusterView(ClusterState state) {
     this.state = state;
@@ -76,6 +80,19 @@ public final class ClusterView {
   /** Returns the registered brokers in ID order. */
   public List<Registration> getBrokers() {
     return state.getBrokersList();
+  }
+
+  /** Until the registry stores replica sets, every broker derives the same ones from it. */
+  public ReplicaSets getReplicaSets() {
+    if (replicaSets == null) {
+      replicaSets =
+          state.getReplicaSetsCount() > 0
+              ? ReplicaSets.fromProtos(state.getReplicaSetsList())
+              : ReplicaSetPlanner.planSets(
+                  ReplicaSets.NONE,
+                  ReplicaSetUpdater.listMembers(getBrokers(), DeclaredLosses.NONE));
+    }
+    return replicaSets;
   }
 
   public @Nullable Registration findBroker(int brokerId) {
