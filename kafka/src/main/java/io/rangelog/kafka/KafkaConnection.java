@@ -317,7 +317,7 @@ final class KafkaConnection {
               client,
               new ProduceHandler(context, (GatewayClient) client.client(), sasl.getToken()),
               new MetadataHandler(context, client.metadata()),
-              new TopicHandler(client.client().getAdmin(), context.config().isFeatureEnabled()));
+              new TopicHandler(client.client().getAdmin()));
     }
     return session;
   }

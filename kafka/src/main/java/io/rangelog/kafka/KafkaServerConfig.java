@@ -1,13 +1,11 @@
 package io.rangelog.kafka;
 
 import io.rangelog.client.ClientConfig;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.netty.TlsContext;
 import java.net.InetSocketAddress;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,5 +22,4 @@ public record KafkaServerConfig(
     int portOffset,
     @Nullable TlsContext tls,
     MemoryBudgets memory,
-    Predicate<FeatureVersion> isFeatureEnabled,
     Function<String, ClientConfig.Builder> clientConfigFactory) {}

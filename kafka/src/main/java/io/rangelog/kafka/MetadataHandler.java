@@ -4,7 +4,6 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ClusterStatus;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.HostAndPort;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -108,26 +106,10 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
   }
 
   long createProducerId(ClientSoftware software) {
-    if (!isFeatureEnabled(FeatureVersion.V0_4)) {
-      return ProducerIds.createPlainId();
-    }
+
     return cache.isLossUnacknowledged()
         ? ProducerIds.createDatedId(software.hasExactRetries(), Instant.now().getEpochSecond())
         : ProducerIds.createFingerprintedId(software.hasExactRetries());
-  }
-
-  /**
-   * A broker that has not joined its cluster, or has missed the finalization, knows too low a
-   * version, so only the cluster can deny a feature. Throws if that has never answered.
-   */
-  boolean isFeatureEnabled(FeatureVersion feature) {
-    if (context.config().isFeatureEnabled().test(feature)) {
-      return true;
-    }
-    String release =
-        cache.readStatus(Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT)).getFeatureVersion();
-    return Stream.of(FeatureVersion.values())
-        .anyMatch(version -> version.getRelease().equals(release) && version.isAtLeast(feature));
   }
 
   private MetadataResponseBroker describeBroker(int nodeId, HostAndPort nativeAddress) {

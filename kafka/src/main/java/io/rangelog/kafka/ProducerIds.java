@@ -8,7 +8,7 @@ import java.security.SecureRandom;
  * how its records are deduplicated, because all listeners must agree on that.
  *
  * <p>A <i>fingerprinted</i> ID has a fixed prefix of 20 bits, and uses {@link BatchSpan}. Any other
- * is <i>plain</i>: its records keep their Kafka sequences, as in a listener of release 0.3.0.
+ * is <i>plain</i>: an earlier release has issued it, and its records keep their Kafka sequences.
  *
  * <p>A <i>dated</i> ID is a fingerprinted one that has its time of issue, so that keys which have
  * lost their producer state accept it. That leaves only 13 random bits, so its first epoch is
@@ -32,19 +32,13 @@ final class ProducerIds {
 
   private ProducerIds() {}
 
-  static long createPlainId() {
-    long producerId = RANDOM.nextLong() >>> 1;
-    return isFingerprinted(producerId) ? createPlainId() : producerId;
-  }
-
-  /** Requires that no listener of release 0.3.0 can receive the producer's batches. */
   static long createFingerprintedId(boolean hasExactRetries) {
     return (FINGERPRINTED_PREFIX << PREFIX_SHIFT)
         | (hasExactRetries ? EXACT_RETRY_BIT : 0)
         | RANDOM.nextLong(DATED_BIT);
   }
 
-  /** The date is rounded down. The requirement of {@link #createFingerprintedId} applies. */
+  /** The date is rounded down. */
   static long createDatedId(boolean hasExactRetries, long nowSeconds) {
     long date =
         Math.clamp(

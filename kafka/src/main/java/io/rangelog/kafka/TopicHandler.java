@@ -4,11 +4,9 @@ import io.rangelog.client.Admin;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.proto.TopicSettings;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -33,7 +31,7 @@ import org.apache.kafka.common.requests.CreateTopicsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /** Answers CreateTopics, CreatePartitions and DescribeConfigs requests. */
-record TopicHandler(Admin admin, Predicate<FeatureVersion> isFeatureEnabled) {
+record TopicHandler(Admin admin) {
   CreateTopicsResponseData createTopics(CreateTopicsRequestData request) {
     CreateTopicsResponseData response = new CreateTopicsResponseData();
     for (CreatableTopic topic : request.topics()) {
@@ -79,7 +77,7 @@ record TopicHandler(Admin admin, Predicate<FeatureVersion> isFeatureEnabled) {
             topic.name(),
             TopicSettings.newBuilder()
                 .setKafkaPartitionCount(topic.count())
-                .setKeepsHigherPartitionCount(isFeatureEnabled.test(FeatureVersion.V0_4))
+                .setKeepsHigherPartitionCount(true)
                 .build());
       } catch (RuntimeException e) {
         error = KafkaErrors.convertFailure(e);

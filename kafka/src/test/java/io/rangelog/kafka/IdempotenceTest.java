@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An acknowledgement means that this record is stored, once and in order. */
 @Execution(ExecutionMode.CONCURRENT)
 class IdempotenceTest extends ProduceFixture {
-  private static final long PLAIN_ID = 4711;
 
   @Test
   void newConnectionsContinueWithoutAnError() {

@@ -73,7 +73,6 @@ class KafkaServerTest extends ProduceFixture {
         /* portOffset= */ 0,
         /* tls= */ null,
         MemoryBudgets.createForSizes(1 << 30, 1 << 30),
-        _ -> true,
         _ -> ClientConfig.createBuilder(brokerAddress));
   }
 }

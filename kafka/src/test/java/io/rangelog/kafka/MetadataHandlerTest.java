@@ -11,9 +11,7 @@ import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.lang.reflect.Proxy;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -116,28 +114,14 @@ class MetadataHandlerTest {
         .containsExactly(9400, 9401, 9402);
   }
 
-  @Test
-  void clusterDecidesAFeatureThatTheBrokerDoesNotKnow() {
-    for (FeatureVersion finalized : List.of(FeatureVersion.V0_3, FeatureVersion.V0_4)) {
-      ClusterStatus status = STATUS.toBuilder().setFeatureVersion(finalized.getRelease()).build();
-      answerCall = _ -> CompletableFuture.completedFuture(status);
-
-      assertThat(handler.isFeatureEnabled(FeatureVersion.V0_4))
-          .isEqualTo(finalized == FeatureVersion.V0_4);
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void producerIdIsDatedOnlyWhileALossIsUnacknowledged(boolean isUnacknowledged) {
-    ClusterStatus status =
-        STATUS.toBuilder().setFeatureVersion(FeatureVersion.V0_4.getRelease()).build();
     Health health =
         Health.newBuilder()
             .addShards(Health.Shard.newBuilder().setLossUnacknowledged(isUnacknowledged))
             .build();
-    Iterator<Object> answers = List.<Object>of(status, health).iterator();
-    answerCall = _ -> CompletableFuture.completedFuture(answers.next());
+    answerCall = _ -> CompletableFuture.completedFuture(health);
 
     long producerId = handler.createProducerId(ClientSoftware.JAVA);
 

@@ -28,6 +28,9 @@ abstract class ProduceFixture {
 
   static final long EXACT_ID = ProducerIds.createFingerprintedId(true);
 
+  /** As a listener issued it up to feature version 0.3. */
+  static final long PLAIN_ID = 4711;
+
   final FakeCluster cluster = new FakeCluster();
   long producerId = EXACT_ID;
   short epoch;
@@ -49,7 +52,6 @@ abstract class ProduceFixture {
             2000,
             null,
             MemoryBudgets.createForSizes(1 << 30, 1 << 30),
-            _ -> false,
             null),
         new SequenceConflicts(conflictTimeout),
         _ -> {});

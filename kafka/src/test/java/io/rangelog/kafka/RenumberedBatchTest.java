@@ -55,7 +55,7 @@ class RenumberedBatchTest extends ProduceFixture {
       value = "journal/bugs/kafka-acknowledged-record-dropped.md",
       withExceptions = AssertionError.class)
   void producerFromBeforeTheFinalizationLosesNoRecordWithAReusedSequence() {
-    producerId = ProducerIds.createPlainId();
+    producerId = PLAIN_ID;
     sendBatch(openConnection(), 0, "unanswered");
 
     Errors error = sendBatch(openConnection(), 0, "other");

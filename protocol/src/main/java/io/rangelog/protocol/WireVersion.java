@@ -19,10 +19,10 @@ public final class WireVersion {
   public static final int CURRENT = V0_5;
 
   /** The lowest version between a client and a broker. */
-  public static final int MIN_CLIENT = V0_2;
+  public static final int MIN_CLIENT = V0_4;
 
   /** The lowest version between brokers. The cluster's feature version raises it. */
-  public static final int MIN_PEER = V0_2;
+  public static final int MIN_PEER = V0_4;
 
   private WireVersion() {}
 
@@ -46,14 +46,14 @@ public final class WireVersion {
    */
   public static Hello addOffer(Hello hello, int maxVersion) {
     return hello.toBuilder()
-        .setMinVersion(Math.max(hello.getMinVersion(), getMinVersion(hello)))
+        .setMinVersion(Math.max(hello.getMinVersion(), getMinVersion(hello, maxVersion)))
         .setMaxVersion(maxVersion)
         .build();
   }
 
   /** Selects the highest offered version up to {@code maxVersion}, or refuses the offer. */
   public static HelloResponse negotiateVersion(Hello hello, int maxVersion) {
-    int minVersion = getMinVersion(hello);
+    int minVersion = getMinVersion(hello, maxVersion);
     int version = Math.min(maxVersion, hello.getMaxVersion());
     if (version >= Math.max(minVersion, hello.getMinVersion())) {
       return HelloResponse.newBuilder().setVersion(version).build();
@@ -72,7 +72,8 @@ public final class WireVersion {
         .build();
   }
 
-  private static int getMinVersion(Hello hello) {
-    return isClient(hello.getKind()) ? MIN_CLIENT : MIN_PEER;
+  /** Only a simulated process of an unsupported release has a lower {@code maxVersion}. */
+  private static int getMinVersion(Hello hello, int maxVersion) {
+    return Math.min(isClient(hello.getKind()) ? MIN_CLIENT : MIN_PEER, maxVersion);
   }
 }

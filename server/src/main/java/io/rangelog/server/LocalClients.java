@@ -5,7 +5,6 @@ import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.protocol.ClusterIds;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -27,11 +26,6 @@ public final class LocalClients {
   /** Must precede the start of the listeners. */
   void setBroker(Broker startedBroker) {
     broker = startedBroker;
-  }
-
-  /** Returns whether this broker knows that its cluster has {@code version}. */
-  public boolean isFeatureEnabled(FeatureVersion version) {
-    return Objects.requireNonNull(broker).getFeatures().isEnabled(version);
   }
 
   /**

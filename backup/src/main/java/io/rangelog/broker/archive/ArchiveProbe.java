@@ -166,7 +166,7 @@ public final class ArchiveProbe {
                     .map(BrokerInfo::getBrokerId))
             .filter(id -> !keys.contains(store.getMarkerKey(id)))
             .findFirst();
-    boolean isWaiting = updateRound(result, hasPermanentMarker);
+    boolean isWaiting = updateRound(result);
     ArchiveCheck.Builder failure = ArchiveCheck.newBuilder();
     if (missingId.isPresent()) {
       failProbe(
@@ -196,8 +196,7 @@ public final class ArchiveProbe {
   }
 
   /** Returns whether the round is unconfirmed, and has not timed out. */
-  private boolean updateRound(
-      ProbeRequest.Result result, Predicate<BrokerInfo> hasPermanentMarker) {
+  private boolean updateRound(ProbeRequest.Result result) {
     long nowNanos = context.loop().getMonotonicNanos();
     if (!result.marker().equals(lastMarker)) {
       lastMarker = result.marker();
@@ -220,7 +219,7 @@ public final class ArchiveProbe {
     }
     boolean hasLastMarker = result.keys().contains(lastMarker.formatKey(store));
     if (hasLastMarker) {
-      addConfirmations(result.listRoundMarkers(), hasPermanentMarker);
+      addConfirmations(result.listRoundMarkers());
     }
     boolean hasMajority = hasLastMarker && isMajority(this::hasConfirmed);
     hadMajority =
@@ -259,9 +258,7 @@ public final class ArchiveProbe {
         .anyMatch(marker -> marker.round() >= requiredRound && markers.contains(marker));
   }
 
-  /** A broker of release 0.3.0 works without having asked for a round, and answers none. */
-  private void addConfirmations(
-      List<RoundMarker> markers, Predicate<BrokerInfo> hasPermanentMarker) {
+  private void addConfirmations(List<RoundMarker> markers) {
     Set<RoundMarker> answers = new HashSet<>();
     markers.stream()
         .filter(marker -> marker.round() >= requiredRound)
@@ -271,12 +268,8 @@ public final class ArchiveProbe {
                     new RoundMarker(marker.brokerId(), requiredRound, marker.incarnation())));
     confirmingIds.add(context.getBrokerId());
     for (BrokerInfo peer : members) {
-      boolean isOlderRelease =
-          peer.alive() && getCheck(peer).getWorking() && getCheck(peer).getRequestedRound() == 0;
-      if (isOlderRelease
-          ? hasPermanentMarker.test(peer)
-          : answers.contains(
-              new RoundMarker(peer.getBrokerId(), requiredRound, peer.incarnation()))) {
+      if (answers.contains(
+          new RoundMarker(peer.getBrokerId(), requiredRound, peer.incarnation()))) {
         confirmingIds.add(peer.getBrokerId());
       }
     }

@@ -3,15 +3,22 @@ package io.rangelog.broker.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import io.rangelog.broker.cluster.registry.FeatureRules;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.Common;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.FinalizeUpgrade;
-import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.StatusCode;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FinalizationTest {
@@ -23,8 +30,8 @@ class FinalizationTest {
   void newClusterStartsAtTheNewestVersion() {
     cluster.startAll();
 
-    assertThat(cluster.getStatus(last).getFeatureVersion()).isEqualTo("0.4");
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
+    assertThat(cluster.getStatus(last).getFeatureVersion()).isEqualTo("0.5");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.5");
   }
 
   @Test
@@ -34,89 +41,88 @@ class FinalizationTest {
         .contains("brokers [4] run an older release");
 
     restartLastBroker(WireVersion.CURRENT);
-    waitForRelease("0.4");
-    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.3");
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
+    waitForRelease("0.5");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.4");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.5");
 
     cluster.brokers.forEach(TestBroker::crash);
-    cluster.startAll().waitForStatus(status -> status.getFeatureVersion().equals("0.4"), 1_000);
+    cluster.startAll().waitForStatus(status -> status.getFeatureVersion().equals("0.5"), 1_000);
   }
 
   @Test
-  void brokerRefusesADirectoryOfFeatureVersion02AndLeavesItToItsRelease() {
-    startOnRelease02();
+  void brokerRefusesADirectoryOfFeatureVersion03AndLeavesItToItsRelease() {
+    startOnRelease03();
     restartLastBroker(WireVersion.CURRENT);
 
     assertThatThrownBy(() -> cluster.runFor(1_000))
         .isInstanceOf(MembershipException.class)
-        .hasMessageContainingAll("feature version 0.2", "finalize-upgrade", "--offline-upgrade");
+        .hasMessageContainingAll("feature version 0.3", "finalize-upgrade", "--offline-upgrade");
 
-    restartLastBroker(WireVersion.V0_2);
+    restartLastBroker(WireVersion.V0_3);
     cluster.waitUntilHealthy(5_000);
-    assertThat(cluster.getStatus(last).getFeatureVersion()).isEqualTo("0.2");
+    assertThat(cluster.getStatus(last).getFeatureVersion()).isEqualTo("0.3");
   }
 
   @Test
-  void newBrokerRefusesToJoinAClusterOfFeatureVersion02() {
-    startOnRelease02();
+  void newBrokerCannotJoinBrokersOfRelease03() {
+    startOnRelease03();
+    TestBroker joiner = cluster.addBroker(5);
 
-    cluster.addBroker(5).startProcess();
+    joiner.startProcess();
+    cluster.runFor(10_000);
 
-    assertThatThrownBy(() -> cluster.runFor(10_000))
-        .isInstanceOf(MembershipException.class)
-        .hasMessageContaining("feature version 0.2");
+    assertThat(joiner.node.getClusterId()).isZero();
+    assertThat(cluster.getStatus(first).getBrokersList()).hasSize(5);
   }
 
   @Test
-  void offlineUpgradeRaisesFeatureVersion02ForGood() {
-    startOnRelease02();
+  void offlineUpgradeRaisesFeatureVersion03ForGood() {
+    startOnRelease03();
 
     restartAllBrokers(/* isOfflineUpgrade= */ true);
     assertThat(cluster.callBroker(last, createRequestOfPreviousRelease()).getFailure().getCode())
         .isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
-    cluster.waitForStatus(status -> status.getFeatureVersion().equals("0.3"), 5_000);
+    cluster.waitForStatus(status -> status.getFeatureVersion().equals("0.4"), 5_000);
 
     restartAllBrokers(/* isOfflineUpgrade= */ false);
     cluster.addBroker(5).startProcess();
     cluster.waitForStatus(status -> status.getBrokersCount() == 6, 10_000);
     cluster.runFor(5_000);
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.5");
   }
 
   @Test
-  void offlineUpgradeDoesNotFinalizeFeatureVersion03() {
+  void offlineUpgradeDoesNotFinalizeFeatureVersion04() {
     startUpgraded();
 
     restartAllBrokers(/* isOfflineUpgrade= */ true);
     cluster.runFor(5_000);
 
-    restartLastBroker(WireVersion.V0_3);
-    waitForRelease("0.3");
-    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.3");
+    restartLastBroker(WireVersion.V0_4);
+    waitForRelease("0.4");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.4");
   }
 
   @Test
-  void nestedFieldThatNeedsTheFinalizationIsRefusedUntilThen() {
+  void eachFieldThatNeedsTheFinalizationIsRefusedUntilThen() {
     startUpgraded();
-    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
-    request.getGroupRequestBuilder().getJoinBuilder().setInstanceId(1);
-    assertThat(cluster.callBroker(last, request).getFailure().getMessage())
-        .contains("rangelog cluster finalize-upgrade");
+    List<ControlRequest.Builder> requests =
+        listFinalizedFields(ControlRequest.getDefaultInstance(), Set.of()).stream()
+            .map(request -> ((ControlRequest) request).toBuilder().setTopicName("parcels"))
+            .toList();
+    assertThat(requests)
+        .allSatisfy(
+            request ->
+                assertThat(cluster.callBroker(last, request).getFailure().getMessage())
+                    .contains("rangelog cluster finalize-upgrade"));
 
-    finalizeUpgrade();
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.5");
 
-    assertThat(cluster.callBroker(last, request).getFailure().getCode())
-        .isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
-  }
-
-  @Test
-  void occurrenceOfARestoreWaitsForTheFinalization() {
-    startUpgraded();
-    ControlRequest.Builder request = ControlRequest.newBuilder();
-    request.getRestoreFromArchiveBuilder().setOccurrence(RestoreFromArchive.Occurrence.FIRST);
-
-    assertThat(cluster.callBroker(last, request).getFailure().getCode())
-        .isEqualTo(StatusCode.UNSUPPORTED_VERSION);
+    assertThat(requests)
+        .allSatisfy(
+            request ->
+                assertThat(cluster.callBroker(last, request).getFailure().getCode())
+                    .isNotEqualTo(StatusCode.UNSUPPORTED_VERSION));
   }
 
   @Test
@@ -125,12 +131,12 @@ class FinalizationTest {
 
     assertThat(cluster.callBroker(last, createRequestOfPreviousRelease()).getFailure().getCode())
         .isNotEqualTo(StatusCode.UNSUPPORTED_VERSION);
-    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.3");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.4");
   }
 
   @Test
   void registryLeaderOfThePreviousReleaseDoesNotReportAFinalization() {
-    ControlResponse response = ControlResponse.newBuilder().setFeatureVersion("0.3").build();
+    ControlResponse response = ControlResponse.newBuilder().setFeatureVersion("0.4").build();
 
     assertThat(FeatureRules.checkFinalizationResponse(response).getFailure().getMessage())
         .contains("runs an older release");
@@ -141,11 +147,11 @@ class FinalizationTest {
     startUpgraded();
 
     cluster.isolate(last);
-    restartLastBroker(WireVersion.V0_3);
+    restartLastBroker(WireVersion.V0_4);
 
     assertThat(finalizeUpgrade().getFailure().getMessage())
         .contains("brokers [4] have not confirmed");
-    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.3");
+    assertThat(cluster.getStatus(first).getFeatureVersion()).isEqualTo("0.4");
   }
 
   @Test
@@ -159,7 +165,7 @@ class FinalizationTest {
     cluster.runFor(4_000);
     assertThat(cluster.declareLost(first, 4, false).hasBrokerLost()).isTrue();
 
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.5");
   }
 
   @Test
@@ -186,7 +192,7 @@ class FinalizationTest {
       cluster.runFor(10_000);
     }
 
-    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.4");
+    assertThat(finalizeUpgrade().getFeatureVersion()).isEqualTo("0.5");
 
     cluster.runFor(10_000);
     assertThat(cluster.getStatus(first).getBrokersList()).hasSize(4);
@@ -196,7 +202,7 @@ class FinalizationTest {
   void oldBrokerCannotJoinAFinalizedCluster() {
     cluster.startAll();
     TestBroker joiner = cluster.addBroker(5);
-    joiner.maxWireVersion = WireVersion.V0_3;
+    joiner.maxWireVersion = WireVersion.V0_4;
 
     joiner.startProcess();
     cluster.runFor(10_000);
@@ -206,16 +212,54 @@ class FinalizationTest {
 
   private static ControlRequest.Builder createRequestOfPreviousRelease() {
     ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
-    request.getGroupRequestBuilder().getWatchBuilder();
+    request.getGroupRequestBuilder().getJoinBuilder().setInstanceId(1);
     return request;
   }
 
-  private void startOnRelease02() {
-    cluster.brokers.forEach(broker -> broker.maxWireVersion = WireVersion.V0_2);
+  /** Returns a message for each field with the option, at any depth, in which only it is set. */
+  private static List<Message> listFinalizedFields(Message empty, Set<Descriptor> enclosingTypes) {
+    Set<Descriptor> types = new HashSet<>(enclosingTypes);
+    List<Message> messages = new ArrayList<>();
+    if (!types.add(empty.getDescriptorForType())) {
+      return messages;
+    }
+    for (FieldDescriptor field : empty.getDescriptorForType().getFields()) {
+      List<?> values = List.of();
+      if (field.getOptions().hasExtension(Common.needsFinalization)) {
+        values = List.of(createValue(empty, field));
+      } else if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+        values = listFinalizedFields((Message) createValue(empty, field), types);
+      }
+      for (Object value : values) {
+        messages.add(
+            empty.toBuilder().setField(field, field.isRepeated() ? List.of(value) : value).build());
+      }
+    }
+    return messages;
+  }
+
+  private static Object createValue(Message parent, FieldDescriptor field) {
+    return switch (field.getJavaType()) {
+      case INT -> 1;
+      case LONG -> 1L;
+      case FLOAT -> 1f;
+      case DOUBLE -> 1d;
+      case BOOLEAN -> true;
+      case STRING -> "value";
+      case BYTE_STRING -> ByteString.copyFromUtf8("value");
+      case ENUM -> field.getEnumType().getValues().getLast();
+      case MESSAGE -> parent.toBuilder().newBuilderForField(field).build();
+    };
+  }
+
+  private void startOnRelease03() {
+    cluster.clientProcess.setMaxWireVersion(WireVersion.V0_3);
+    cluster.brokers.forEach(broker -> broker.maxWireVersion = WireVersion.V0_3);
     cluster.startAll();
   }
 
   private void restartAllBrokers(boolean isOfflineUpgrade) {
+    cluster.clientProcess.setMaxWireVersion(WireVersion.CURRENT);
     for (TestBroker broker : cluster.brokers) {
       broker.crash();
       broker.maxWireVersion = WireVersion.CURRENT;
@@ -225,15 +269,15 @@ class FinalizationTest {
   }
 
   private void startWithOneOldFounder() {
-    last.maxWireVersion = WireVersion.V0_3;
+    last.maxWireVersion = WireVersion.V0_4;
     cluster.startAll();
-    waitForRelease("0.3");
+    waitForRelease("0.4");
   }
 
   private void startUpgraded() {
     startWithOneOldFounder();
     restartLastBroker(WireVersion.CURRENT);
-    waitForRelease("0.4");
+    waitForRelease("0.5");
     cluster.runFor(5_000);
   }
 

@@ -40,6 +40,7 @@ final class TestCluster {
   final int shardCount;
   private final ClusterTimeouts timeouts;
   private final Map<Integer, List<String>> historiesByShard = new HashMap<>();
+  final SimulatedProcess clientProcess;
   private final EventLoop clientLoop;
   private final Network clientNetwork;
 
@@ -50,9 +51,9 @@ final class TestCluster {
     this.shardCount = shardCount;
     this.timeouts = timeouts;
     this.seeds = IntStream.range(0, founderCount).mapToObj(TestCluster::getAddress).toList();
-    SimulatedProcess client = scheduler.createProcess("client");
-    this.clientLoop = client.createLoop("client");
-    this.clientNetwork = network.attach(client);
+    this.clientProcess = scheduler.createProcess("client");
+    this.clientLoop = clientProcess.createLoop("client");
+    this.clientNetwork = network.attach(clientProcess);
     IntStream.range(0, founderCount).forEach(this::addBroker);
   }
 

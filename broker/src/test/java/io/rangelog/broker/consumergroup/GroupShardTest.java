@@ -51,7 +51,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that the client library never sends, against a shard with one Raft member. */
 class GroupShardTest {
@@ -91,24 +90,19 @@ class GroupShardTest {
     assertThat(restored.createSnapshot()).isEqualTo(topics.createSnapshot());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void onlyAWorkerThatSupportsSkipsGetsAKeyWithAPendingSkip(boolean supportsSkips) {
+  @Test
+  void workerGetsThePendingSkipOfItsKey() {
     sendHeartbeat(createHeartbeat(joinGroup("group").getAssignment()).setLeave(true));
     RecordSkip skip = RecordSkip.newBuilder().setFirstPosition(2).setLastPosition(2).build();
     sendRequest(createRequest("group", GroupRequest.newBuilder().setSkip(skip)));
 
     WorkerAssignment joined = joinGroup("group").getAssignment();
-    GroupResponse response = sendHeartbeat(createHeartbeat(joined).setSupportsSkips(supportsSkips));
+    GroupResponse response = sendHeartbeat(createHeartbeat(joined));
 
     assertThat(joined.getCursor()).isEmpty();
-    if (supportsSkips) {
-      assertThat(response.getAssignment().getCursor()).isEqualTo(createCursor(1));
-      assertThat(response.getAssignment().getSkipsList()).containsExactly(skip);
-    } else {
-      assertThat(response.getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH);
-      assertThat(response.hasAssignment()).isFalse();
-    }
+
+    assertThat(response.getAssignment().getCursor()).isEqualTo(createCursor(1));
+    assertThat(response.getAssignment().getSkipsList()).containsExactly(skip);
   }
 
   @Test
@@ -226,7 +220,7 @@ class GroupShardTest {
   }
 
   @Test
-  void joinKeysKeepTheirFormatBeforeTheFinalization() {
+  void joinKeysOfCommandsOfRelease03KeepTheirFormat() {
     featureVersion = FeatureVersion.V0_3;
 
     joinAndLeave(/* idempotencyKey= */ 1);
@@ -391,8 +385,7 @@ class GroupShardTest {
   /** An import and the start of a group after a loss add steps without a check. */
   @ParameterizedTest
   @EnumSource(names = {"V0_3", "V0_4"})
-  void commitAboveTheLimitOnStepsIsRefusedAsInRelease03UntilTheFinalization(
-      FeatureVersion version) {
+  void commitAboveTheLimitOnStepsIsRefusedOnlyInCommandsOfRelease03(FeatureVersion version) {
     featureVersion = version;
     IntervalMap<Long> positionMap = new IntervalMap<>();
     positionMap.put(HashInterval.ALL, 1L);
@@ -624,7 +617,26 @@ class GroupShardTest {
 
     @Override
     public void propose(byte[] command, Consumer<GroupShard.Result<Effects>> onApplied) {
-      confirmLeadership(() -> onApplied.accept(target.apply(command)));
+      byte[] proposed =
+          featureVersion.isAtLeast(FeatureVersion.V0_4) ? command : convertToRelease03(command);
+      confirmLeadership(() -> onApplied.accept(target.apply(proposed)));
+    }
+
+    /** Returns the command as Raft logs of that release hold it. */
+    private static byte[] convertToRelease03(byte[] command) {
+      int prefixBytes = Integer.BYTES + 1;
+      int headerBytes = prefixBytes + Integer.BYTES;
+      GroupCommand.Builder builder =
+          Messages.parse(GroupCommand.parser(), command, headerBytes, command.length - headerBytes)
+              .toBuilder()
+              .clearRemembersSlices();
+      builder.getChangesBuilderList().forEach(change -> change.clearInstanceId().clearOwnerId());
+      byte[] body = builder.build().toByteArray();
+      return ByteBuffer.allocate(headerBytes + body.length)
+          .put(command, 0, prefixBytes)
+          .putInt(body.length)
+          .put(body)
+          .array();
     }
 
     @Override

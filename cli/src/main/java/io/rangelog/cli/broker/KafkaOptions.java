@@ -48,7 +48,6 @@ final class KafkaOptions {
                     address.port() - HostAndPort.parse(cluster.listenAddress()).port(),
                     tls,
                     memory,
-                    clients::isFeatureEnabled,
                     clients::createConfig))));
   }
 }

@@ -91,7 +91,7 @@ class ConsoleIT {
       browser.findElement("#topic option[value=parcels]").click();
       browser.waitForText("#counters", "Ranges 1");
       browser.waitForText("#racks", "Leads [0-9]+ records/s");
-      browser.waitForText("#racks", "Release 0.4");
+      browser.waitForText("#racks", "Release 0.5");
 
       CLUSTER.getBroker(0).pause();
       browser.waitForText("#cluster-error", "broker of this page does not answer .last update at");

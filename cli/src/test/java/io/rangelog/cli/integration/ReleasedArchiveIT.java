@@ -32,7 +32,7 @@ class ReleasedArchiveIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.3.0, 0, 1000", "0.3.0, 1, 700"})
+  @CsvSource({"0.3.0, 0, 1000", "0.3.0, 1, 700", "0.4.0, 0, 1000", "0.4.0, 1, 700"})
   void restoresRecordsGroupsAndSequencesOfABranch(String release, int branchIndex, int recordCount)
       throws Exception {
     Path fixture =

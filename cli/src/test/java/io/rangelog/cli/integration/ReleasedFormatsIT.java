@@ -40,7 +40,7 @@ class ReleasedFormatsIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "ab1abc30", "0.2.0", "0.3.0", "0.3.0-unfinalized"})
+  @ValueSource(strings = {"0.1.0", "ab1abc30", "0.2.0", "0.3.0", "0.3.0-unfinalized", "0.4.0"})
   void opensEverythingThatAReleaseStored(String release) throws Throwable {
     runOnRelease(
         release,
@@ -68,7 +68,7 @@ class ReleasedFormatsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.2.0", "0.3.0", "0.4.0"})
   void restoresABackupOfAReleaseOnNewMachinesWithOneCommand(String release) throws Throwable {
     runOnRelease(
         release,

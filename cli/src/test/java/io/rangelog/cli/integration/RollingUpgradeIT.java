@@ -34,7 +34,7 @@ class RollingUpgradeIT {
                 + TestCluster.FAST_START_OPTION));
     cluster.runCommand("topic create parcels --ranges 4 --no-autoscale");
     cluster.runCommand("topic create charges --ranges 2");
-    tryFinalization().requireFailure("UNSUPPORTED_VERSION", "needs release 0.4");
+    tryFinalization().requireFailure("UNSUPPORTED_VERSION", "needs release 0.5");
 
     try (RangelogClient client = cluster.connectClient();
         BackgroundTraffic traffic = new BackgroundTraffic(client, "parcels")) {
@@ -46,7 +46,7 @@ class RollingUpgradeIT {
           CommandResult.runCommand("cluster", "status", "--json", "--bootstrap=" + oldAddress)
               .parseOutput();
       assertThat(mixedStatus.required("brokers").findValuesAsString("release"))
-          .containsExactly("0.4", "0.3", "0.3");
+          .containsExactly("0.5", "0.4", "0.4");
       upgradeBrokers(traffic, 1, 2);
       exchangeChargesWithOldClients();
 
@@ -63,15 +63,15 @@ class RollingUpgradeIT {
       changeRanges(traffic, "handoff");
       exchangeChargesWithOldClients();
       JsonNode status = cluster.runCommand("cluster status --json").parseOutput();
-      assertThat(status.required("featureVersion").asString()).isEqualTo("0.4");
+      assertThat(status.required("featureVersion").asString()).isEqualTo("0.5");
       assertThat(status.required("brokers").findValuesAsString("release"))
-          .containsExactly("0.4", "0.4", "0.4");
+          .containsExactly("0.5", "0.5", "0.5");
       int recordCount = traffic.stopAndVerify();
       assertExactRecords(runOldClient("consume parcels --until-end", ""), 0, recordCount);
     }
 
     cluster.getBroker(0).kill();
-    startOldBrokers("").requireFailure("CLUSTER_NOT_READY", "has membership format 3");
+    startOldBrokers("").requireFailure("CLUSTER_NOT_READY", "has membership format 4");
     cluster.getBroker(0).kill();
   }
 

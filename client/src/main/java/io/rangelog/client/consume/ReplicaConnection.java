@@ -13,7 +13,6 @@ import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
@@ -120,7 +119,7 @@ final class ReplicaConnection implements ConnectionHandler {
             .setStreamId(streamId)
             .addAllPositions(FetchProgress.toProto(positions))
             .setPositionsOnly(positionsOnly);
-    if (!filter.matchesAll() && connection.getWireVersion() >= WireVersion.V0_3) {
+    if (!filter.matchesAll()) {
       request.setFilter(HeaderFilter.parseConditions(filter.formatConditions()).toProto());
     }
     sendRequest(FrameType.SUBSCRIBE, request.build());

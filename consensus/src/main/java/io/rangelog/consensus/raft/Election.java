@@ -308,7 +308,6 @@ final class Election {
     return response
         .setRolledBack(disks.isRolledBackSince(diskGenerationId))
         .setPossiblyRestored(disks.mayHaveBeenRestoredSince(diskGenerationId))
-        .setDamaged(disks.isRolledBackSince(diskGenerationId))
         .setExcludedFromRestore(disks.isExcludedFromRestore() || isIntactFounder)
         .setIdleSinceStop(disks.isIdleSinceStop())
         .setWatermarks(disks.getWatermarks())

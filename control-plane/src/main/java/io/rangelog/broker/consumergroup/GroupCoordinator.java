@@ -11,16 +11,13 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
-import io.rangelog.protocol.proto.GroupStatus;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the group requests of one shard, for one term of its leadership. */
@@ -32,7 +29,6 @@ final class GroupCoordinator {
 
   private final EventLoop loop;
   private final GroupTable table;
-  private final Supplier<FeatureVersion> featureVersion;
   private final AssignmentWatches watches;
   private final GroupProposer proposer;
   private final SessionTracker sessions;
@@ -51,7 +47,6 @@ final class GroupCoordinator {
       LongSupplier getMaxStateBytes) {
     this.loop = context.getLoop();
     this.table = table;
-    this.featureVersion = context::getFeatureVersion;
     this.watches = new AssignmentWatches(loop, table);
     this.proposer = new GroupProposer(context, getMaxStateBytes, watches::answerChangedWatches);
     this.sessions = new SessionTracker(loop, proposer, TICK_INTERVAL_NANOS);
@@ -85,7 +80,7 @@ final class GroupCoordinator {
     GroupKey key = GroupKey.fromRequest(request);
     if (request.getGroupRequest().hasHeartbeat()
         && findSender(key, request.getGroupRequest().getHeartbeat()) != null) {
-      sessions.recordHeartbeat(key, request.getGroupRequest().getHeartbeat());
+      sessions.renewSession(key, request.getGroupRequest().getHeartbeat().getWorkerId());
     }
     if (proposer.isFull()) {
       responder.accept(
@@ -148,7 +143,7 @@ final class GroupCoordinator {
       GroupKey key, ControlRequest request, Consumer<GroupResponse.Builder> responder) {
     GroupRequest body = request.getGroupRequest();
     GroupChange.Builder change = key.createChange().setIdempotencyKey(request.getIdempotencyKey());
-    if (hasInstanceIds() && (body.hasJoin() || body.hasReset())) {
+    if (body.hasJoin() || body.hasReset()) {
       change
           .setInstanceId(request.getIdempotencyKey())
           .setOwnerId(body.hasJoin() ? body.getOwnerId() : 0);
@@ -190,19 +185,6 @@ final class GroupCoordinator {
 
   private void handleSkip(
       GroupKey key, GroupChange.Builder change, Consumer<GroupResponse.Builder> responder) {
-    Group group = table.findGroup(key);
-    Optional<GroupMember> oldWorker =
-        group == null
-            ? Optional.empty()
-            : group.getWorkers().stream().filter(sessions::ignoresSkips).findFirst();
-    if (oldWorker.isPresent()) {
-      String message =
-          "worker '%s' would ignore the skip; upgrade its client to release 0.3"
-              .formatted(oldWorker.get().name());
-      responder.accept(
-          Outcome.createRefusal(GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH, message).toResponse());
-      return;
-    }
     proposer.proposeChange(
         change,
         outcome -> responder.accept(outcome.isOk() ? describeGroup(key) : outcome.toResponse()));
@@ -307,15 +289,7 @@ final class GroupCoordinator {
   }
 
   private GroupResponse.Builder answerHeartbeat(GroupKey key, GroupRequest.Heartbeat heartbeat) {
-    GroupResponse.Builder response =
-        createAssignment(key, findSender(key, heartbeat), heartbeat.getGeneration());
-    return response.getAssignment().getSkipsCount() == 0 || heartbeat.getSupportsSkips()
-        ? response
-        : Outcome.createRefusal(
-                GroupStatus.GROUP_STATUS_OPTIONS_MISMATCH,
-                "a key of this worker has a pending skip, which its client would ignore; upgrade"
-                    + " the client to release 0.3 or later")
-            .toResponse();
+    return createAssignment(key, findSender(key, heartbeat), heartbeat.getGeneration());
   }
 
   private GroupResponse.Builder createAssignment(
@@ -332,7 +306,7 @@ final class GroupCoordinator {
                             ? ByteString.EMPTY
                             : encodeTimedOutEnds(group, worker))
                     .setSupportsSkips(true)
-                    .setInstanceId(hasInstanceIds() ? group.getInstanceId() : 0)
+                    .setInstanceId(group.getInstanceId())
                     .setEpochId(table.getGenerations().getEpochId()));
   }
 
@@ -340,10 +314,6 @@ final class GroupCoordinator {
     return group.encodePositions(
         PositionMaps.restrictPositions(
             timedOutBatches.findUnpassedEnds(group), worker.ownedKeys()));
-  }
-
-  private boolean hasInstanceIds() {
-    return featureVersion.get().isAtLeast(FeatureVersion.V0_4);
   }
 
   private GroupResponse.Builder describeGroup(GroupKey key) {

@@ -3,7 +3,6 @@ package io.rangelog.broker.consumergroup;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.broker.consumergroup.proto.GroupCommand;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MemoryBudgets;
 import java.util.ArrayList;
@@ -117,7 +116,7 @@ final class GroupProposer {
 
   private byte[] encodeCommand(GroupCommand.Builder builder) {
     builder.setMaxStateBytes(getMaxStateBytes.getAsLong());
-    builder.setRemembersSlices(context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4));
+    builder.setRemembersSlices(true);
     return builder.setWallClockMillis(loop.getWallClockNanos() / 1_000_000).build().toByteArray();
   }
 }

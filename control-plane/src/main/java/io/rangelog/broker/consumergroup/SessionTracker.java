@@ -21,9 +21,6 @@ final class SessionTracker {
     /** The removal is proposed, so no heartbeat may be answered. */
     boolean expired;
 
-    /** The worker's client is of release 0.2. */
-    boolean ignoresSkips;
-
     Session(GroupKey groupKey, long timeoutNanos) {
       this.groupKey = groupKey;
       this.timeoutNanos = timeoutNanos;
@@ -47,25 +44,12 @@ final class SessionTracker {
     renewSession(groupKey, worker.workerId());
   }
 
-  private void renewSession(GroupKey groupKey, long workerId) {
+  void renewSession(GroupKey groupKey, long workerId) {
     Session session = sessionsByWorkerId.get(workerId);
     if (session != null && session.groupKey.equals(groupKey)) {
       clock.updateTime();
       session.deadlineNanos = clock.getNanos() + session.timeoutNanos;
     }
-  }
-
-  void recordHeartbeat(GroupKey groupKey, GroupRequest.Heartbeat heartbeat) {
-    renewSession(groupKey, heartbeat.getWorkerId());
-    Session session = sessionsByWorkerId.get(heartbeat.getWorkerId());
-    if (session != null) {
-      session.ignoresSkips = !heartbeat.getSupportsSkips();
-    }
-  }
-
-  boolean ignoresSkips(GroupMember worker) {
-    Session session = sessionsByWorkerId.get(worker.workerId());
-    return session != null && session.ignoresSkips;
   }
 
   boolean isAlive(long workerId) {

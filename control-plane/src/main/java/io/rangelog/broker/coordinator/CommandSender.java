@@ -24,7 +24,6 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.BrokerEndpoint;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -364,7 +363,7 @@ public final class CommandSender {
             .forEach(range -> open.addRangeFirsts(range.interval().first()));
         if (stream.getReplays().contains(pending)) {
           open.setIsReplay(true);
-        } else if (metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_3)) {
+        } else {
           open.setDefersReplay(
               open.getScopesList().stream().anyMatch(ProducerScope::getRebuilding));
         }

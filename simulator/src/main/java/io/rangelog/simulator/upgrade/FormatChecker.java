@@ -3,8 +3,6 @@ package io.rangelog.simulator.upgrade;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.LocalMembership;
-import io.rangelog.broker.cluster.proto.Sender;
-import io.rangelog.broker.proto.ProducerLookupReply;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
@@ -30,12 +28,7 @@ final class FormatChecker implements FrameObserver {
    * The fields that the previous release may discard without an effect on any answer, in the form
    * {@code TYPE.NUMBER}. Each needs a comment with that argument.
    */
-  private static final Set<String> DISCARDABLE_FIELDS =
-      Set.of(
-          "rangelog.cluster.Sender." + Sender.DISK_INTACT_FIELD_NUMBER,
-          // Without it, the previous release uses its own timeout, as it does among its own
-          // brokers.
-          "rangelog.ProducerLookupReply." + ProducerLookupReply.IDLE_TIMEOUT_NANOS_FIELD_NUMBER);
+  private static final Set<String> DISCARDABLE_FIELDS = Set.of();
 
   private static final Set<Integer> RELEASED_FRAME_CODES =
       Set.of(
@@ -57,7 +50,7 @@ final class FormatChecker implements FrameObserver {
   private static final ByteString GROUP_MAGIC = ByteString.fromHex("00475250");
   private static final int GROUP_VERSION_OFFSET = 4;
   private static final int GROUP_HEADER_BYTES = 9;
-  private static final int MAX_GROUP_VERSION = 3;
+  private static final int MAX_GROUP_VERSION = 4;
 
   private final Predicate<String> isOldBrokerHost;
   private final BooleanSupplier isFinalized;

@@ -28,15 +28,15 @@ final class ReleasedSchema {
   private static final Map<String, Integer> MAX_FORMAT_VERSIONS =
       Map.of(
           "Command",
-          4,
+          5,
           "Snapshot",
-          4,
+          5,
           "StoredRecord",
           3,
           "ProducerStatePage",
           4,
           "LocalMembership",
-          2);
+          3);
 
   private ReleasedSchema() {}
 

@@ -41,7 +41,6 @@ import java.util.random.RandomGenerator;
  * tries to finalize the upgrade at any time.
  */
 public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
-  private static final FeatureVersion PREVIOUS_RELEASE = FeatureVersion.V0_3;
 
   private final ClientSession session;
   private final SimulatedCluster cluster;
@@ -108,7 +107,7 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
         !finalized
             && !preparedIds.contains(brokerId)
             && (isFounder || Draws.drawChance(random, oldProbability));
-    int version = old ? PREVIOUS_RELEASE.getWireVersion() : WireVersion.CURRENT;
+    int version = old ? FeatureVersion.PREVIOUS.getWireVersion() : WireVersion.CURRENT;
     Integer previous = wireVersionsByBrokerId.put(brokerId, version);
     if (previous != null && previous != version) {
       eventCounter.accept(old ? "rollbacks" : "upgrades");
@@ -152,7 +151,7 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
   /** Returns what runs once the membership is durable. */
   private Runnable recordMembership(int brokerId, byte[] entry) {
     if (Messages.parse(LocalMembership.parser(), entry).getFormatVersion()
-        == MembershipStore.getFormatVersion(PREVIOUS_RELEASE)) {
+        == MembershipStore.getFormatVersion(FeatureVersion.PREVIOUS)) {
       return () -> preparedIds.remove(brokerId);
     }
     preparedIds.add(brokerId);

@@ -81,7 +81,7 @@ public final class ClientHost {
       SimulatedNetwork network, SimulatedProcess process, ClientConfig config) {
     process.setMaxPassDelayNanos(20_000);
     EventLoop loop = process.createLoop("io");
-    Network attached = new ReleasedClientNetwork(network.attach(process));
+    Network attached = network.attach(process);
     // TLS lengthens a client's handshake timeout, so only a client with a token claims it.
     Network clientNetwork = config.security().tls() ? new TrustedNetwork(attached) : attached;
     return new ClientSession(

@@ -14,7 +14,6 @@ import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.TopicSettings;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
@@ -355,32 +354,15 @@ class BackedUpLossTest {
     assertThat(readKey()).containsSubsequence("0", DATA_LOST, "2");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/losses-before-finalization.md",
-      withExceptions = AssertionError.class)
-  void backedUpRecordsAreKeptBeforeTheFinalization() {
-    startCluster(/* seed= */ 1, FeatureVersion.V0_3);
-    backUpRecordsOn(otherIds);
-
-    cluster.destroyAndAccept(otherIds);
-
-    requireBackedUpRecords();
-  }
-
   private void startCluster(long seed) {
-    startCluster(seed, FeatureVersion.NEWEST);
-  }
 
-  private void startCluster(long seed, FeatureVersion version) {
     // A short local retention would close and archive the streams.
     cluster =
         new UncheckedCluster(
             new RunBuilder(ArchivePlan.FIRST_SEED + seed)
                 .setBrokerCount(8)
                 .setRepairDelay(Duration.ofSeconds(5)),
-            TopicSettings.getDefaultInstance(),
-            version);
+            TopicSettings.getDefaultInstance());
     memberIds = cluster.listShardMemberIds();
     otherIds = cluster.selectNonMemberIds();
   }

@@ -6,7 +6,6 @@ import static io.rangelog.simulator.scripted.UncheckedCluster.startSend;
 import static io.rangelog.simulator.scripted.UncheckedCluster.takeSnapshots;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.rangelog.client.Admin;
 import io.rangelog.client.ConsumerOptions;
@@ -17,8 +16,6 @@ import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
-import io.rangelog.simulated.Frame;
-import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.workload.ClientHost;
@@ -155,58 +152,20 @@ class ClusterRestoreTest {
   }
 
   @Test
-  void nameIsRefusedWhileBrokersOfThePreviousReleaseRun() {
+  void newNameIsAppliedBeforeTheFinalization() {
     UncheckedCluster cluster =
         new UncheckedCluster(
             new RunBuilder(1).setBrokerCount(3),
             TopicSettings.getDefaultInstance(),
-            FeatureVersion.V0_3);
-
-    assertThatThrownBy(() -> cluster.await(cluster.getAdmin().restoreClusterAsync(NAMED_RESTORE)))
-        .hasMessageContaining("UNSUPPORTED_VERSION");
-  }
-
-  @Test
-  void newNameIsAppliedOrRefusedIfTheBrokerDropsItAsThePreviousReleaseDoes() {
-    assertNewNameIsAppliedOrRefused(/* dropsOptions= */ true);
-  }
-
-  @Test
-  void newNameIsAppliedOrRefusedIfTheBrokerReadsIt() {
-    assertNewNameIsAppliedOrRefused(/* dropsOptions= */ false);
-  }
-
-  private static void assertNewNameIsAppliedOrRefused(boolean dropsOptions) {
-    UncheckedCluster cluster =
-        new UncheckedCluster(
-            new RunBuilder(1).setBrokerCount(3),
-            TopicSettings.getDefaultInstance(),
-            FeatureVersion.V0_3);
-    if (dropsOptions) {
-      cluster.getNetwork().setInterceptor(ClusterRestoreTest::hideRestoreOptions);
-    }
+            FeatureVersion.PREVIOUS);
     cluster.declareRestore();
     cluster.sendRecord(0, Keys.LOWER);
     cluster.runForSeconds(3);
 
-    Throwable refusal =
-        catchThrowable(() -> cluster.await(cluster.getAdmin().restoreClusterAsync(NAMED_RESTORE)));
+    cluster.await(cluster.getAdmin().restoreClusterAsync(NAMED_RESTORE));
     cluster.sendRecord(1, Keys.LOWER);
 
-    if (refusal == null) {
-      assertThat(cluster.readToEnd(StartPosition.earliest())).endsWith("0", DATA_LOST, "1");
-    } else {
-      assertThat(refusal).hasMessageContaining("UNSUPPORTED_VERSION");
-    }
-  }
-
-  /** In release 0.3.0, {@link RestoreCluster} has no fields. */
-  private static FrameInterceptor.Action hideRestoreOptions(Frame frame) {
-    RestoreCluster request = Frames.parseRequest(frame).getRestoreCluster();
-    if (request.getSerializedSize() > 0) {
-      UnknownFields.hideFields(frame, request);
-    }
-    return FrameInterceptor.Action.DELIVER;
+    assertThat(cluster.readToEnd(StartPosition.earliest())).endsWith("0", DATA_LOST, "1");
   }
 
   @Test

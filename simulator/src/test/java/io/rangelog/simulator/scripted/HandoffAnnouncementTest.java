@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.Producer;
 import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.history.HistoryTopic;
 import io.rangelog.simulator.history.SentRecord;
-import io.rangelog.simulator.workload.ClientHost;
 import java.util.List;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -37,12 +35,9 @@ class HandoffAnnouncementTest {
   }
 
   @SeededTest
-  void clientsOfRelease02AndOfOtherTopicsAreToldNothing(long seed) {
+  void clientsOfOtherTopicsAreToldNothing(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
     run.handOff(Keys.LOWER, List.of(0, 1, 2));
-    ClientHost oldHost = run.createClient(config -> config);
-    oldHost.setMaxWireVersion(WireVersion.V0_2);
-    run.startProducer(oldHost, "old").sendAndWait(Keys.LOWER);
     run.await(run.getAdmin().createTopicAsync("other", 48, TopicSettings.getDefaultInstance()));
     Producer other =
         run.await(

@@ -34,7 +34,7 @@ class LossReportTest {
   private List<Integer> otherIds;
 
   @ParameterizedTest
-  @EnumSource(names = {"V0_3", "V0_4"})
+  @EnumSource(names = {"V0_4", "V0_5"})
   void cursorAboveALostClosedStreamIsToldBeforeTheResend(FeatureVersion version) {
     startCluster(version);
     cluster.handOff(Keys.LOWER, otherIds);
@@ -70,7 +70,7 @@ class LossReportTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V0_3", "V0_4"})
+  @EnumSource(names = {"V0_4", "V0_5"})
   void spanOfARebuildIncludesTheGapBeforeASurvivingStream(FeatureVersion version) {
     startCluster(version);
     Instant lostTime = sendRecord(0);

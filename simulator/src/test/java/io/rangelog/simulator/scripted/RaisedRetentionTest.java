@@ -3,20 +3,13 @@ package io.rangelog.simulator.scripted;
 import static io.rangelog.simulator.history.SentRecord.Outcome.DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.proto.ProducerLookupReply;
-import io.rangelog.broker.proto.TransferResponse;
 import io.rangelog.client.SendResult;
-import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
-import io.rangelog.simulated.Frame;
-import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulator.history.SentRecord;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RaisedRetentionTest {
   private static final Duration OLD_RETENTION = Duration.ofSeconds(30);
@@ -44,29 +37,12 @@ class RaisedRetentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/raised-retention-forgets-producer.md",
-      withExceptions = AssertionError.class)
-  void producerIsKeptIfTheLeadersOmitTheirIdleTimeoutAsThePreviousReleaseDoes() {
-    assertThat(resendBeforeFinalization(/* omitsIdleTimeout= */ true))
-        .isEqualTo(SendResult.DUPLICATE);
-  }
-
-  @Test
-  void producerIsKeptBeforeTheFinalizationIfTheLeadersStateTheirIdleTimeout() {
-    assertThat(resendBeforeFinalization(/* omitsIdleTimeout= */ false))
-        .isEqualTo(SendResult.DUPLICATE);
-  }
-
-  private static SendResult resendBeforeFinalization(boolean omitsIdleTimeout) {
+  void producerIsKeptBeforeTheFinalization() {
     UncheckedCluster cluster =
         new UncheckedCluster(
             new RunBuilder(1).setProducerIdleTimeout(OLD_RETENTION),
             TopicSettings.newBuilder().setRetentionMillis(OLD_RETENTION.toMillis()).build(),
-            FeatureVersion.V0_3);
-    if (omitsIdleTimeout) {
-      cluster.getNetwork().setInterceptor(RaisedRetentionTest::hideIdleTimeout);
-    }
+            FeatureVersion.PREVIOUS);
     cluster.handOff(Keys.UPPER, List.of(0, 1, 2));
     cluster.handOff(Keys.LOWER, List.of(0, 1, 2));
     cluster.sendRecord(0, Keys.LOWER);
@@ -78,20 +54,7 @@ class RaisedRetentionTest {
     cluster.await(cluster.getAdmin().alterTopicAsync(UncheckedCluster.TOPIC, settings));
     cluster.runForSeconds(60);
     cluster.handOff(Keys.LOWER, List.of(3, 1, 2));
-    return cluster.sendRecord(0, Keys.LOWER);
-  }
 
-  private static FrameInterceptor.Action hideIdleTimeout(Frame frame) {
-    if (frame.type() == FrameType.TRANSFER_RESPONSE) {
-      long timeoutNanos =
-          Messages.parse(TransferResponse.parser(), frame.payload())
-              .getProducerLookup()
-              .getIdleTimeoutNanos();
-      if (timeoutNanos > 0) {
-        UnknownFields.hideFields(
-            frame, ProducerLookupReply.newBuilder().setIdleTimeoutNanos(timeoutNanos).build());
-      }
-    }
-    return FrameInterceptor.Action.DELIVER;
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
   }
 }

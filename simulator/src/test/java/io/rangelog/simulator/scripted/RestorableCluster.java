@@ -9,7 +9,7 @@ import io.rangelog.client.ClientConfig;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
-import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedNetwork;
@@ -53,7 +53,10 @@ final class RestorableCluster {
     this(/* finalized= */ true);
   }
 
-  /** Unless {@code finalized}, brokers of release 0.3.0 form the cluster, and are then upgraded. */
+  /**
+   * Unless {@code finalized}, brokers of the previous release form the cluster, and are then
+   * upgraded.
+   */
   RestorableCluster(boolean finalized) {
     runsPreviousRelease = !finalized;
     startBrokers().forEach(Broker::requestFormation);
@@ -143,7 +146,7 @@ final class RestorableCluster {
       SimulatedProcess process = scheduler.createProcess(Hosts.formatBrokerHost(brokerId));
       process.setWallClockOffsetNanos(clockOffset.toNanos());
       if (runsPreviousRelease) {
-        process.setMaxWireVersion(WireVersion.V0_3);
+        process.setMaxWireVersion(FeatureVersion.PREVIOUS.getWireVersion());
       }
       processes.add(process);
       BrokerRuntime runtime =

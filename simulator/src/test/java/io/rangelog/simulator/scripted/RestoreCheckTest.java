@@ -522,7 +522,7 @@ class RestoreCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"V0_3, 1", "V0_4, 2"})
+  @CsvSource({"V0_4, 2", "V0_5, 2"})
   void formatOfAPointFollowsTheFeatureVersion(FeatureVersion version, int expectedFormat) {
     UncheckedCluster cluster =
         new UncheckedCluster(

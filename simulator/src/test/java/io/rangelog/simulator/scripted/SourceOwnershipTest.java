@@ -134,14 +134,14 @@ class SourceOwnershipTest {
   }
 
   @SeededTest
-  void ownerAtFeatureVersion03DeletesASourceWithLaterPoints(long seed) {
+  void unfinalizedOwnerDeletesASourceWithLaterPoints(long seed) {
     UncheckedCluster cluster =
         new UncheckedCluster(
             new RunBuilder(ArchivePlan.FIRST_SEED + seed)
                 .setBrokerCount(3)
                 .setRepairDelay(Duration.ofSeconds(5)),
             TopicSettings.getDefaultInstance(),
-            FeatureVersion.V0_3);
+            FeatureVersion.PREVIOUS);
     backUpRecord(cluster, 0);
     long restoreNanos = cluster.getWallClockNanos();
     backUpRecord(cluster, 1);

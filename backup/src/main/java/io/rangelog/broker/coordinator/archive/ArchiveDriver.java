@@ -16,17 +16,13 @@ import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.protocol.proto.ControlResponse;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Routes a coordinator's events to the parts that manage the archive, once the cluster has one. */
 public final class ArchiveDriver {
-  private static final Logger LOG = LoggerFactory.getLogger(ArchiveDriver.class);
   private static final int MAX_SCANNED_STREAMS_PER_INTERVAL = 32_768;
 
   private final CoordinatorContext services;
@@ -135,7 +131,8 @@ public final class ArchiveDriver {
     boolean isStoreWorking = !brokers.listWorkingIds().isEmpty();
     backup.ifPresent(driver -> driver.onInterval(isStoreWorking));
     deleter.ifPresent(ObjectDeleter::startDeletions);
-    verifier.listDamagedStreams().forEach(this::truncateIfAccepted);
+    // The upload gives up only the damaged row groups.
+    verifier.listDamagedStreams().forEach(uploads::addIfUnarchived);
   }
 
   public void onStreamChanged(ClosedStream stream) {
@@ -245,23 +242,5 @@ public final class ArchiveDriver {
 
   private long getUnpinnedNanos() {
     return backup.orElseThrow().getUnpinnedNanos();
-  }
-
-  private void truncateIfAccepted(ClosedStream stream) {
-    List<Integer> aliveIds = brokers.listAliveIds();
-    if (services.metadata().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
-      // The upload gives up only the damaged row groups.
-      uploads.addIfUnarchived(stream);
-    } else if (ArchiveFindings.isLossAccepted(services, stream) && !aliveIds.isEmpty()) {
-      LOG.warn("Giving up the records of the damaged archive {}, as accepted", stream.getArchive());
-      services
-          .proposer()
-          .propose(
-              ArchiveProposals.createLoss(
-                  services,
-                  stream,
-                  brokers.selectRandomId(aliveIds),
-                  /* keepsObjects= */ verifier.isUnreadable(stream)));
-    }
   }
 }

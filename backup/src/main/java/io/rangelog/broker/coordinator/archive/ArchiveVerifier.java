@@ -9,7 +9,6 @@ import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveChange.SetDamage;
 import io.rangelog.broker.proto.ArchiveStatus;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -304,12 +303,11 @@ final class ArchiveVerifier {
     return status.getState() == ArchiveStatus.State.DAMAGED || status.getUnreadable();
   }
 
-  /** Reports the damage only once it is committed, if the feature version can record it. */
+  /** Reports the damage only once it is committed. */
   private void recordDamage(ArchiveRef archive, ArchiveStatus status) {
     Runnable reportDamage =
         () -> findStream(archive).ifPresent(stream -> addDamage(stream, status));
-    if (services.metadata().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
-        && !getRecordedDamage().containsKey(archive)) {
+    if (!getRecordedDamage().containsKey(archive)) {
       proposeDamage(
           archive, SetDamage.newBuilder().setError(status.getError()).build(), reportDamage);
     } else {

@@ -10,7 +10,6 @@ import io.rangelog.broker.metadata.proto.ArchiveChange;
 import io.rangelog.broker.metadata.proto.ArchiveUpload;
 import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.StreamCommand;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -134,9 +133,7 @@ final class UploadDriver {
   }
 
   private boolean isDamageAccepted(ClosedStream stream) {
-    return services.metadata().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
-        && verifier.isDamaged(stream)
-        && ArchiveFindings.isLossAccepted(services, stream);
+    return verifier.isDamaged(stream) && ArchiveFindings.isLossAccepted(services, stream);
   }
 
   private void onDamageReported(ArchiveUpload upload, ArchiveStatus status) {

@@ -20,7 +20,6 @@ import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.RestorePoint;
 import io.rangelog.broker.proto.RestorePointOrBuilder;
 import io.rangelog.broker.proto.SeriesHeader;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -364,10 +363,7 @@ public final class BackupDriver {
 
   private RestorePoint.Builder describeCluster() {
     return RestorePoint.newBuilder()
-        .setFormatVersion(
-            context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
-                ? BackupStore.FORMAT_VERSION_0_4
-                : BackupStore.FORMAT_VERSION_0_3)
+        .setFormatVersion(BackupStore.FORMAT_VERSION_0_4)
         .setShardCount(context.getShardCount())
         .setPinNanos(backups.getPinNanos())
         .setGroups(context.exportGroups())

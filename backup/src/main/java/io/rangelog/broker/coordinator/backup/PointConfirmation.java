@@ -43,8 +43,6 @@ final class PointConfirmation {
         view.getBrokerIds().stream()
             .filter(id -> id != backups.getBrokerId() && view.isAlive(id))
             .filter(id -> view.getLoad(id).checks().getArchive().getWorking())
-            // Release 0.3.0 asks for no round of markers, and would ignore the key.
-            .filter(id -> view.getLoad(id).checks().getArchive().getRequestedRound() != 0)
             .toList();
     if (brokerIds.isEmpty() || isConfirmed(key)) {
       confirmedKey = key;

@@ -22,7 +22,6 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -69,7 +68,7 @@ public final class RestoreSteps {
       runStep(
           request.toBuilder().clearStep().clearReportsDamage().build(),
           request.getStep(),
-          request.getReportsDamage() ? responder : response -> refuseDamage(response, responder));
+          responder);
       return;
     }
     awaitResult(
@@ -79,17 +78,6 @@ public final class RestoreSteps {
         responder,
         clusterId ->
             onRequest(request.toBuilder().setSourceClusterId(clusterId).build(), responder));
-  }
-
-  /** A client of release 0.3.0 would report a restore with damaged records as complete. */
-  private static void refuseDamage(ControlResponse response, Consumer<ControlResponse> responder) {
-    if (response.getRestoreProgress().getHasDamagedRecords()) {
-      refuseRequest(
-          "some archived records are damaged or unreadable; use a client of release 0.4.0 to restore the others",
-          responder);
-    } else {
-      responder.accept(response);
-    }
   }
 
   private long selectClusterId(List<Long> clusterIds) {
@@ -395,34 +383,14 @@ public final class RestoreSteps {
     }
     if (load == null) {
       TopicChecks checks = topicChecks;
-      boolean isFinalized = context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4);
+
       load =
-          backups
-              .runTask(
-                  metadata.getShard(),
-                  store ->
-                      task.apply(new PointSelector(store.selectSource(request), request, checks)))
-              .thenApply(plan -> isFinalized ? plan : removeNewFields(plan));
+          backups.runTask(
+              metadata.getShard(),
+              store -> task.apply(new PointSelector(store.selectSource(request), request, checks)));
     }
     lastUseNanos = services.getElapsedNanos();
     return load;
-  }
-
-  /** Feature version 0.3 can record only one intact point. */
-  private static RestorePlan removeNewFields(RestorePlan plan) {
-    if (plan.source().getHasDamagedRecords() || plan.source().getEarlierPointsCount() > 0) {
-      throw new IllegalArgumentException(
-          "the latest restore point is damaged or incomplete; finalize this cluster's upgrade to restore the intact streams, or pass an earlier --at");
-    }
-    if (plan.loaded().point().getFormatVersion() > BackupStore.FORMAT_VERSION_0_3) {
-      throw new IllegalArgumentException(
-          "the source had feature version 0.4; finalize this cluster's upgrade first");
-    }
-    return new RestorePlan(
-        plan.source().toBuilder().clearLatestPointTimeNanos().build(),
-        plan.loaded(),
-        plan.generations(),
-        plan.errorsByStreamId());
   }
 
   private void discardLoad() {

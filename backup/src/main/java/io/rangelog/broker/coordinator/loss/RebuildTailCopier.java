@@ -55,7 +55,7 @@ final class RebuildTailCopier {
     brokerIds.forEach(id -> inventory.getPages(id).forEach(page -> addPage(id, page)));
     for (RecordedHistory.Entry entry : point.getEntries()) {
       BackupTail tail = point.getTail(entry.stream().getStreamId());
-      if (driver.isEnabled() && isNeeded(entry, tail)) {
+      if (isNeeded(entry, tail)) {
         committedPositionsByStreamId.put(
             tail.getStreamId(), tail.getPartsList().getLast().getLastPosition());
         addTarget(point, entry, tail);

@@ -33,7 +33,6 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -292,12 +291,11 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
     if (!replacedTopicNames.isEmpty()) {
       return;
     }
-    if (context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
-      archives
-          .findRecordedHistory()
-          .flatMap(point -> point.findGroupsAfter(survivingElapsedNanos))
-          .ifPresent(groups -> context.importGroups(groups, () -> {}));
-    }
+
+    archives
+        .findRecordedHistory()
+        .flatMap(point -> point.findGroupsAfter(survivingElapsedNanos))
+        .ifPresent(groups -> context.importGroups(groups, () -> {}));
     Stream.of(
             archives.planLosses(brokerIds.getFirst()),
             createPlanner(brokerIds).planChanges(),
@@ -340,7 +338,7 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
                   point ->
                       new RebuildTailCopier(
                           services,
-                          new TailCopyDriver(services, context),
+                          new TailCopyDriver(services),
                           point,
                           inventory,
                           brokerIds,

@@ -286,7 +286,7 @@ public final class TruncationDriver {
       logUploadWait(stream);
       return;
     }
-    if (tailCopies.isEnabled() && !copyBackupTail(stream, copies)) {
+    if (!copyBackupTail(stream, copies)) {
       return;
     }
     long resumePosition =

@@ -62,10 +62,8 @@ public final class RouteRequests {
     }
   }
 
-  /** A client of release 0.2.0 has no history ID, and does not mark its checks of append times. */
   private static boolean isKeyRead(Locate request) {
-    return request.hasHistoryId()
-        && !request.getPositionsOnly()
+    return !request.getPositionsOnly()
         && request.getPositionsCount() == 1
         && request.getPositions(0).getInterval().getFirst()
             == request.getPositions(0).getInterval().getLast();
@@ -186,12 +184,7 @@ public final class RouteRequests {
 
   private ControlResponse locate(Topic topic, Locate request) {
     Timeline timeline = services.metadata().getTimeline(topic);
-    if (timeline.hasHistoryId() && !request.hasHistoryId()) {
-      return Responses.createFailure(
-          StatusCode.UNSUPPORTED_VERSION,
-          "topic '%s' has had a restore or an accepted data loss, so its consumers need release 0.3.0 or later"
-              .formatted(topic.getName()));
-    }
+
     boolean needsCuts = request.getHistoryId() != timeline.history().id();
     Locations.Builder response =
         Locations.newBuilder()

@@ -93,7 +93,7 @@ final class TopicCoordinator implements ShardCoordinator {
     services =
         CoordinatorContext.createServices(
             context, config, loop, metadata, rangeBudget, this::onEffects);
-    tailCopies = new TailCopyDriver(services, context);
+    tailCopies = new TailCopyDriver(services);
     LatestTails latestTails = new LatestTails(services, context, backups);
     recoveries = new RecoveryDriver(services, latestTails::findTail, tailCopies);
     assignments = new AssignmentDriver(services, recoveries);

@@ -8,7 +8,6 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.cluster.proto.Registration;
 import io.rangelog.broker.cluster.raft.GroupEnvironment;
 import io.rangelog.broker.cluster.registry.ClusterView;
-import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.RequestRouter;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.proto.BrokerIdentity;
@@ -22,7 +21,6 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -103,15 +101,9 @@ public final class RestoreHandler {
           brokerIds.stream().filter(id -> !processesByBrokerId.containsKey(id)).toList();
       if (silentIds.isEmpty()) {
         answeredMonotonicNanos = local.getLoop().getMonotonicNanos();
-        if (!request.getName().isEmpty() && brokerIds.stream().anyMatch(this::ignoresNames)) {
-          responder.accept(
-              Failures.createResponse(
-                  StatusCode.UNSUPPORTED_VERSION,
-                  "nothing is restored, because brokers of release 0.3.0 ignore --name; restart all"
-                      + " brokers, and run the command without it"));
-        } else {
-          acceptRollbacks();
-        }
+
+        acceptRollbacks();
+
         return;
       }
       retries.retryStep(
@@ -119,14 +111,6 @@ public final class RestoreHandler {
           ("nothing is restored, because the brokers %s do not answer; start them, or run 'rangelog"
                   + " broker declare-lost ID --accept-data-loss' for each that has no backup")
               .formatted(silentIds));
-    }
-
-    private boolean ignoresNames(int brokerId) {
-      return environment
-          .directory()
-          .findRelease(brokerId)
-          .filter(release -> !release.isAtLeast(FeatureVersion.V0_4))
-          .isPresent();
     }
 
     private List<Integer> listRequiredBrokerIds() {

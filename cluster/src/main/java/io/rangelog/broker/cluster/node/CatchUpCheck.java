@@ -116,10 +116,7 @@ public final class CatchUpCheck {
                   .raftStatusesByGroup()
                   .containsKey(finding.getShard())
               || openCopyShards.map(shards -> shards.contains(finding.getShard())).orElse(true);
-      // A leader of release 0.2 does not name a broker that has yet to become a voter.
-      case METADATA_UNDER_REPLICATED ->
-          lacksBroker || (finding.getMissingBrokerIdsCount() == 0 && finding.getError().isEmpty());
-      case KEYS_UNAVAILABLE, KEYS_UNDER_REPLICATED -> lacksBroker;
+      case METADATA_UNDER_REPLICATED, KEYS_UNAVAILABLE, KEYS_UNDER_REPLICATED -> lacksBroker;
       default -> false;
     };
   }

@@ -22,7 +22,6 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.StateLog;
@@ -167,10 +166,7 @@ final class RaftGroup<R> implements RaftHost {
       return ControlResponse.newBuilder().setRestoreApplied(true).build();
     }
     boolean mayHaveResumed = resumeDetector.mayHaveResumed(request);
-    // A broker of 0.3.0 sends no time, and passes on neither the options nor a refusal.
-    boolean isFromOldBroker = request.getWallClockNanos() == 0;
-    boolean hasResumed =
-        hasName ? !resumeDetector.isRestoreCausedBy(request) : isFromOldBroker && mayHaveResumed;
+    boolean hasResumed = hasName && !resumeDetector.isRestoreCausedBy(request);
     boolean isApplied = node.declareRestore(hasResumed);
     if (isApplied && mayHaveResumed && !hasName && !request.getIsRepetition()) {
       return Failures.createResponse(
@@ -293,8 +289,7 @@ final class RaftGroup<R> implements RaftHost {
 
   @Override
   public boolean isIdleSinceStop() {
-    return environment.store().getView().getFeatureVersion().isAtLeast(FeatureVersion.V0_4)
-        && environment.local().getStorage().getDiskGeneration().isAfterGracefulStop()
+    return environment.local().getStorage().getDiskGeneration().isAfterGracefulStop()
         && leaders.getTerm(group) == 0
         && getLossSince(announcedTerms.getDiskGenerationId(group)) == WriteLoss.NO_KNOWN_LOSS;
   }

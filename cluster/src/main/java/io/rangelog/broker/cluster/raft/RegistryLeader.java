@@ -31,7 +31,6 @@ import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.SetBrokerMode;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -325,9 +324,8 @@ final class RegistryLeader implements RaftGroupService.Role {
           .addAllGroups(
               RaftGroupPlanner.planGroups(
                   state, directory.getAliveBrokerIds(), failedIds, findLeaderlessShards()));
-      if (FeatureVersion.fromNumber(state.getFeatureVersion()).isAtLeast(FeatureVersion.V0_4)) {
-        addPreviousVoters(next);
-      }
+
+      addPreviousVoters(next);
     }
     proposeChanges(next);
   }

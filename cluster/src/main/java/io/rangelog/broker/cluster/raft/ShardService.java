@@ -128,8 +128,7 @@ final class ShardService<R> implements RaftGroupService<R> {
 
     @Override
     public boolean recordAnonymousProducers() {
-      if (environment.store().hasRestoredAnonymousProducers()
-          || !getFeatureVersion().isAtLeast(FeatureVersion.V0_4)) {
+      if (environment.store().hasRestoredAnonymousProducers()) {
         return true;
       }
       GroupLeader leader = leaders.findOrRequestLeader(ClusterView.ROOT_GROUP);

@@ -21,7 +21,6 @@ import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.DiskWait;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.Backoff;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -293,7 +292,7 @@ public final class RecoveryDriver {
       return;
     }
     // Blocks from the backup can hide the evidence of a loss, and do not end it.
-    recovery.usesBackup |= mayLackBlocks && tailCopies.isEnabled();
+    recovery.usesBackup |= mayLackBlocks;
     if (recovery.usesBackup && !copyBackupTail(recovery, longest.getLastPosition())) {
       return;
     }
@@ -341,7 +340,7 @@ public final class RecoveryDriver {
                               Math.max(
                                   Math.max(longest.getLastRecordPosition(), suffixEnd),
                                   copied.getLastRecordPosition()))
-                          .setPossibleLoss(possibleLoss || needsLossReport(recovery.stream))));
+                          .setPossibleLoss(possibleLoss)));
     } else if (recovery.copyPosition != endPosition
         && holderCount < recovery.repliesByBrokerId.size()) {
       recovery.copyPosition = endPosition;
@@ -365,16 +364,6 @@ public final class RecoveryDriver {
                 tailCopies.advanceCopy(
                     tail, copies, (id, parts) -> services.sender().sendTailCopy(id, stream, parts)))
         .isPresent();
-  }
-
-  /**
-   * Returns whether keys of the stream have lost earlier records. Feature version 0.3 can tell the
-   * cursors above those only by a possible loss of all the stream's keys.
-   */
-  private boolean needsLossReport(OpenStream stream) {
-    return services.metadata().getFeatureVersion() == FeatureVersion.V0_3
-        && stream.getTopic().getProducerScopes().listPendingIntervals().stream()
-            .anyMatch(interval -> stream.getOwnedIntervals().stream().anyMatch(interval::overlaps));
   }
 
   /** Returns false if a majority shows no loss of writes, so what it lacks is unacknowledged. */

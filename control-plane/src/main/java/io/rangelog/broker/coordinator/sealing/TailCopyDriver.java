@@ -1,7 +1,6 @@
 package io.rangelog.broker.coordinator.sealing;
 
 import io.rangelog.broker.cluster.DeclaredLosses;
-import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.cluster.proto.ArchiveCheck;
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.CoordinatorContext;
@@ -10,7 +9,6 @@ import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.BackupTail;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.BrokerMode;
-import io.rangelog.protocol.version.FeatureVersion;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -106,18 +104,12 @@ public final class TailCopyDriver {
   }
 
   private final CoordinatorContext services;
-  private final ShardContext<?> context;
+
   private final Map<Long, Job> jobsByStreamId = new HashMap<>();
   private long nextWarningNanos;
 
-  public TailCopyDriver(CoordinatorContext services, ShardContext<?> context) {
+  public TailCopyDriver(CoordinatorContext services) {
     this.services = services;
-    this.context = context;
-  }
-
-  /** Returns whether the cluster can copy tails, which release 0.3.0 cannot. */
-  public boolean isEnabled() {
-    return context.getFeatureVersion().isAtLeast(FeatureVersion.V0_4);
   }
 
   /**

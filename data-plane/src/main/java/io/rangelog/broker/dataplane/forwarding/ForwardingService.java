@@ -1,7 +1,6 @@
 package io.rangelog.broker.dataplane.forwarding;
 
 import io.rangelog.broker.cluster.BrokerInfo;
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
@@ -174,8 +173,8 @@ public final class ForwardingService {
       return null;
     }
     ForwardingPeerLink link = getOrConnectPeer(relayId, address);
-    // Release 0.3 would admit the channel as its own. The next attempt finds a new link open.
-    return link.isOpen() && link.getWireVersion() >= WireVersion.V0_4 ? link : null;
+    // The next attempt finds a new link open.
+    return link.isOpen() ? link : null;
   }
 
   /** Admits a channel that ends at this broker as a produce connection with {@code hello}. */

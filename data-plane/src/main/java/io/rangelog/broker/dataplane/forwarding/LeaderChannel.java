@@ -2,7 +2,6 @@ package io.rangelog.broker.dataplane.forwarding;
 
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.ConnectionHandler;
@@ -84,7 +83,7 @@ final class LeaderChannel extends ChannelEndpoint {
     long usedBytes = WINDOW_BYTES - credit.getRemainingBytes();
     if (readEnabled && usedBytes >= MIN_GRANT_BYTES) {
       Credit.Builder grant = Credit.newBuilder().setSizeBytes(usedBytes);
-      if (!credit.isGranted() && getWireVersion() >= WireVersion.V0_3) {
+      if (!credit.isGranted()) {
         grant.setProcessId(processId);
       }
       credit.addBytes(usedBytes);

@@ -16,7 +16,6 @@ import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
-import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
@@ -201,10 +200,8 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   /** Returns whether the client is told of the topic's handoffs before it sends to their keys. */
   boolean expectsAnnouncements(long topicId) {
-    // Release 0.2 would count each announcement as a failure of the route.
     return rejectionCount - lastAttempt < MAX_UNCONFIRMED_ANNOUNCEMENT_COUNT
-        && recentTopicIds.contains(topicId)
-        && connection.getWireVersion() >= WireVersion.V0_3;
+        && recentTopicIds.contains(topicId);
   }
 
   /** Sends the topic's losses of producer state, unless the client has them already. */
@@ -327,11 +324,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   /** The notice precedes the request's acknowledgement, which would release further requests. */
   private void startQuotaPause(long pauseNanos) {
     setQuotaPause(pauseNanos);
-    if (connection.getWireVersion() >= WireVersion.V0_3) {
-      int pauseMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(pauseNanos), 1, Integer.MAX_VALUE);
-      connection.send(
-          FrameType.CREDIT, Credit.newBuilder().setQuotaPauseMillis(pauseMillis).build());
-    }
+
+    int pauseMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(pauseNanos), 1, Integer.MAX_VALUE);
+    connection.send(FrameType.CREDIT, Credit.newBuilder().setQuotaPauseMillis(pauseMillis).build());
   }
 
   private void setQuotaPause(long pauseNanos) {
@@ -410,7 +405,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
                 } else if (request.hasSequenceQuery()) {
                   response.setSequencePage(
                       readSequences(leader, request.getSequenceQuery(), intervals));
-                  response.setSendSeconds(leader.getProducerState().findSendSecondsForGateway());
+                  response.setSendSeconds(leader.getProducerState().getSendSeconds());
                 }
                 connection.send(FrameType.BARRIER_RESPONSE, response.build());
               });
@@ -458,7 +453,6 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
             serials.clear();
             long lingerNanos = service.getCommitCycle().getLingerNanos();
             if (lingerNanos > 0) {
-              // Release 0.2 ignores these bytes.
               payload.writeVarint(lingerNanos);
             }
             heartbeat.onFrameSent();

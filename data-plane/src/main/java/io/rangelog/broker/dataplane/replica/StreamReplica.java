@@ -23,7 +23,6 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.IntervalPosition;
 import io.rangelog.protocol.proto.Marker;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.RecoveredStream;
@@ -372,7 +371,7 @@ public final class StreamReplica implements RepairTarget {
         wasClosed ? ReplicaMetadata.retainRecoveryLog(metadata, descriptor) : descriptor;
     if (!wasClosed || (!isOutdated && !updated.equals(getDescriptor()))) {
       StoredStream.Builder builder = metadata.toBuilder();
-      if (!wasClosed && lastRecords == null && context.features().isEnabled(FeatureVersion.V0_4)) {
+      if (!wasClosed && lastRecords == null) {
         builder.setNeedsLastRecordScan(true);
       }
       storeMetadata(builder.setStream(updated).setClosure(closure).clearMarkers().build());
@@ -599,8 +598,7 @@ public final class StreamReplica implements RepairTarget {
   private void storeCommitIfDue(long position) {
     nanosSinceCommitStore += DataPlaneConfig.TICK_NANOS;
     if (nanosSinceCommitStore >= COMMIT_STORE_INTERVAL_NANOS
-        && Math.min(position, lastRecordPosition) > metadata.getCommittedPosition()
-        && context.features().isEnabled(FeatureVersion.V0_4)) {
+        && Math.min(position, lastRecordPosition) > metadata.getCommittedPosition()) {
       nanosSinceCommitStore = 0;
       storeMetadata(metadata.toBuilder().setCommittedPosition(position).build());
     }

@@ -20,8 +20,6 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.StateLoss;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.time.Instant;
 import java.util.List;
@@ -59,7 +57,6 @@ public final class ProducerState {
   private static final Logger LOG = LoggerFactory.getLogger(ProducerState.class);
 
   private final EventLoop loop;
-  private final FeatureGate features;
   private final SendClock sendClock = new SendClock();
   private final ExpiryClock expiryClock = new ExpiryClock();
   private final int pageBytes;
@@ -82,13 +79,11 @@ public final class ProducerState {
 
   public ProducerState(
       DataPlaneConfig config,
-      FeatureGate features,
       ProducerBudget budget,
       long topicId,
       EventLoop loop,
       Runnable onCoverageAdded) {
     this.loop = loop;
-    this.features = features;
     this.topicId = topicId;
     this.minIdleTimeoutNanos = config.producerIdleTimeoutNanos();
     this.pageBytes = config.producerPageBytes();
@@ -154,11 +149,6 @@ public final class ProducerState {
   /** Returns the time of the topic's {@link SendClock}, which is after the send time floor. */
   public long getSendSeconds() {
     return mergeSendSeconds(table.getHighestSendSeconds());
-  }
-
-  /** Returns 0 while a gateway of release 0.3, which refuses send times, may get a retry. */
-  public long findSendSecondsForGateway() {
-    return features.isEnabled(FeatureVersion.V0_4) ? getSendSeconds() : 0;
   }
 
   /**

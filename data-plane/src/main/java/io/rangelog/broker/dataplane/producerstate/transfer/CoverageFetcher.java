@@ -69,13 +69,8 @@ public final class CoverageFetcher {
     this.topicId = topicId;
     this.checkTask = new CoalescedTask(context.loop(), this::completeRequests);
     this.state =
-        new ProducerState(
-            context.config(),
-            context.features(),
-            budget,
-            topicId,
-            context.loop(),
-            checkTask::request);
+        new ProducerState(context.config(), budget, topicId, context.loop(), checkTask::request);
+
     this.writer = new ProducerStateWriter(state, log, context.loop());
   }
 

@@ -9,8 +9,6 @@ import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceSt
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +21,6 @@ class OwnSequencesTest {
   private final ProducerState state =
       new ProducerState(
           CONFIG,
-          FeatureGate.createAt(FeatureVersion.NEWEST),
           new ProducerBudget(CONFIG),
           1,
           new Scheduler(1).createProcess("broker").createLoop("data"),

@@ -9,8 +9,6 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedProcess;
@@ -28,16 +26,12 @@ class AutomaticIdExpiryTest {
   private final SimulatedProcess process = scheduler.createProcess("broker");
   private final EventLoop loop = process.createLoop("data");
   private final ProducerBudget budget = new ProducerBudget(CONFIG);
-  private final ProducerState state =
-      new ProducerState(
-          CONFIG, FeatureGate.createAt(FeatureVersion.NEWEST), budget, 1, loop, () -> {});
+  private final ProducerState state = new ProducerState(CONFIG, budget, 1, loop, () -> {});
 
   @Test
   void storedRecordIsRecognizedOrRefusedByEveryCopyUnderArbitraryClocks() {
     budget.addProducer(/* idHash= */ 0, CONFIG.maxProducerCount() / 2);
-    ProducerState copy =
-        new ProducerState(
-            CONFIG, FeatureGate.createAt(FeatureVersion.NEWEST), budget, 1, loop, () -> {});
+    ProducerState copy = new ProducerState(CONFIG, budget, 1, loop, () -> {});
     PageCursor cursor = new PageCursor(0, 0, /* blocksOnly= */ false);
     Random random = new Random(1);
     List<ProducerSummary> stored = new ArrayList<>();

@@ -15,8 +15,6 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.storage.StateLog;
@@ -392,13 +390,7 @@ class ProducerStateTest {
 
   private ProducerState createState() {
     DataPlaneConfig config = DataPlaneConfig.createDefault();
-    return new ProducerState(
-        config,
-        FeatureGate.createAt(FeatureVersion.NEWEST),
-        new ProducerBudget(config),
-        1,
-        loop,
-        () -> {});
+    return new ProducerState(config, new ProducerBudget(config), 1, loop, () -> {});
   }
 
   private static void addSequence(ProducerState state, int producerIndex, long sequence) {

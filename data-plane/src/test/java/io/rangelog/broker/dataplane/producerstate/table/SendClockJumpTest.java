@@ -8,8 +8,6 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import java.time.Duration;
@@ -25,9 +23,7 @@ class SendClockJumpTest {
   private final Scheduler scheduler = new Scheduler(1);
   private final EventLoop loop = scheduler.createProcess("broker").createLoop("data");
   private final ProducerBudget budget = new ProducerBudget(CONFIG);
-  private ProducerState state =
-      new ProducerState(
-          CONFIG, FeatureGate.createAt(FeatureVersion.NEWEST), budget, 1, loop, () -> {});
+  private ProducerState state = new ProducerState(CONFIG, budget, 1, loop, () -> {});
 
   @BeforeEach
   void reachIdLimit() {
@@ -60,9 +56,7 @@ class SendClockJumpTest {
     state.synchronizeSendClock(state.getSendSeconds() + JUMP_SECONDS);
 
     ProducerState original = state;
-    state =
-        new ProducerState(
-            CONFIG, FeatureGate.createAt(FeatureVersion.NEWEST), budget, 1, loop, () -> {});
+    state = new ProducerState(CONFIG, budget, 1, loop, () -> {});
     importState(original);
 
     assertExpiresAfterTwoMinutes(record);
@@ -78,9 +72,7 @@ class SendClockJumpTest {
       value = "journal/bugs/send-clock-jump-expires-new-ids.md",
       withExceptions = AssertionError.class)
   void newRecordIsNotBelowTheImportedFloorOfABrokerWhoseClockIsAhead() {
-    ProducerState behind =
-        new ProducerState(
-            CONFIG, FeatureGate.createAt(FeatureVersion.NEWEST), budget, 1, loop, () -> {});
+    ProducerState behind = new ProducerState(CONFIG, budget, 1, loop, () -> {});
     storeRecord(state.getSendSeconds(), Duration.ZERO);
     sweepFor(135);
     ProducerState ahead = state;

@@ -58,7 +58,7 @@ class LargeTableCopyTest {
   private final SimulatedProcess sourceProcess = scheduler.createProcess("source");
   private final EventLoop sourceLoop = sourceProcess.createLoop("data");
   private final ProducerState source =
-      new ProducerState(config, features, new ProducerBudget(config), 1, sourceLoop, () -> {});
+      new ProducerState(config, new ProducerBudget(config), 1, sourceLoop, () -> {});
   private final List<BrokerEndpoint> endpoints = startSources();
   private final CoverageFetcher fetcher = createFetcher();
   private final int[] sequenceCounts = new int[PRODUCER_COUNT];

@@ -14,8 +14,6 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
-import io.rangelog.protocol.version.FeatureGate;
-import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import java.util.stream.Stream;
@@ -68,14 +66,7 @@ class ProducerStatePageFuzzTest {
 
   private static ProducerState createState() {
     DataPlaneConfig config = DataPlaneConfig.createDefault();
-    ProducerState state =
-        new ProducerState(
-            config,
-            FeatureGate.createAt(FeatureVersion.NEWEST),
-            new ProducerBudget(config),
-            1,
-            LOOP,
-            () -> {});
+    ProducerState state = new ProducerState(config, new ProducerBudget(config), 1, LOOP, () -> {});
     SpanSet sequences = new SpanSet();
     sequences.add(0, 5);
     sequences.add(100, 200);
