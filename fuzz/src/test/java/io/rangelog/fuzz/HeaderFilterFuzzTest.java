@@ -8,10 +8,14 @@ import com.google.protobuf.ByteString;
 import io.rangelog.client.Header;
 import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.HeaderFilter;
-import io.rangelog.protocol.HeaderSignatures;
+import io.rangelog.protocol.HeaderIndex;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Filter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -63,8 +67,12 @@ class HeaderFilterFuzzTest {
     assertThat(HeaderFilter.parseConditions(filter.formatConditions())).isEqualTo(filter);
     int headersLength = input.length - headersOffset;
     boolean matches = filter.matchesHeaders(input, headersOffset, headersLength);
-    long signature = HeaderSignatures.computeSignature(input, headersOffset, headersLength);
-    assertThat(matches && !filter.mayMatchSignature(signature)).as("skipped match").isFalse();
+    WireWriter encoded = new WireWriter();
+    RecordView.write(
+        encoded, new byte[0], new byte[0], Arrays.copyOfRange(input, headersOffset, input.length));
+    RecordView record = new RecordView();
+    record.read(new WireReader(encoded.toByteArray()));
+    assertThat(new HeaderIndex(1).findMatches(filter, _ -> record).get(0)).isEqualTo(matches);
     List<Header> headers;
     try {
       headers = HeaderCodec.decode(input, headersOffset, headersLength, Header::new);

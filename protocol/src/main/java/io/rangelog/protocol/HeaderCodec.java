@@ -13,7 +13,7 @@ import java.util.function.Function;
  * value, both prefixed with a varint length.
  */
 public final class HeaderCodec {
-  static final int VERSION = 1;
+  private static final int VERSION = 1;
   private static final byte[] NO_HEADERS = {};
 
   private HeaderCodec() {}
@@ -47,6 +47,11 @@ public final class HeaderCodec {
       headers.add(createHeader.apply(new String(readField(reader), UTF_8), readField(reader)));
     }
     return List.copyOf(headers);
+  }
+
+  /** Returns the offset after the version byte, or {@code limit} if there is no known version. */
+  static int findFirstHeader(byte[] array, int offset, int limit) {
+    return offset < limit && array[offset] == VERSION ? offset + 1 : limit;
   }
 
   /**

@@ -3,14 +3,12 @@ package io.rangelog.protocol;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.proto.Filter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** One condition of a {@link HeaderFilter}, in canonical form. Immutable. */
 final class HeaderCondition {
-  /** Testing more signatures would cost about as much as parsing the record. */
-  private static final int MAX_SIGNATURE_COUNT = 16;
-
   private final Filter.Condition proto;
   private final byte[] name;
 
@@ -18,9 +16,6 @@ final class HeaderCondition {
   private final byte[][] patterns;
 
   private final boolean[] isPrefix;
-
-  /** A matching record has all bits of one of these. */
-  private final long[] signatures;
 
   HeaderCondition(Filter.Condition condition) {
     name = Utf8Names.encodeName("filter header name", condition.getName());
@@ -56,25 +51,16 @@ final class HeaderCondition {
     }
     patterns = Arrays.copyOf(keptPatterns, patternCount);
     proto = canonical.build();
-    signatures =
-        lastPrefix != null || patternCount > MAX_SIGNATURE_COUNT
-            ? new long[] {0}
-            : Arrays.stream(patterns)
-                .mapToLong(value -> HeaderSignatures.computeSignature(name, value))
-                .toArray();
   }
 
   Filter.Condition toProto() {
     return proto;
   }
 
-  boolean mayMatchSignature(long recordSignature) {
-    for (long signature : signatures) {
-      if ((recordSignature & signature) == signature) {
-        return true;
-      }
+  void addMatches(HeaderValueIndex index, BitSet matches) {
+    for (int i = 0; i < patterns.length; i++) {
+      index.addMatches(patterns[i], isPrefix[i], matches);
     }
-    return false;
   }
 
   boolean matchesName(byte[] array, int start, int end) {

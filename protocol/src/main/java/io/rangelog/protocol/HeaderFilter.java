@@ -28,6 +28,7 @@ public final class HeaderFilter {
 
   private final HeaderCondition[] conditions;
   private final Filter proto;
+  private final ByteString encoded;
 
   private HeaderFilter(List<Filter.Condition> requested) {
     if (requested.size() > MAX_CONDITION_COUNT) {
@@ -51,6 +52,7 @@ public final class HeaderFilter {
         Filter.newBuilder()
             .addAllConditions(sorted.values().stream().map(HeaderCondition::toProto).toList())
             .build();
+    encoded = proto.toByteString();
   }
 
   /** Returns a filter for the records with a header {@code name} that equals any of the values. */
@@ -106,14 +108,13 @@ public final class HeaderFilter {
     return conditions.length == 0;
   }
 
-  /** Returns false only if no record with this one of the {@link HeaderSignatures} matches. */
-  public boolean mayMatchSignature(long signature) {
-    for (HeaderCondition condition : conditions) {
-      if (!condition.mayMatchSignature(signature)) {
-        return false;
-      }
-    }
-    return true;
+  /** Returns the canonical encoding, which is far smaller than the filter. */
+  public ByteString getEncoded() {
+    return encoded;
+  }
+
+  List<HeaderCondition> getConditions() {
+    return Arrays.asList(conditions);
   }
 
   public boolean matchesRecord(RecordView record) {
@@ -127,7 +128,7 @@ public final class HeaderFilter {
   public boolean matchesHeaders(byte[] array, int offset, int length) {
     int unmetMask = (1 << conditions.length) - 1;
     int limit = offset + length;
-    int index = length > 0 && array[offset] == HeaderCodec.VERSION ? offset + 1 : limit;
+    int index = HeaderCodec.findFirstHeader(array, offset, limit);
     while (unmetMask != 0) {
       int nameEnd = HeaderCodec.findFieldEnd(array, index, limit);
       int valueEnd = nameEnd < 0 ? -1 : HeaderCodec.findFieldEnd(array, nameEnd, limit);
@@ -154,12 +155,12 @@ public final class HeaderFilter {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof HeaderFilter filter && proto.equals(filter.proto);
+    return other instanceof HeaderFilter filter && encoded.equals(filter.encoded);
   }
 
   @Override
   public int hashCode() {
-    return proto.hashCode();
+    return encoded.hashCode();
   }
 
   @Override

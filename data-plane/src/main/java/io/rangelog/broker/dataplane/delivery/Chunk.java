@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HeaderFilter;
-import io.rangelog.protocol.HeaderSignatures;
+import io.rangelog.protocol.HeaderIndex;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.EventLoop;
@@ -54,8 +54,8 @@ final class Chunk extends ReferenceCounted {
   private final Map<FrameKey, DeliveryFrame> frames = new HashMap<>();
   private final AtomicBoolean isReadAheadClaimed = new AtomicBoolean();
 
-  /** Those of all records, computed for the second filter. */
-  private long @Nullable [] headerSignatures;
+  /** Created for the second filter, since a scan is the cheapest way to serve only one. */
+  private @Nullable HeaderIndex headerIndex;
 
   /** The hash codes of the keys of the frames that were encoded, but not kept. */
   private @Nullable IntHashSet copyKeyHashes;
@@ -120,7 +120,7 @@ final class Chunk extends ReferenceCounted {
    * @param scratchArrays returns an array of at least the given length
    */
   synchronized BitSet findMatches(HeaderFilter filter, IntFunction<byte[]> scratchArrays) {
-    ByteString key = filter.toProto().toByteString();
+    ByteString key = filter.getEncoded();
     BitSet matches = matchesByFilter.get(key);
     if (matches == null) {
       matches = evaluateFilter(filter, scratchArrays.apply(slices.getSizeBytes()));
@@ -202,33 +202,32 @@ final class Chunk extends ReferenceCounted {
   private BitSet evaluateFilter(HeaderFilter filter, byte[] array) {
     ByteBuffer source = slices.createView();
     RecordView record = new RecordView();
-    if (matchesByFilter.size() == 1) {
-      headerSignatures = new long[index.getRecordCount()];
-      for (int i = 0; i < headerSignatures.length; i++) {
-        readRecord(source, i, array, record);
-        headerSignatures[i] =
-            HeaderSignatures.computeSignature(
-                array, record.getHeadersOffset(), record.getHeadersLength());
-      }
-      addWeight(0, (long) Long.BYTES * headerSignatures.length);
-    }
-    BitSet matches = new BitSet(index.getRecordCount());
-    for (int i = 0; i < index.getRecordCount(); i++) {
-      if (headerSignatures == null || filter.mayMatchSignature(headerSignatures[i])) {
-        readRecord(source, i, array, record);
-        if (filter.matchesRecord(record)) {
+    IntFunction<RecordView> records = recordIndex -> readRecord(source, recordIndex, array, record);
+    if (matchesByFilter.isEmpty()) {
+      BitSet matches = new BitSet(index.getRecordCount());
+      for (int i = 0; i < index.getRecordCount(); i++) {
+        if (filter.matchesRecord(records.apply(i))) {
           matches.set(i);
         }
       }
+      return matches;
     }
+    if (headerIndex == null) {
+      headerIndex = new HeaderIndex(index.getRecordCount());
+    }
+    long previousBytes = headerIndex.getHeapBytes();
+    BitSet matches = headerIndex.findMatches(filter, records);
+    addWeight(0, headerIndex.getHeapBytes() - previousBytes);
     return matches;
   }
 
-  private void readRecord(ByteBuffer source, int recordIndex, byte[] array, RecordView record) {
+  private RecordView readRecord(
+      ByteBuffer source, int recordIndex, byte[] array, RecordView record) {
     int offset = index.getStartOffset(recordIndex);
     int length = index.getEndOffset(recordIndex) - offset;
     source.get(offset, array, 0, length);
     record.read(new WireReader(array, 0, length));
+    return record;
   }
 
   private void addWeight(SharedBuffer buffer) {
