@@ -8,7 +8,7 @@ import io.rangelog.bench.scenario.TopicSpec.ValueFormat;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.HexFormat;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -33,6 +33,11 @@ public final class Stamp {
   public static final String JSON_PREFIX = JSON_FIELD_START + "00".repeat(SIZE_BYTES) + "\"";
 
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
+
+  /** The value of each byte that is one of those digits, and -1 for the others. */
+  private static final int[] HEX_VALUES =
+      IntStream.range(0, 256).map(new String(HEX_DIGITS, US_ASCII)::indexOf).toArray();
+
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONG =
@@ -129,13 +134,14 @@ public final class Stamp {
         return false;
       }
     }
-    for (int i = 0; i < 2 * SIZE_BYTES; i++) {
-      byte digit = value[offset + HEX_OFFSET + i];
-      if (!HexFormat.isHexDigit(digit) || HEX_DIGITS[HexFormat.fromHexDigit(digit)] != digit) {
-        return false;
-      }
-      fields[i / 2] = (byte) ((fields[i / 2] << 4) | HexFormat.fromHexDigit(digit));
+    int signBits = 0;
+    for (int i = 0; i < SIZE_BYTES; i++) {
+      int digitOffset = offset + HEX_OFFSET + 2 * i;
+      int number =
+          HEX_VALUES[value[digitOffset] & 255] << 4 | HEX_VALUES[value[digitOffset + 1] & 255];
+      signBits |= number;
+      fields[i] = (byte) number;
     }
-    return true;
+    return signBits >= 0;
   }
 }

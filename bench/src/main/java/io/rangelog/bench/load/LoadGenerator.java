@@ -170,11 +170,12 @@ public final class LoadGenerator {
     // Topics with few producers would otherwise all use the first clients.
     int firstClientIndex = producerCount < trackers.size() ? topicIndex * producerCount : 0;
     int[] clientIndexes = selectClients(scenario.topics().get(topicIndex), trackers.size());
-    // Each creation waits for its client's thread, so 500,000 in sequence take minutes.
+    // Only a burst of creations on one client shares its lookups of the topic, so they are sorted.
     return IntStream.range(0, producerCount)
         .parallel()
         .filter(id -> id % threadCount == threadIndex)
         .map(id -> clientIndexes[(firstClientIndex + id) % clientIndexes.length])
+        .sorted()
         .mapToObj(
             index -> new TopicLoadSender.Sender(topic.createProducer(index), trackers.get(index)))
         .toList();

@@ -28,6 +28,8 @@ final class PayloadFactory {
   private final WeightedChoice sizeChoice;
   private final byte[] key;
   private byte[] value = {};
+  private long scanTimeMillis;
+  private String scanTime = FIRST_SCAN_TIME.toString();
 
   PayloadFactory(TopicSpec topic) {
     this.topic = topic;
@@ -71,6 +73,11 @@ final class PayloadFactory {
   }
 
   private byte[] buildParcelEvent(long scheduledNanos, RandomGenerator random) {
+    long millis = scheduledNanos / 1_000_000;
+    if (millis != scanTimeMillis) {
+      scanTimeMillis = millis;
+      scanTime = FIRST_SCAN_TIME.plusMillis(millis).toString();
+    }
     String json =
         Stamp.JSON_PREFIX
             + (",\"parcelId\":\"" + new String(key, US_ASCII))
@@ -79,7 +86,7 @@ final class PayloadFactory {
             + ("-" + random.nextInt(1, 10))
             + ("\",\"scannerId\":" + random.nextInt(100_000))
             + (",\"weightGrams\":" + random.nextInt(50, 30_000))
-            + (",\"scannedAt\":\"" + FIRST_SCAN_TIME.plusMillis(scheduledNanos / 1_000_000))
+            + (",\"scannedAt\":\"" + scanTime)
             + "\"}";
     return json.getBytes(US_ASCII);
   }
