@@ -76,9 +76,8 @@ def call_python(call: str, urls: str, ca_file: str, retry_timeout: float) -> str
                 selection: Any = {"key": b"k"} if call == "key-to-end" else {"cursor": "c"}
                 consumer = client.create_consumer("parcels", stop_at_end=True, **selection)
                 return consumer.poll().cursor
-            if call in ("three", "three-of-one-key"):
-                keys = "abc" if call == "three" else "aaa"
-                return send_one_batch(client.create_producer("parcels"), keys)
+            if call == "three":
+                return send_one_batch(client.create_producer("parcels"), "abc")
             if call == "reload":
                 return send_until_refused(client.create_producer("parcels"))
             if call == "backlog":
@@ -366,26 +365,6 @@ class FailedLineTest(FaultTestCase):
         replies = [*[throttled] * 12, STORED]
         self.assert_outcomes(replies, "APPENDED,TIMEOUT UNKNOWN,APPENDED", 2)
 
-    def create_legacy_reply(self, *failures: tuple[int, str, str]) -> Reply:
-        reply = self.create_reply([], *failures)
-        del reply.body["topicId"]
-        return reply
-
-    def test_failure_at_a_broker_of_release_0_3_is_not_repeated_after_a_later_line(self) -> None:
-        failure = (2, "KEY_UNAVAILABLE", "NOT_STORED")
-        for reply, last_outcome in [
-            (self.create_legacy_reply(failure), "APPENDED"),
-            (self.create_legacy_reply(failure, (3, "TIMEOUT", "UNKNOWN")), "TIMEOUT UNKNOWN"),
-        ]:
-            expected = f"APPENDED,KEY_UNAVAILABLE NOT_STORED,{last_outcome}"
-            self.assert_outcomes([reply, STORED], expected, call="three-of-one-key")
-
-    def test_failure_at_a_broker_of_release_0_3_is_repeated_if_it_keeps_the_order(self) -> None:
-        failures = [(2, "TIMEOUT", "UNKNOWN"), (3, "KEY_UNAVAILABLE", "NOT_STORED")]
-        for call, count in [("three", 1), ("three-of-one-key", 2)]:
-            replies = [self.create_legacy_reply(*failures[:count]), STORED]
-            self.assert_outcomes(replies, "APPENDED,APPENDED,APPENDED", call=call)
-
     def test_permanent_failure_is_not_repeated(self) -> None:
         replies = [self.create_reply([], (2, "STALE_SEQUENCE", "NOT_STORED")), STORED]
         self.assert_outcomes(replies, "APPENDED,STALE_SEQUENCE NOT_STORED,APPENDED")
@@ -497,92 +476,6 @@ class SendTimeTest(FaultTestCase):
         start_broker = partial(self.start_routing_server, select_reply)
         self.assert_result("backlog", start_broker, "APPENDED,APPENDED")
         self.assertEqual(flags, [False, True] * 2)
-
-
-class RollbackTest(FaultTestCase):
-    """A broker answers one request as release 0.4, and all later ones as release 0.3."""
-
-    CLUSTER_ID = "1" * 16
-    NEW_PARAMETERS = ("clusterId", "topicId")
-    NEW_FIELDS = ("groupId", "generation")
-
-    def setUp(self) -> None:
-        self.stored_bodies: list[bytes] = []
-
-    def start_broker(self, first_cluster_id: str | None, later_cluster_id: str) -> str:
-        first_fields = {**STORED.body, "workerId": "first", "groupId": "1", "generation": "1"}
-        first_fields["generationToken"] = "1-0"
-        first_replies = [Reply(200, first_fields, cluster_id=first_cluster_id)]
-
-        def select_reply(target: str, body: bytes) -> Reply:
-            if first_replies:
-                return first_replies.pop()
-            messages = [
-                *(f"unknown parameter '{name}'" for name in self.NEW_PARAMETERS if name in target),
-                *(f'unknown field "{name}"' for name in self.NEW_FIELDS if name.encode() in body),
-            ]
-            if messages:
-                return Reply(400, {"code": "INVALID_ARGUMENT", "message": messages[0]})
-            if target.startswith("/v1/cluster"):
-                return Reply(200, {"clusterId": later_cluster_id})
-            if "/first/" in target:
-                return Reply(404, {"code": "WORKER_NOT_FOUND", "message": "unknown worker"})
-            if "/second/poll" in target:
-                batch = {"records": [], "generation": "2", "batchId": "1"}
-                return Reply(200, msgpack.packb(batch), "application/vnd.msgpack")
-            self.stored_bodies.append(body)
-            return Reply(200, {"workerId": "second", "duplicateLines": [], "failures": []})
-
-        return self.start_routing_server(select_reply)
-
-    def start_reordering_broker(
-        self, create_first_reply: Callable[[Reply], Reply], cluster_id: str | None = None
-    ) -> str:
-        """Line 1 of the first batch fails, and its later lines are stored. A repeat stores it."""
-        failure = {"lines": [1], "code": "BUFFER_FULL", "message": "", "outcome": "NOT_STORED"}
-        replies = [Reply(503, {**failure, "duplicateLines": [], "failures": [failure]})]
-
-        def select_reply(target: str, body: bytes) -> Reply:
-            if "clusterId" in target:
-                message = "unknown parameter 'clusterId'"
-                return Reply(400, {"code": "INVALID_ARGUMENT", "message": message})
-            if body and replies:
-                return create_first_reply(replies.pop())
-            fields = {"duplicateLines": [2, 3] if body else [], "failures": []}
-            return Reply(200, {**fields, "clusterId": self.CLUSTER_ID}, cluster_id=cluster_id)
-
-        return self.start_routing_server(select_reply)
-
-    def test_slow_batch_is_not_abandoned(self) -> None:
-        def delay_reply(reply: Reply) -> Reply:
-            time.sleep(6.5)
-            return reply
-
-        expected = "BUFFER_FULL NOT_STORED,APPENDED,APPENDED"
-        # A client knows its cluster only if an upgraded broker has answered.
-        for cluster_id in (self.CLUSTER_ID, None):
-            start_broker = partial(self.start_reordering_broker, delay_reply, cluster_id)
-            self.assert_result("three-of-one-key", start_broker, expected)
-
-    # journal/bugs/http-retry-reorders-key.md
-    @unittest.expectedFailure
-    def test_lost_response_reorders_no_key(self) -> None:
-        url = self.start_reordering_broker(lambda _: Reply(502, b"", "text/html"))
-        self.assertNotEqual(
-            call_python("three-of-one-key", url, "", 60), "APPENDED,DUPLICATE,DUPLICATE"
-        )
-
-    def test_producer_and_worker_continue(self) -> None:
-        # None stands for a proxy that drops the header.
-        for cluster_id in (self.CLUSTER_ID, None):
-            start_broker = partial(self.start_broker, cluster_id, self.CLUSTER_ID)
-            self.assert_result("send", start_broker, "APPENDED")
-            self.assert_result("rejoin", start_broker, "generation 2")
-
-    def test_old_broker_of_another_cluster_stores_nothing(self) -> None:
-        start_broker = partial(self.start_broker, self.CLUSTER_ID, "2" * 16)
-        self.assert_result("send", start_broker, "WRONG_CLUSTER NOT_STORED")
-        self.assertEqual(self.stored_bodies, [])
 
 
 class RevocationTest(FaultTestCase):

@@ -16,3 +16,5 @@ Release 0.3.0 does that too, at little cost. Two later fixes made each change ex
 **Still open.** The fix is in the client, so Java clients of 0.3.0 with a backlog still store about a tenth of their quota on nine or more brokers of 0.4.0. An independent model tester showed that, and `cases/outages/old-clients-waste-produce-quota` is expected to fail.
 
 **Failed attempt.** The broker refunded the request that a closed connection still held. The case then stored 51 KB/s of 700 KB/s, which is no better. Why the refund did not help was not examined.
+
+**Since 0.5.0.** Release 0.5.0 refuses clients of 0.3.0, so the case is gone.

@@ -41,3 +41,5 @@ That includes two lines of one key with the outcome `UNKNOWN`, as after an outag
 
 **Still open.** If that response is lost too, the repeat reorders the key. `test_lost_response_reorders_no_key` is expected to fail. Two fixes were rejected without being built.
 Without a repeat, each restart of a rolling upgrade would fail sends. With one record of a key per request, a key would get only one record per round trip until the upgrade ends.
+
+**Since 0.5.0.** Release 0.5.0 does not run with gateways of 0.3.0, so the fallback and its tests are gone.

@@ -1,4 +1,4 @@
-# Three fixes for losses and restores wait for the finalization (open)
+# Three fixes for losses and restores wait for the finalization
 
 **Found by** independent model testers, on release 0.3.0.
 
@@ -11,3 +11,5 @@ and the span of a restore of whole machines [omits lost records](machine-restore
 Waiting for the finalization instead would leave keys unavailable for good in a cluster that must roll back.
 
 **Test.** `BackedUpLossTest#backedUpRecordsAreKeptBeforeTheFinalization` is expected to fail. The other two parts have no such test.
+
+**Since 0.5.0.** Release 0.5.0 never runs below feature version 0.4, so this bug and its test are gone.

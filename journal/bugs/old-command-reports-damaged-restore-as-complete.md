@@ -11,3 +11,5 @@
 **Test.** `cases/sites/old-command-reports-damaged-restore-as-complete` needs the previous release. The tester saw it fail without the fix.
 
 **Cost.** One more field of the request. Such a restore needs the new command line.
+
+**Since 0.5.0.** Release 0.5.0 refuses clients of 0.3.0, so the fix and its case are gone.

@@ -12,3 +12,5 @@ so one whose keys have skips is answered with the worker's first generation, whi
 **Test.** `GroupShardTest.onlyAWorkerThatSupportsSkipsGetsAKeyWithAPendingSkip`.
 
 **Cost.** While a skip is pending, the first worker of a group gets its keys one round trip later.
+
+**Since 0.5.0.** Release 0.5.0 refuses clients of 0.2.0, so the fix and its tests are gone.

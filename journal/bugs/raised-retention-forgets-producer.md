@@ -12,3 +12,5 @@
 
 **Cost.** One field in the lookup's reply. Release 0.3.0 discards it, which `FormatChecker` now permits. While all leaders run 0.3.0, the bug remains.
 `RaisedRetentionTest#producerIsKeptIfTheLeadersOmitTheirIdleTimeoutAsThePreviousReleaseDoes` shows that by removing the field from the replies, and is expected to fail.
+
+**Since 0.5.0.** Release 0.5.0 does not run beside brokers of 0.3.0, so the remaining part is gone.

@@ -17,3 +17,5 @@ A leader that has missed the restore's election counts in the same way, because 
 `ClusterRestoreTest#newNameIsAppliedOrRefusedIfTheBrokerDropsItAsThePreviousReleaseDoes` removes the options from the request in transit, and fails without that refusal. `#repeatedCommandChangesNothingIfAnAddedBrokerLeadsTheShard` is expected to fail.
 
 An independent model tester showed that a leader of 0.3.0 also ignores a second restore that reaches it through an upgraded broker. `cases/restores/old-leader-skips-second-restore/run` is expected to fail.
+
+**Since 0.5.0.** Release 0.5.0 does not run beside brokers of 0.3.0, so the parts and the case that need them are gone.

@@ -1,4 +1,4 @@
-"""Extends connectors/lib/loopback.py, whose names it exports. With --previous, the brokers run release 0.3.0."""
+"""Extends connectors/lib/loopback.py, whose names it exports. With --previous, the brokers run release 0.4.0."""
 import sys
 from pathlib import Path
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 RELEASE_0_1_0 = "02c387f"
 RELEASE_0_2_0 = "d3357f26"
-RELEASE_0_3_0 = "1071f3f4"
+RELEASE_0_4_0 = "cc5502be"
 
 
 def build_release(commit):

@@ -26,10 +26,7 @@ export class BatchAttempts {
   #failures: Failure[] = [];
   readonly #unknownLines = new Set<number>();
 
-  constructor(
-    private readonly body: Buffer,
-    private readonly lineCount: number,
-  ) {}
+  constructor(private readonly lineCount: number) {}
 
   /** Throws UnavailableError if the request should be repeated. */
   addResponse(response: ProduceResponse): void {
@@ -48,8 +45,7 @@ export class BatchAttempts {
     }
     // The repeat of a stored line can fail too, and then stops the later lines of its key.
     const temporary = findTemporaryFailure(response);
-    // Only a broker of release 0.3 names no topic ID, and can leave a gap.
-    if (temporary && this.#failures.length > 0 && (response.topicId || !this.#mayHaveGap())) {
+    if (temporary && this.#failures.length > 0) {
       const { code, message } = temporary;
       throw new UnavailableError({ code, message, failures: this.#failures });
     }
@@ -72,22 +68,6 @@ export class BatchAttempts {
       duplicateLines: this.#duplicateLines,
       failures: failures.filter(({ lines }) => lines.length > 0),
     };
-  }
-
-  /** Returns whether a line that follows a failed one of its key may be stored. */
-  #mayHaveGap(): boolean {
-    const outcomesByLine = new Map(
-      this.#failures.flatMap(({ lines, outcome }) => lines.map((line) => [line, outcome] as const)),
-    );
-    const failedKeys = new Set<string>();
-    return `${this.body}`.split("\n", this.lineCount).some((line, index) => {
-      const { key, keyBase64 = Buffer.from(key).toString("base64") } = JSON.parse(line);
-      const followsFailure = failedKeys.has(keyBase64);
-      if (outcomesByLine.has(index + 1)) {
-        failedKeys.add(keyBase64);
-      }
-      return followsFailure && outcomesByLine.get(index + 1) !== "NOT_STORED";
-    });
   }
 
   #listPendingLines(): number[] {

@@ -256,7 +256,7 @@ export class Producer {
   /** Reports any error as a failure of all lines. */
   async #sendLines(batch: Batch, deadlineMillis: number): Promise<ProduceResponse> {
     const body = batch.buffer.subarray(0, batch.sizeBytes);
-    const attempts = new BatchAttempts(body, batch.lineCount);
+    const attempts = new BatchAttempts(batch.lineCount);
     let previousEndMillis = performance.now();
     // Only the keepalives of a throttled request let it last longer than its timeout.
     const excludeQuotaDelay = (isThrottled: unknown, maxSilentEndMillis: number) => {

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { gunzip } from "node:zlib";
 import { AgentSource } from "./agents.js";
-import { AccessError, hasCode, RangelogError, UnavailableError } from "./errors.js";
+import { AccessError, RangelogError, UnavailableError } from "./errors.js";
 import { decodeResponse, MESSAGE_PACK_TYPE, requireFields } from "./responses.js";
 
 export interface ClientOptions {
@@ -55,8 +55,6 @@ const CLUSTER_ID_HEADER = "rangelog-cluster-id";
 /** One broker's refusal with such a code is not the cluster's answer. */
 export const BROKER_REFUSAL_CODES = ["TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"];
 const CONCLUSIVE_ACCESS_REFUSAL_COUNT = 3;
-/** How a broker of release 0.3 refuses a request that names its cluster, topic or group by ID. */
-const UNKNOWN_ID_PATTERN = /^unknown (parameter|field) .(clusterId|topicId|groupId)\b/;
 
 /** The connections of one client, with failover between the brokers of one cluster. */
 export class Transport {
@@ -100,34 +98,11 @@ export class Transport {
     };
   }
 
-  /**
-   * A broker of release 0.3 refuses IDs. It gets the request again without them, once its status has
-   * shown that it belongs to the cluster.
-   */
   async sendRequest<T>(origin: string, request: Request, timeoutMillis: number): Promise<T> {
-    try {
-      const query = { clusterId: this.#clusterId, ...request.query };
-      return await this.#sendOnce(origin, { ...request, query }, timeoutMillis);
-    } catch (error) {
-      if (!hasCode(error, "INVALID_ARGUMENT") || !UNKNOWN_ID_PATTERN.test(error.response.message)) {
-        throw error;
-      }
-    }
-    const status = await this.#sendOnce<{ clusterId: string }>(
-      origin,
-      { method: "GET", path: ["cluster"], requiredFields: ["clusterId"] },
-      timeoutMillis,
-    );
-    this.#bindCluster(origin, status.clusterId);
-    return this.#sendOnce(origin, omitIds(request), timeoutMillis);
-  }
-
-  async #sendOnce<T>(origin: string, request: Request, timeoutMillis: number): Promise<T> {
-    const path = formatPath(request);
+    const query = { clusterId: this.#clusterId, ...request.query };
+    const path = formatPath({ ...request, query });
     const target = `${request.method} ${origin}${path.split("?")[0]}`;
-    const timeout = canReorderKeys(request)
-      ? MAX_RESPONSE_TIMEOUT_MILLIS
-      : Math.ceil(timeoutMillis + (request.pollTimeoutMillis ?? 0));
+    const timeout = Math.ceil(timeoutMillis + (request.pollTimeoutMillis ?? 0));
     try {
       const { statusCode, headers, body } = await this.#agents.getAgent().request({
         origin,
@@ -276,26 +251,6 @@ export class Transport {
       throw new UnavailableError({ code: "WRONG_CLUSTER", message });
     }
   }
-}
-
-/**
- * A broker of release 0.3 gets no topic ID. It can fail a line and store a later one of its key, and
- * only its response tells that a repeat would reorder them.
- */
-function canReorderKeys({ body, query }: Request): boolean {
-  return Buffer.isBuffer(body) && !query?.topicId && body.indexOf("\n") < body.length - 1;
-}
-
-function omitIds({ query, body, ...fields }: Request): Request {
-  const request = { ...fields, query: { ...query, topicId: undefined } };
-  if (body === undefined) {
-    return request;
-  }
-  const isJson = !Buffer.isBuffer(body);
-  return {
-    ...request,
-    body: isJson ? { ...body, groupId: undefined, generationToken: undefined } : body,
-  };
 }
 
 function formatPath({ path, query = {} }: Request): string {

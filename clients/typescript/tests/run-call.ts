@@ -33,11 +33,11 @@ async function makeCall(): Promise<string> {
   if (call === "send" || call === "send-with-ca-file") {
     return await client.createProducer("parcels").send("k", "v");
   }
-  if (call === "three" || call === "three-of-one-key") {
+  if (call === "three") {
     const producer = client.createProducer("parcels");
     const sendRecord = (key: string) =>
       producer.send(key, "v").catch((error: SendError) => `${error.code} ${error.outcome}`);
-    return (await Promise.all([...(call === "three" ? "abc" : "aaa")].map(sendRecord))).join();
+    return (await Promise.all(["a", "b", "c"].map(sendRecord))).join();
   }
   if (call === "reload") {
     const producer = client.createProducer("parcels");

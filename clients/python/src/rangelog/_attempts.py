@@ -1,7 +1,6 @@
 """Combines the responses to the repeats of one produce request."""
 
-import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any
 
 from rangelog.errors import RangelogError, SendError, UnavailableError
@@ -17,13 +16,12 @@ def find_temporary_failure(response: Mapping[str, Any]) -> Mapping[str, Any] | N
 class BatchAttempts:
     """A line is stored once any response says so. Line numbers count from 1."""
 
-    def __init__(self, lines: Sequence[bytes]) -> None:
+    def __init__(self, line_count: int) -> None:
         self.duplicate_lines: set[int] = set()
         # Set by an attempt that may have stored any line, without a response that says which.
         self.has_unknown_attempt = False
         self.has_response = False
-        self._lines = lines
-        self._all_lines = range(1, len(lines) + 1)
+        self._all_lines = range(1, line_count + 1)
         self._failures_by_line: dict[int, Mapping[str, Any]] = {}
         self._unknown_lines: set[int] = set()
 
@@ -41,20 +39,7 @@ class BatchAttempts:
         )
         # The repeat of a stored line can fail too, and then stops the later lines of its key.
         if self._failures_by_line and (temporary := find_temporary_failure(response)):
-            # Only a broker of release 0.3 names no topic ID, and can leave a gap.
-            if "topicId" in response or not self._may_have_gap():
-                raise UnavailableError(temporary["code"], temporary["message"], response)
-
-    def _may_have_gap(self) -> bool:
-        """Returns whether a line that follows a failed one of its key may be stored."""
-        failed_keys: set[str] = set()
-        for number, line in enumerate(self._lines, 1):
-            key, failure = json.loads(line)["keyBase64"], self._failures_by_line.get(number)
-            if key in failed_keys and not (failure and failure["outcome"] == "NOT_STORED"):
-                return True
-            if failure:
-                failed_keys.add(key)
-        return False
+            raise UnavailableError(temporary["code"], temporary["message"], response)
 
     def add_final_error(self, error: RangelogError) -> None:
         """Fails the lines that are not stored, unless `error` is that of `add_response`."""

@@ -17,7 +17,7 @@ from rangelog._pools import ConnectionPools
 from rangelog._process import ProcessLocal
 from rangelog._responses import CLUSTER_ID_HEADER, MESSAGE_PACK_TYPE, decode_response
 from rangelog._trust import TrustStore
-from rangelog.errors import AccessError, InvalidArgumentError, RangelogError, UnavailableError
+from rangelog.errors import AccessError, RangelogError, UnavailableError
 
 T = TypeVar("T")
 
@@ -40,8 +40,6 @@ _SUPPORTS_TARGET = (
 # One broker's refusal with such a code is not the cluster's answer.
 BROKER_REFUSAL_CODES = {"TLS_FAILED", "UNAUTHENTICATED", "WRONG_CLUSTER"}
 _CONCLUSIVE_ACCESS_REFUSAL_COUNT = 3
-# How a broker of release 0.3 refuses a request that names its cluster, topic or group by ID.
-_UNKNOWN_ID_PATTERN = re.compile(r"unknown (parameter|field) .(clusterId|topicId|groupId)\b")
 
 
 def format_duration(seconds: float) -> str:
@@ -117,24 +115,18 @@ class Transport:
         query: Mapping[str, Any] | None = None,
         body: Mapping[str, Any] | bytes | None = None,
     ) -> Any:
-        """Returns the decoded response. Omits the entries of `query` and `body` that are None.
-
-        A broker of release 0.3 refuses IDs. It gets the request again without them, once its
-        status has shown that it belongs to the cluster.
-        """
+        """Returns the decoded response. Omits the entries of `query` and `body` that are None."""
         query = {"clusterId": self._get_cluster_id(), **(query or {})}
-        try:
-            return self._send_once(method, url, timeout, query, body)
-        except InvalidArgumentError as error:
-            if not _UNKNOWN_ID_PATTERN.match(error.message):
-                raise
-        base_url = next(base for base in self._urls if url.startswith(f"{base}/v1/"))
-        status = self._send_once("GET", f"{base_url}/v1/cluster", timeout, {}, None)
-        self._bind_cluster(url, status["clusterId"])
-        query = {**query, "clusterId": None, "topicId": None}
-        if isinstance(body, Mapping):
-            body = {**body, "groupId": None, "generationToken": None}
-        return self._send_once(method, url, timeout, query, body)
+        response = self._fetch_response(
+            method,
+            url,
+            **_encode_query(url, _omit_none(query)),
+            content=body if isinstance(body, bytes) else None,
+            json=_omit_none(body) if isinstance(body, Mapping) else None,
+            timeout=timeout,
+        )
+        self._bind_cluster(url, response.headers.get(CLUSTER_ID_HEADER))
+        return decode_response(response, f"{method} {url}")
 
     def run_with_failover(
         self,
@@ -203,29 +195,6 @@ class Transport:
         exponent = failed_probe_count // min(len(self._urls), _MAX_PROBE_COUNT_PER_TIMEOUT)
         timeout = min(_FIRST_PROBE_TIMEOUT * 2 ** min(exponent, 6), max_timeout)
         self._fetch_response("GET", f"{self._urls[url_index]}/healthz", timeout=timeout)
-
-    def _send_once(
-        self,
-        method: str,
-        url: str,
-        timeout: float,
-        query: Mapping[str, Any],
-        body: Mapping[str, Any] | bytes | None,
-    ) -> Any:
-        if isinstance(body, bytes) and query.get("topicId") is None and body.count(b"\n") > 1:
-            # A broker of release 0.3 gets no topic ID. It can fail a line and store a later one of
-            # its key, and only its response tells that a repeat would reorder them.
-            timeout = _MAX_RESPONSE_TIMEOUT
-        response = self._fetch_response(
-            method,
-            url,
-            **_encode_query(url, _omit_none(query)),
-            content=body if isinstance(body, bytes) else None,
-            json=_omit_none(body) if isinstance(body, Mapping) else None,
-            timeout=timeout,
-        )
-        self._bind_cluster(url, response.headers.get(CLUSTER_ID_HEADER))
-        return decode_response(response, f"{method} {url}")
 
     def _fetch_response(self, method: str, url: str, **arguments: Any) -> httpx.Response:
         pools = self._pools.get_value()

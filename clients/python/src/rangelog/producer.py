@@ -299,7 +299,7 @@ class Producer:
         return self._transport.send_request("POST", url, timeout, query=query, body=body)
 
     def _send_batch(self, lines: list[bytes], deadline: float, outcomes: _Outcomes) -> None:
-        attempts = BatchAttempts(lines)
+        attempts = BatchAttempts(len(lines))
         previous_end_time = time.monotonic()
 
         def exclude_quota_delay(fields: Mapping[str, Any], max_silent_end_time: float) -> None:
