@@ -7,6 +7,7 @@ import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.proto.Routes;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
@@ -28,7 +29,10 @@ final class FormatChecker implements FrameObserver {
    * The fields that the previous release may discard without an effect on any answer, in the form
    * {@code TYPE.NUMBER}. Each needs a comment with that argument.
    */
-  private static final Set<String> DISCARDABLE_FIELDS = Set.of();
+  private static final Set<String> DISCARDABLE_FIELDS =
+      Set.of(
+          // A hint for the layout of reads. Its default means that the run is in no replica set.
+          "rangelog.Routes.Run." + Routes.Run.REPLICA_SET_ID_FIELD_NUMBER);
 
   private static final Set<Integer> RELEASED_FRAME_CODES =
       Set.of(
