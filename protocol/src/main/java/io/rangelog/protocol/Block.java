@@ -178,14 +178,17 @@ public final class Block {
 
   public List<ProducerSummary> readProducerSummaries() {
     List<ProducerSummary> summaries = new ArrayList<>();
-    if (getRecordCount() > 0) {
-      int start = getRecordOffset(getRecordCount());
-      WireReader reader = new WireReader(array, start, offset + getSizeBytes() - start);
-      while (reader.hasRemaining()) {
-        summaries.add(ProducerSummary.read(reader));
-      }
+    for (WireReader reader = createSummaryReader(); reader.hasRemaining(); ) {
+      summaries.add(ProducerSummary.read(reader));
     }
     return summaries;
+  }
+
+  /** Returns a reader of the encoded producer summaries, of which a marker block has none. */
+  public WireReader createSummaryReader() {
+    int end = offset + getSizeBytes();
+    int start = getRecordCount() > 0 ? getRecordOffset(getRecordCount()) : end;
+    return new WireReader(array, start, end - start);
   }
 
   public List<Marker> readMarkers() {

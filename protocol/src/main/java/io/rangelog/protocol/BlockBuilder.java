@@ -18,7 +18,6 @@ public final class BlockBuilder {
   private static final int MAX_INSERTION_SORT_COUNT = 16;
 
   private final long streamId;
-  private final WireWriter summaryWriter = new WireWriter();
   private long lastPosition;
   private long lastRecordPosition;
 
@@ -72,10 +71,13 @@ public final class BlockBuilder {
    * the sort, so the position of any record is a valid cursor into the block.
    */
   public Block buildRecordBlock(long minFirstPosition, Collection<ProducerSummary> summaries) {
-    summaryWriter.clear();
-    for (ProducerSummary summary : summaries) {
-      summary.write(summaryWriter);
-    }
+    WireWriter summaryWriter = new WireWriter();
+    summaries.forEach(summary -> summary.write(summaryWriter));
+    return buildRecordBlock(minFirstPosition, summaryWriter);
+  }
+
+  /** Like the other overload, with the encoded summaries in {@code summaryWriter}. */
+  public Block buildRecordBlock(long minFirstPosition, WireWriter summaryWriter) {
     lastRecordPosition = Math.max(minFirstPosition, lastPosition + 1) + recordCount - 1;
     return encodeBlock(
         Block.VERSION, lastRecordPosition, summaryWriter.getArray(), summaryWriter.getSize());

@@ -56,6 +56,11 @@ public record ProducerId(long high, long low) {
   }
 
   public boolean isAutomatic() {
+    return isAutomatic(high);
+  }
+
+  /** Returns whether the IDs whose first half is {@code high} are automatic. */
+  public static boolean isAutomatic(long high) {
     return ((high ^ AUTOMATIC_PREFIX) & PREFIX_MASK & ~SCOPED_AUTOMATIC_BIT & ~SCOPE_TAG_MASK) == 0;
   }
 

@@ -15,12 +15,9 @@ public record ProducerSummary(
   }
 
   public static ProducerSummary read(WireReader reader) {
-    ProducerId producerId = ProducerId.read(reader);
-    return new ProducerSummary(
-        producerId,
-        reader.readVarint(),
-        SpanSet.read(reader),
-        producerId.isAutomatic() ? SendTimes.read(reader) : SendTimes.NONE);
+    SummaryView view = new SummaryView();
+    view.read(reader);
+    return view.toSummary();
   }
 
   /** Returns this summary for the producer ID that XOR with {@code idMask} gives. */
@@ -33,11 +30,13 @@ public record ProducerSummary(
   }
 
   public void write(WireWriter writer) {
-    producerId.write(writer);
-    writer.writeVarint(lowestUnresolvedSequence);
-    sequences.write(writer);
-    if (producerId.isAutomatic()) {
-      sendTimes.write(writer);
-    }
+    SummaryView.write(
+        writer,
+        producerId.high(),
+        producerId.low(),
+        lowestUnresolvedSequence,
+        sequences,
+        sendTimes.minSeconds(),
+        sendTimes.maxSeconds());
   }
 }

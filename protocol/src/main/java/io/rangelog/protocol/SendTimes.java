@@ -8,25 +8,4 @@ package io.rangelog.protocol;
 public record SendTimes(long minSeconds, long maxSeconds) {
   /** The value for a caller-chosen ID, and for a client that has not learned the time yet. */
   public static final SendTimes NONE = new SendTimes(0, 0);
-
-  static SendTimes read(WireReader reader) {
-    long maxSeconds = reader.readVarint();
-    long spreadSeconds = reader.readVarint();
-    if (spreadSeconds > maxSeconds) {
-      throw new MalformedDataException(
-          "send time spread " + spreadSeconds + " exceeds the send time " + maxSeconds);
-    }
-    return new SendTimes(maxSeconds - spreadSeconds, maxSeconds);
-  }
-
-  void write(WireWriter writer) {
-    writer.writeVarint(maxSeconds).writeVarint(maxSeconds - minSeconds);
-  }
-
-  public SendTimes union(SendTimes other) {
-    return equals(other)
-        ? this
-        : new SendTimes(
-            Math.min(minSeconds, other.minSeconds), Math.max(maxSeconds, other.maxSeconds));
-  }
 }

@@ -178,14 +178,20 @@ public final class SpanSet {
 
   public static SpanSet read(WireReader reader) {
     SpanSet set = new SpanSet();
+    set.readSpans(reader);
+    return set;
+  }
+
+  /** Replaces this set by one that {@link #write} wrote. */
+  void readSpans(WireReader reader) {
+    clear();
     int count = reader.readCount();
     long last = 0;
     for (int i = 0; i < count; i++) {
       long first = last + reader.readVarint();
       last = first + reader.readVarint();
-      set.add(first, last);
+      add(first, last);
     }
-    return set;
   }
 
   @Override

@@ -41,6 +41,13 @@ public final class WireReader {
     throw new MalformedDataException("varint before offset " + offset + " exceeds 63 bits");
   }
 
+  /** Advances past {@code count} varints, without checking their values. */
+  void skipVarints(int count) {
+    for (int remainingCount = count; remainingCount > 0; ) {
+      remainingCount -= ~readByte() >>> (Integer.SIZE - 1);
+    }
+  }
+
   /** Reads a varint that counts following items of at least one byte each. */
   public int readCount() {
     long count = readVarint();

@@ -1,23 +1,20 @@
 package io.rangelog.broker.dataplane.leader;
 
+import static io.rangelog.broker.dataplane.leader.PendingEntries.NO_ENTRY;
+
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
-import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import io.rangelog.protocol.SummaryView;
+import io.rangelog.protocol.WireWriter;
+import java.util.Arrays;
+import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sequences in a stream's uncommitted blocks and in its next block. They are not facts yet, so
- * they never enter the producer table from here, and they end with the leader.
- *
- * <p>Producers are held in two generations, each of which is dropped whole once its blocks are
- * committed. A committed sequence may thus still look pending, but only while a block is
- * uncommitted.
+ * they never enter the producer table from here, and they end with the leader. Each block has one
+ * of the {@link PendingEntries} per producer, and the next block's are the newest.
  *
  * <p>A block also passes on the spans that producers report as acknowledged. Those that reach a
  * producer's lowest unresolved sequence go into a second summary, so that the block's own sequences
@@ -27,123 +24,65 @@ final class PendingSequences {
   /** An upper bound of the encoded size of one span. */
   private static final int SPAN_BYTES = 20;
 
-  private Map<ProducerId, Producer> producers = new HashMap<>();
-  private Map<ProducerId, Producer> olderProducers = new HashMap<>();
-  private int uncommittedBlockCount;
+  private static final int LOWEST_UNRESOLVED_SEQUENCE = 0;
+  private static final int MIN_SEND_SECONDS = 1;
+  private static final int MAX_SEND_SECONDS = 2;
+  private static final int COLUMN_COUNT = 3;
 
-  // How many of the uncommitted blocks belong to olderProducers.
-  private int olderBlockCount;
-  private final List<Producer> nextBlockProducers = new ArrayList<>();
+  private final PendingEntries entries;
+  private final IntArrayQueue entryCountsOfBlocks = new IntArrayQueue();
+
+  // These have one element per entry of the next block, in the order of the entries.
+  private final CompactSpanSets reportedSequences = new CompactSpanSets();
+  private long[] summaryColumns = {};
+  private int summaryCount;
+  private int peakSummaryCount;
+
   private int nextBlockSummaryBytes;
 
   // Consecutive records mostly come from one request section.
   private @Nullable ProducerSummary cachedSection;
-  private @Nullable Producer cachedProducer;
+  private int cachedEntry;
 
   // A section's spans go into one block only. They can fill a block by themselves, so repeating
   // them would cut a block, with a copy of them, for each record of the section.
   private @Nullable ProducerSummary mergedSection;
 
-  private static final class Producer {
-    final ProducerId producerId;
-    @Nullable SpanSet earlierSequences;
-    @Nullable SpanSet nextBlockSequences;
-    @Nullable SpanSet reportedSequences;
-
-    /** The same producer in the previous generation. */
-    @Nullable Producer older;
-
-    long lowestUnresolvedSequence;
-    long highestSequence = -1;
-    SendTimes sendTimes = SendTimes.NONE;
-
-    Producer(ProducerId producerId) {
-      this.producerId = producerId;
-    }
-
-    void addReportedSpans(SpanSet spans) {
-      SpanSet previous = reportedSequences;
-      // The first set still belongs to its section.
-      reportedSequences = previous == null ? spans : new SpanSet(spans);
-      if (previous != null) {
-        reportedSequences.addAll(previous);
-      }
-    }
-
-    void finishBlock(List<ProducerSummary> summaries) {
-      SpanSet sequences = Objects.requireNonNull(nextBlockSequences);
-      long lowestSequence = lowestUnresolvedSequence;
-      summaries.add(new ProducerSummary(producerId, lowestSequence, sequences, sendTimes));
-      if (reportedSequences != null && reportedSequences.getEnd() <= lowestSequence) {
-        sequences.addAll(reportedSequences);
-      } else if (reportedSequences != null) {
-        summaries.add(
-            new ProducerSummary(producerId, lowestSequence, reportedSequences, sendTimes));
-      }
-      if (earlierSequences == null) {
-        earlierSequences = sequences;
-      } else {
-        earlierSequences.addAll(sequences);
-      }
-      nextBlockSequences = null;
-      reportedSequences = null;
-    }
-
-    boolean contains(long sequence) {
-      return sequence <= highestSequence
-          && ((nextBlockSequences != null && nextBlockSequences.contains(sequence))
-              || (earlierSequences != null && earlierSequences.contains(sequence)));
-    }
+  /** Clients choose their IDs, so {@code hashSeed} must be unknown to them. */
+  PendingSequences(long hashSeed) {
+    entries = new PendingEntries(hashSeed);
   }
 
   boolean containsProducer(ProducerId producerId) {
-    return producers.containsKey(producerId) || olderProducers.containsKey(producerId);
+    return findNewestEntry(producerId) != NO_ENTRY;
   }
 
   boolean contains(ProducerId producerId, long sequence) {
-    return containsSequence(producers.get(producerId), sequence)
-        || containsSequence(olderProducers.get(producerId), sequence);
+    return entries.containsSequence(findNewestEntry(producerId), sequence);
   }
 
   /** Adds {@code sequence} to the next block, or returns false if it is pending already. */
   @SuppressWarnings("ReferenceEquality") // The cache is per section, not per equal summary.
   boolean add(ProducerSummary section, long sequence) {
-    Producer producer = cachedProducer;
-    boolean isNewSection = section != cachedSection;
-    if (producer == null || isNewSection) {
-      producer = getOrAddProducer(section.producerId());
-    }
-    if (producer.contains(sequence) || containsSequence(producer.older, sequence)) {
+    int entry = section == cachedSection ? cachedEntry : findNewestEntry(section.producerId());
+    if (entries.containsSequence(entry, sequence)) {
       return false;
     }
-    SpanSet sequences = getNextBlockSequences(producer, section);
-    if (isNewSection) {
-      producer.sendTimes = producer.sendTimes.union(section.sendTimes());
-      // Followers see only blocks, and need both facts to keep their tables small.
-      if (section != mergedSection) {
-        mergedSection = section;
-        producer.addReportedSpans(section.sequences());
-        nextBlockSummaryBytes += section.sequences().getSpanCount() * SPAN_BYTES;
-      }
-      producer.lowestUnresolvedSequence =
-          Math.min(producer.lowestUnresolvedSequence, section.lowestUnresolvedSequence());
-      nextBlockSummaryBytes += SPAN_BYTES;
+    if (section != cachedSection) {
+      entry = addSection(section, entry, /* withSpans= */ section != mergedSection);
+      addSendTimes(getSummaryIndex(entry), section);
+      mergedSection = section;
       cachedSection = section;
-      cachedProducer = producer;
+      cachedEntry = entry;
     }
-    sequences.add(sequence);
-    producer.highestSequence = Math.max(producer.highestSequence, sequence);
+    entries.addSequence(entry, sequence);
     return true;
   }
 
   /** Adds the acknowledged spans of a section without records to the next block. */
   void addReport(ProducerSummary report) {
-    Producer producer = getOrAddProducer(report.producerId());
-    getNextBlockSequences(producer, report);
-    producer.addReportedSpans(report.sequences());
-    producer.lowestUnresolvedSequence =
-        Math.min(producer.lowestUnresolvedSequence, report.lowestUnresolvedSequence());
-    nextBlockSummaryBytes += (report.sequences().getSpanCount() + 1) * SPAN_BYTES;
+    addSection(report, findNewestEntry(report.producerId()), /* withSpans= */ true);
+    cachedSection = null;
   }
 
   /** Returns an upper bound of what the sections add to the next block. */
@@ -151,65 +90,123 @@ final class PendingSequences {
     return nextBlockSummaryBytes;
   }
 
-  /** Returns the summaries of the next block, which are valid until the next call. */
-  List<ProducerSummary> finishBlock() {
-    List<ProducerSummary> summaries = new ArrayList<>(nextBlockProducers.size());
-    for (Producer producer : nextBlockProducers) {
-      producer.finishBlock(summaries);
+  /** Returns the encoded summaries of the next block, which becomes the newest uncommitted one. */
+  WireWriter finishBlock() {
+    WireWriter writer =
+        new WireWriter(summaryCount * SummaryView.MIN_ENCODED_BYTES + nextBlockSummaryBytes / 2);
+    SpanSet spans = new SpanSet();
+    for (int index = 0; index < summaryCount; index++) {
+      spans.clear();
+      long reportedEnd = reportedSequences.getEnd(index);
+      boolean isResolved = reportedEnd <= getColumn(index, LOWEST_UNRESOLVED_SEQUENCE);
+      if (isResolved) {
+        reportedSequences.copySpans(index, spans);
+      }
+      entries.copySequences(getEntry(index), spans);
+      writeSummary(writer, index, spans);
+      if (!isResolved) {
+        spans.clear();
+        reportedSequences.copySpans(index, spans);
+        writeSummary(writer, index, spans);
+      }
     }
-    nextBlockProducers.clear();
+    entryCountsOfBlocks.addInt(summaryCount);
+    reportedSequences.releaseSets(0, summaryCount);
+    peakSummaryCount = Math.max(peakSummaryCount, summaryCount);
+    summaryCount = 0;
     nextBlockSummaryBytes = 0;
     cachedSection = null;
-    uncommittedBlockCount++;
-    if (olderBlockCount == 0) {
-      Map<ProducerId, Producer> emptyProducers = olderProducers;
-      olderProducers = producers;
-      producers = emptyProducers;
-      olderBlockCount = uncommittedBlockCount;
-    }
-    return summaries;
+    return writer;
   }
 
   /** Releases the oldest uncommitted block, whose sequences the producer table now has. */
   void releaseBlock() {
-    uncommittedBlockCount--;
-    if (olderBlockCount > 0) {
-      if (--olderBlockCount == 0) {
-        olderProducers.clear();
-      }
-    } else if (uncommittedBlockCount == 0) {
-      producers.clear();
-      // Reports alone start no block, so these producers can stay for any time.
-      for (Producer producer : nextBlockProducers) {
-        producer.earlierSequences = null;
-        producer.older = null;
-        producers.put(producer.producerId, producer);
-      }
-    }
+    entries.removeOldestEntries(entryCountsOfBlocks.pollInt());
   }
 
-  private Producer getOrAddProducer(ProducerId producerId) {
-    Producer producer = producers.computeIfAbsent(producerId, Producer::new);
-    producer.older = olderBlockCount == 0 ? null : olderProducers.get(producerId);
-    if (producer.older != null) {
-      producer.older.older = null;
+  /** Shrinks the arrays that have been mostly unused since the last call. */
+  void releaseUnusedMemory() {
+    entries.releaseUnusedMemory();
+    cachedSection = null;
+    int capacity = summaryColumns.length / COLUMN_COUNT;
+    if (Math.max(peakSummaryCount, summaryCount) < capacity / 8) {
+      setSummaryCapacity(capacity / 2);
     }
-    return producer;
+    peakSummaryCount = 0;
   }
 
-  private static boolean containsSequence(@Nullable Producer producer, long sequence) {
-    return producer != null && producer.contains(sequence);
+  private int findNewestEntry(ProducerId producerId) {
+    return entries.findNewestEntry(producerId.high(), producerId.low());
   }
 
-  private SpanSet getNextBlockSequences(Producer producer, ProducerSummary section) {
-    SpanSet sequences = producer.nextBlockSequences;
-    if (sequences == null) {
-      sequences = new SpanSet();
-      producer.nextBlockSequences = sequences;
-      producer.lowestUnresolvedSequence = Long.MAX_VALUE;
-      producer.sendTimes = section.sendTimes();
-      nextBlockProducers.add(producer);
+  /**
+   * Returns the producer's entry in the next block. Followers see only blocks, and need a section's
+   * spans and its lowest unresolved sequence to keep their tables small.
+   */
+  private int addSection(ProducerSummary section, int newestEntry, boolean withSpans) {
+    int entry = newestEntry >= getEntry(0) ? newestEntry : addEntry(section);
+    int index = getSummaryIndex(entry);
+    if (withSpans) {
+      reportedSequences.addSpans(index, section.sequences());
+      nextBlockSummaryBytes += section.sequences().getSpanCount() * SPAN_BYTES;
     }
-    return sequences;
+    long lowestSequence = getColumn(index, LOWEST_UNRESOLVED_SEQUENCE);
+    setColumn(
+        index,
+        LOWEST_UNRESOLVED_SEQUENCE,
+        Math.min(lowestSequence, section.lowestUnresolvedSequence()));
+    nextBlockSummaryBytes += SPAN_BYTES;
+    return entry;
+  }
+
+  private int addEntry(ProducerSummary section) {
+    if (summaryCount * COLUMN_COUNT == summaryColumns.length) {
+      setSummaryCapacity(Math.max(1, 2 * summaryCount));
+    }
+    int index = summaryCount++;
+    reportedSequences.initializeSet(index);
+    setColumn(index, LOWEST_UNRESOLVED_SEQUENCE, Long.MAX_VALUE);
+    setColumn(index, MIN_SEND_SECONDS, section.sendTimes().minSeconds());
+    setColumn(index, MAX_SEND_SECONDS, section.sendTimes().maxSeconds());
+    return entries.addEntry(section.producerId().high(), section.producerId().low());
+  }
+
+  private void addSendTimes(int index, ProducerSummary section) {
+    long minSeconds = getColumn(index, MIN_SEND_SECONDS);
+    long maxSeconds = getColumn(index, MAX_SEND_SECONDS);
+    setColumn(index, MIN_SEND_SECONDS, Math.min(minSeconds, section.sendTimes().minSeconds()));
+    setColumn(index, MAX_SEND_SECONDS, Math.max(maxSeconds, section.sendTimes().maxSeconds()));
+  }
+
+  private void writeSummary(WireWriter writer, int index, SpanSet spans) {
+    SummaryView.write(
+        writer,
+        entries.getIdHigh(getEntry(index)),
+        entries.getIdLow(getEntry(index)),
+        getColumn(index, LOWEST_UNRESOLVED_SEQUENCE),
+        spans,
+        getColumn(index, MIN_SEND_SECONDS),
+        getColumn(index, MAX_SEND_SECONDS));
+  }
+
+  private void setSummaryCapacity(int capacity) {
+    summaryColumns = Arrays.copyOf(summaryColumns, capacity * COLUMN_COUNT);
+    reportedSequences.setCapacity(capacity);
+  }
+
+  private int getEntry(int summaryIndex) {
+    return entries.getEndEntry() - summaryCount + summaryIndex;
+  }
+
+  private int getSummaryIndex(int entry) {
+    return entry - getEntry(0);
+  }
+
+  private long getColumn(int summaryIndex, int column) {
+    return summaryColumns[summaryIndex * COLUMN_COUNT + column];
+  }
+
+  private void setColumn(int summaryIndex, int column, long value) {
+    summaryColumns[summaryIndex * COLUMN_COUNT + column] = value;
   }
 }

@@ -20,6 +20,7 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.protocol.proto.SequencePage;
 import io.rangelog.runtime.LatencyStage;
@@ -63,7 +64,7 @@ public final class StreamLeader implements ReplicaRole {
   private final ScopeRebuilder scopeRebuilder;
   private final LostStateRule lostStateRule;
   private final RangeLoadMeter loadMeter = new RangeLoadMeter();
-  private final PendingSequences pendingSequences = new PendingSequences();
+  private final PendingSequences pendingSequences;
   private final BlockBuilder blockBuilder;
   private final Deque<UncommittedBlock> uncommittedBlocks = new ArrayDeque<>();
   private final List<ObjLongConsumer<IntervalSet>> barrierCallbacks = new ArrayList<>();
@@ -93,6 +94,7 @@ public final class StreamLeader implements ReplicaRole {
     this.replica = replica;
     this.listener = listener;
     this.producerTable = replica.getProducerState().getTable();
+    this.pendingSequences = new PendingSequences(replica.getProducerState().getTableId());
     this.scopeRebuilder = services.producerStates().createScopeRebuilder(replica.getTopicId());
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
     this.reporter = new LeaderReporter(services, this, loadMeter);
@@ -324,6 +326,7 @@ public final class StreamLeader implements ReplicaRole {
       requestReport();
     }
     reportCommitDelay();
+    pendingSequences.releaseUnusedMemory();
     stateCopies.onTick();
     reportStateCopies();
     reporter.onTick(operations.hasUnconfirmedMarker() || diskAdmission == DiskAdmission.STALL);
@@ -385,7 +388,7 @@ public final class StreamLeader implements ReplicaRole {
       }
       return;
     }
-    List<ProducerSummary> summaries = pendingSequences.finishBlock();
+    WireWriter summaries = pendingSequences.finishBlock();
     Block block = blockBuilder.buildRecordBlock(endSchedule.getClockPosition(), summaries);
     operations.getLastRecords().addBlock(block);
     loadMeter.addBlock(block);

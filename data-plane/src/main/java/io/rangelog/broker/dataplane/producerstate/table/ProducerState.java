@@ -237,18 +237,23 @@ public final class ProducerState {
 
   /** Adds the sequences of a block that is committed, or at or below a closed stream's end. */
   public void addBlock(Block block) {
-    List<ProducerSummary> summaries = block.readProducerSummaries();
     long ageNanos = loop.getWallClockNanos() - block.getLastPosition();
     long nowNanos = loop.getMonotonicNanos();
-    for (ProducerSummary summary : summaries) {
-      addBlockTime(summary, ageNanos, nowNanos);
-    }
-    table.addSummaries(summaries, block.getLastPosition(), nowNanos);
+    table.addSummaries(
+        block.createSummaryReader(),
+        block.getLastPosition(),
+        nowNanos,
+        sendSeconds -> addBlockTime(sendSeconds, ageNanos, nowNanos));
   }
 
   private void addBlockTime(ProducerSummary summary, long blockAgeNanos, long nowNanos) {
-    if (summary.producerId().isAutomatic()
-        && expiryClock.addBlockTime(summary.sendTimes().maxSeconds(), blockAgeNanos, nowNanos)) {
+    if (summary.producerId().isAutomatic()) {
+      addBlockTime(summary.sendTimes().maxSeconds(), blockAgeNanos, nowNanos);
+    }
+  }
+
+  private void addBlockTime(long sendSeconds, long blockAgeNanos, long nowNanos) {
+    if (expiryClock.addBlockTime(sendSeconds, blockAgeNanos, nowNanos)) {
       // The next sweep computes it again.
       table.setAutomaticEndSeconds(0);
     }

@@ -1,13 +1,13 @@
 package io.rangelog.broker.dataplane.producerstate.table;
 
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.ID_HIGH;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.ID_LOW;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.LAST_ACTIVE_NANOS;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.NEWER_WATERMARK;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.OLDER_WATERMARK;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.TIMES;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.VERSION;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.ID_HIGH;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.ID_LOW;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LAST_ACTIVE_NANOS;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.NEWER_WATERMARK;
 import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.NO_ROW;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.OLDER_WATERMARK;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.TIMES;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.VERSION;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -15,6 +15,7 @@ import io.rangelog.broker.proto.TransferRequest.FetchProducerState;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.SummaryView;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
 import java.util.ArrayList;
@@ -22,13 +23,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The exact set of stored sequences of each producer of one topic. A set of one span and a {@link
- * SequenceBitmap} is held in its row, any other in a {@link SparseSequences}.
+ * The exact set of stored sequences of each producer of one topic. {@link RowSequences} holds the
+ * sets.
  *
  * <p>A row has the version of its last change, and the block version of the last block summary that
  * named its producer. A reader uses either to skip the rows that it has.
@@ -43,8 +45,6 @@ public final class ProducerTable {
 
   /** Keeps a page far below the frame size limit. */
   static final int MAX_ENTRY_SPAN_COUNT = 1 << 18;
-
-  private static final int PREFETCHED_ROW_COUNT = 32;
 
   /** What the table knows about one sequence of one producer. */
   public enum SequenceStatus {
@@ -92,12 +92,7 @@ public final class ProducerTable {
     if (row == NO_ROW) {
       return SequenceStatus.UNKNOWN_PRODUCER;
     }
-    if (sequenceSets.containsSequence(row, sequence)) {
-      return SequenceStatus.STORED;
-    }
-    return sequence < sequenceSets.getStaleFloor(row)
-        ? SequenceStatus.STALE
-        : SequenceStatus.NOT_STORED;
+    return sequenceSets.getStatus(row, sequence);
   }
 
   /** Returns whether a block at or before {@code position} may hold {@code sequence}. */
@@ -234,14 +229,53 @@ public final class ProducerTable {
     minWatermarkTime = Math.max(minWatermarkTime, SequenceWatermarks.toTime(lostPosition) + 1);
   }
 
-  void addSummaries(List<ProducerSummary> summaries, long position, long nowNanos) {
-    int[] foundRows = rows.findRows(summaries);
-    for (int i = 0; i < foundRows.length; i++) {
-      if (foundRows[i] == NO_ROW) {
-        addSummary(summaries.get(i), position, nowNanos);
-      } else {
-        addToRow(foundRows[i], summaries.get(i), /* staleFloor= */ 0, position, nowNanos);
+  /** Loads the rows of {@code batch} into the CPU cache, for the lookups that follow. */
+  public void prefetchRows(RowBatch batch) {
+    rows.findRows(batch);
+  }
+
+  /**
+   * Adds the encoded summaries of the committed or sealed block that ends at {@code position}.
+   *
+   * @param onSendTime gets the highest send time of an automatic producer's summary, before that is
+   *     added
+   */
+  void addSummaries(WireReader reader, long position, long nowNanos, LongConsumer onSendTime) {
+    WireReader idReader =
+        new WireReader(reader.getArray(), reader.getOffset(), reader.getRemaining());
+    RowBatch batch = new RowBatch(reader.getRemaining() / SummaryView.MIN_ENCODED_BYTES);
+    SummaryView summary = new SummaryView();
+    while (reader.hasRemaining()) {
+      readIds(idReader, batch);
+      rows.findRows(batch);
+      rows.prefetchForBlock(batch);
+      for (int i = 0; i < batch.count; i++) {
+        summary.read(reader);
+        if (summary.isAutomatic()) {
+          onSendTime.accept(summary.getMaxSendSeconds());
+        }
+        if (batch.rows[i] == NO_ROW) {
+          addSummary(summary.toSummary(), position, nowNanos);
+        } else {
+          addToRow(
+              batch.rows[i],
+              summary.getSequences(),
+              summary.getLowestUnresolvedSequence(),
+              summary.getMaxSendSeconds(),
+              /* staleFloor= */ 0,
+              position,
+              nowNanos);
+        }
       }
+    }
+  }
+
+  private static void readIds(WireReader reader, RowBatch batch) {
+    batch.clear();
+    while (reader.hasRemaining() && !batch.isFull()) {
+      long idHigh = reader.readLong();
+      batch.addId(idHigh, reader.readLong());
+      SummaryView.skipAfterId(reader, idHigh);
     }
   }
 
@@ -259,22 +293,34 @@ public final class ProducerTable {
       raiseSendTimeFloor(sendSeconds + 1);
       return;
     }
-    addToRow(findOrAddRow(summary.producerId(), nowNanos), summary, staleFloor, position, nowNanos);
+    addToRow(
+        findOrAddRow(summary.producerId(), nowNanos),
+        summary.sequences(),
+        summary.lowestUnresolvedSequence(),
+        sendSeconds,
+        staleFloor,
+        position,
+        nowNanos);
   }
 
   private void addToRow(
-      int row, ProducerSummary summary, long staleFloor, long position, long nowNanos) {
-    SpanSet spans = summary.sequences();
+      int row,
+      SpanSet spans,
+      long lowestUnresolvedSequence,
+      long sendSeconds,
+      long staleFloor,
+      long position,
+      long nowNanos) {
+    boolean isAutomatic = ProducerId.isAutomatic(rows.getLong(row, ID_HIGH));
     boolean changed =
-        summary.producerId().isAutomatic()
-            ? raiseSendTime(row, summary.sendTimes().maxSeconds())
+        isAutomatic
+            ? raiseSendTime(row, sendSeconds)
             : addToWatermarks(row, Math.max(staleFloor, spans.getEnd()), position);
-    changed |=
-        sequenceSets.mergeSequences(row, spans, staleFloor, summary.lowestUnresolvedSequence());
+    changed |= sequenceSets.mergeSequences(row, spans, staleFloor, lowestUnresolvedSequence);
     if (changed) {
       markChanged(row, nowNanos);
     }
-    if (summary.producerId().isAutomatic()) {
+    if (isAutomatic) {
       sequenceSets.trimAutomaticRow(row);
     }
     // Also if the set is unchanged: an import may have supplied the block's sequences earlier.
@@ -291,7 +337,7 @@ public final class ProducerTable {
     long afterVersion = Math.max(0, scan.getAfterVersion());
     int maxRow = scan.getNextRow() > NO_ROW ? scan.getNextRow() : Integer.MAX_VALUE;
     int row = rows.findChangedRow(maxRow, afterVersion, scan.getBlocksOnly());
-    int[] batch = new int[PREFETCHED_ROW_COUNT];
+    int[] batch = new int[RowBatch.MAX_COUNT];
     while (row != NO_ROW) {
       int rowCount = 0;
       while (row != NO_ROW && rowCount < batch.length) {
@@ -341,19 +387,19 @@ public final class ProducerTable {
    */
   void readEntries(
       WireReader reader, int formatVersion, @Nullable WireWriter changedEntries, long nowNanos) {
-    List<PageEntry> entries = new ArrayList<>(PREFETCHED_ROW_COUNT);
-    List<ProducerSummary> summaries = new ArrayList<>(PREFETCHED_ROW_COUNT);
+    List<PageEntry> entries = new ArrayList<>(RowBatch.MAX_COUNT);
+    RowBatch batch = new RowBatch(RowBatch.MAX_COUNT);
     while (reader.hasRemaining()) {
       entries.clear();
-      summaries.clear();
-      while (reader.hasRemaining() && entries.size() < PREFETCHED_ROW_COUNT) {
+      batch.clear();
+      while (reader.hasRemaining() && !batch.isFull()) {
         PageEntry entry = PageEntry.read(reader, formatVersion);
         entries.add(entry);
-        summaries.add(entry.summary());
+        batch.addId(entry.summary().producerId().high(), entry.summary().producerId().low());
       }
-      int[] foundRows = rows.findRows(summaries);
-      for (int i = 0; i < foundRows.length; i++) {
-        importEntry(entries.get(i), foundRows[i], changedEntries, nowNanos);
+      rows.findRows(batch);
+      for (int i = 0; i < batch.count; i++) {
+        importEntry(entries.get(i), batch.rows[i], changedEntries, nowNanos);
       }
     }
   }

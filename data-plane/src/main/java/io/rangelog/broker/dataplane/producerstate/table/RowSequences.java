@@ -1,12 +1,14 @@
 package io.rangelog.broker.dataplane.producerstate.table;
 
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.FIRST_SEQUENCE;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.LAST_ACTIVE_NANOS;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.LAST_SEQUENCE;
-import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LongColumn.LATER_SEQUENCES;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.FIRST_SEQUENCE;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LAST_ACTIVE_NANOS;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LAST_SEQUENCE;
+import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.LATER_SEQUENCES;
 import static io.rangelog.broker.dataplane.producerstate.table.ProducerRows.NO_ROW;
 
+import io.rangelog.broker.dataplane.producerstate.table.ProducerTable.SequenceStatus;
 import io.rangelog.protocol.SpanSet;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sequence sets of a table's rows. A set that fits a {@link SequenceBitmap} is held in its row,
  * any other in a {@link SparseSequences}, which counts against the {@link SpanBudget}.
+ *
+ * <p>The row of a sparse set holds its <i>tail</i>: the newest spans that fit a bitmap. It marks
+ * that by the complement of the tail's first sequence. New records then change only the row, so an
+ * old gap does not slow a producer down. {@link #findSparseSequences} writes the tail back.
  */
 final class RowSequences {
   /**
@@ -49,16 +55,22 @@ final class RowSequences {
     rows.setLong(row, LAST_SEQUENCE, -1);
   }
 
-  boolean containsSequence(int row, long sequence) {
-    SparseSequences sequences = findSparseSequences(row);
-    if (sequences != null) {
-      return sequences.spans.contains(sequence);
+  SequenceStatus getStatus(int row, long sequence) {
+    long firstSequence = decodeFirstSequence(rows.getLong(row, FIRST_SEQUENCE));
+    long laterBits = rows.getLong(row, LATER_SEQUENCES);
+    if (sequence >= firstSequence && laterBits != SequenceBitmap.OVERFLOW) {
+      long bitIndex = sequence - rows.getLong(row, LAST_SEQUENCE) - 1;
+      boolean isStored =
+          bitIndex < 0
+              || (laterBits != SequenceBitmap.TRUNCATED
+                  && (SequenceBitmap.dropLowBits(laterBits, bitIndex) & 1) != 0);
+      return isStored ? SequenceStatus.STORED : SequenceStatus.NOT_STORED;
     }
-    long bitIndex = sequence - rows.getLong(row, LAST_SEQUENCE) - 1;
-    return bitIndex < 0
-        ? sequence >= rows.getLong(row, FIRST_SEQUENCE)
-        : !isTruncated(row)
-            && (SequenceBitmap.dropLowBits(rows.getLong(row, LATER_SEQUENCES), bitIndex) & 1) != 0;
+    SparseSequences sequences = findSparseSequences(row);
+    if (sequences != null && sequences.spans.contains(sequence)) {
+      return SequenceStatus.STORED;
+    }
+    return sequence < getStaleFloor(row) ? SequenceStatus.STALE : SequenceStatus.NOT_STORED;
   }
 
   long getStaleFloor(int row) {
@@ -77,7 +89,7 @@ final class RowSequences {
 
   /** Returns whether the row has several spans or a floor. */
   boolean isSparse(int row) {
-    return rows.getLong(row, LATER_SEQUENCES) != 0;
+    return rows.getLong(row, LATER_SEQUENCES) != 0 || hasTail(row);
   }
 
   /** See {@link ProducerTable#extendsLargeSet}. */
@@ -113,18 +125,29 @@ final class RowSequences {
 
   /** Returns whether the set is not small, and has doubled since it was last reconciled. */
   boolean hasGrown(SparseSequences sequences) {
+    return hasGrown(sequences.spans.getSpanCount(), sequences.reconciledSpanCount);
+  }
+
+  private boolean hasGrown(int spanCount, int reconciledSpanCount) {
     int smallCount = Math.min(SMALL_SET_SPAN_COUNT, budget.getMaxResolvedSpanCount());
-    return sequences.spans.getSpanCount() > 2 * Math.max(smallCount, sequences.reconciledSpanCount);
+    return spanCount > 2 * Math.max(smallCount, reconciledSpanCount);
   }
 
   int getRowCount() {
     return rows.getProducerCount();
   }
 
+  /** Returns the whole set, including its tail, or null if the row holds all of it. */
   @Nullable SparseSequences findSparseSequences(int row) {
-    return rows.getLong(row, LATER_SEQUENCES) == SequenceBitmap.OVERFLOW
-        ? rows.getSparseSequences(row)
-        : null;
+    if (!hasTail(row) && rows.getLong(row, LATER_SEQUENCES) != SequenceBitmap.OVERFLOW) {
+      return null;
+    }
+    SparseSequences sequences = rows.getSparseSequences(row);
+    if (sequences != null && sequences.lacksTail) {
+      sequences.lacksTail = false;
+      addRowSpans(row, sequences.spans);
+    }
+    return sequences;
   }
 
   /** The result is valid until the next call. */
@@ -134,25 +157,45 @@ final class RowSequences {
       return sequences;
     }
     scratchSequences.reset(getStaleFloor(row));
-    long lastSequence = rows.getLong(row, LAST_SEQUENCE);
-    if (lastSequence >= 0) {
-      scratchSequences.spans.add(rows.getLong(row, FIRST_SEQUENCE), lastSequence);
-      if (!isTruncated(row)) {
-        SequenceBitmap.addLaterSpans(rows.getLong(row, LATER_SEQUENCES), scratchSequences.spans);
-      }
-    }
+    addRowSpans(row, scratchSequences.spans);
     return scratchSequences;
   }
 
   /** Returns whether the set changed. It drops only the spans below {@code staleFloor}. */
   boolean mergeSequences(int row, SpanSet spans, long staleFloor, long lowestUnresolvedSequence) {
-    scratchBitmap.setSequences(
-        rows.getLong(row, FIRST_SEQUENCE),
-        rows.getLong(row, LAST_SEQUENCE),
-        rows.getLong(row, LATER_SEQUENCES));
-    if (staleFloor == 0 && addToBitmap(spans)) {
-      return storeBitmap(row);
+    if (staleFloor == 0) {
+      scratchBitmap.setSequences(
+          decodeFirstSequence(rows.getLong(row, FIRST_SEQUENCE)),
+          rows.getLong(row, LAST_SEQUENCE),
+          rows.getLong(row, LATER_SEQUENCES));
+      if (!hasTail(row)) {
+        if (addToBitmap(spans)) {
+          return storeBitmap(row, /* isTail= */ false);
+        }
+      } else if (spans.isEmpty() || spans.getFirst(0) >= scratchBitmap.firstSequence) {
+        int previousSpanCount = scratchBitmap.getSpanCount();
+        if (scratchBitmap.addSpans(spans)) {
+          return storeChangedTail(row, previousSpanCount, lowestUnresolvedSequence);
+        }
+      }
     }
+    return mergeIntoSparseSequences(row, spans, staleFloor, lowestUnresolvedSequence);
+  }
+
+  /** Has the effects of {@link #mergeIntoSparseSequences}, without reading the older spans. */
+  private boolean storeChangedTail(int row, int previousSpanCount, long lowestUnresolvedSequence) {
+    SparseSequences sequences = Objects.requireNonNull(rows.getSparseSequences(row));
+    int spanCount = sequences.olderSpanCount + scratchBitmap.getSpanCount();
+    sequences.lacksTail = true;
+    sequences.lowestUnresolvedSequence = lowestUnresolvedSequence;
+    sequences.reconciledSpanCount = Math.min(sequences.reconciledSpanCount, spanCount);
+    hasGrownRow |= hasGrown(spanCount, sequences.reconciledSpanCount);
+    countSparseProducers(0, scratchBitmap.getSpanCount() - previousSpanCount);
+    return storeBitmap(row, /* isTail= */ true);
+  }
+
+  private boolean mergeIntoSparseSequences(
+      int row, SpanSet spans, long staleFloor, long lowestUnresolvedSequence) {
     SparseSequences sequences = loadSequences(row);
     releaseRow(row);
     boolean changed = sequences.merge(spans, staleFloor);
@@ -290,15 +333,15 @@ final class RowSequences {
     long staleFloor = sequences.getStaleFloor();
     scratchBitmap.setSequences(0, -1, 0);
     if (staleFloor == 0 && addToBitmap(spans)) {
-      storeBitmap(row);
+      storeBitmap(row, /* isTail= */ false);
       return;
     }
     if (spans.getSpanCount() == 1 && staleFloor >= spans.getFirst(0)) {
       scratchBitmap.setSequences(spans.getFirst(0), spans.getLast(0), SequenceBitmap.TRUNCATED);
-      storeBitmap(row);
+      storeBitmap(row, /* isTail= */ false);
       return;
     }
-    rows.setLong(row, LATER_SEQUENCES, SequenceBitmap.OVERFLOW);
+    storeTail(row, sequences);
     rows.setSparseSequences(row, sequences);
     countSparseProducers(1, spans.getSpanCount());
     if (sequences == scratchSequences) {
@@ -313,15 +356,47 @@ final class RowSequences {
   }
 
   /** Returns whether the row changed. */
-  private boolean storeBitmap(int row) {
+  private boolean storeBitmap(int row, boolean isTail) {
+    long encodedFirst = isTail ? ~scratchBitmap.firstSequence : scratchBitmap.firstSequence;
     boolean changed =
-        scratchBitmap.firstSequence != rows.getLong(row, FIRST_SEQUENCE)
+        encodedFirst != rows.getLong(row, FIRST_SEQUENCE)
             || scratchBitmap.lastSequence != rows.getLong(row, LAST_SEQUENCE)
             || scratchBitmap.laterBits != rows.getLong(row, LATER_SEQUENCES);
-    rows.setLong(row, FIRST_SEQUENCE, scratchBitmap.firstSequence);
+    rows.setLong(row, FIRST_SEQUENCE, encodedFirst);
     rows.setLong(row, LAST_SEQUENCE, scratchBitmap.lastSequence);
     rows.setLong(row, LATER_SEQUENCES, scratchBitmap.laterBits);
     return changed;
+  }
+
+  /** Copies the longest suffix of a sparse set that fits a bitmap to the row, unless it is all. */
+  private void storeTail(int row, SparseSequences sequences) {
+    SpanSet spans = sequences.spans;
+    sequences.olderSpanCount = SequenceBitmap.findLongestSuffix(spans);
+    if (sequences.olderSpanCount == 0) {
+      scratchBitmap.setSequences(0, -1, SequenceBitmap.OVERFLOW);
+    } else {
+      scratchBitmap.setSuffix(spans, sequences.olderSpanCount);
+    }
+    storeBitmap(row, /* isTail= */ sequences.olderSpanCount > 0);
+  }
+
+  /** Adds the spans that the row itself holds to {@code spans}. */
+  private void addRowSpans(int row, SpanSet spans) {
+    long lastSequence = rows.getLong(row, LAST_SEQUENCE);
+    if (lastSequence >= 0) {
+      spans.add(decodeFirstSequence(rows.getLong(row, FIRST_SEQUENCE)), lastSequence);
+      if (!isTruncated(row)) {
+        SequenceBitmap.addLaterSpans(lastSequence, rows.getLong(row, LATER_SEQUENCES), spans);
+      }
+    }
+  }
+
+  private boolean hasTail(int row) {
+    return rows.getLong(row, FIRST_SEQUENCE) < 0;
+  }
+
+  private static long decodeFirstSequence(long encodedFirst) {
+    return encodedFirst < 0 ? ~encodedFirst : encodedFirst;
   }
 
   private boolean isTruncated(int row) {

@@ -9,7 +9,7 @@ import io.rangelog.protocol.SpanSet;
  * cache misses per record.
  */
 final class SequenceBitmap {
-  /** The spans reach more than 64 sequences beyond the first one. */
+  /** The bitmap holds none of the set's spans. */
   static final long OVERFLOW = 1;
 
   /** There is no later span, and all sequences below the first one are stale. */
@@ -45,6 +45,19 @@ final class SequenceBitmap {
     return fits;
   }
 
+  /** Returns the lowest index from which on all of {@code spans} fit. */
+  static int findLongestSuffix(SpanSet spans) {
+    return spans.findSpan(spans.getEnd() - 1 - Long.SIZE);
+  }
+
+  /** Makes this the set of {@code spans} from {@code firstIndex} on, which must fit. */
+  void setSuffix(SpanSet spans, int firstIndex) {
+    setSequences(0, -1, 0);
+    for (int i = firstIndex; i < spans.getSpanCount(); i++) {
+      addSpan(spans.getFirst(i), spans.getLast(i));
+    }
+  }
+
   private boolean addSpan(long first, long last) {
     long baseSequence = lastSequence + 1;
     if (lastSequence < 0) {
@@ -66,9 +79,9 @@ final class SequenceBitmap {
     return true;
   }
 
-  /** Adds the spans of {@code bitmap} to {@code spans}, which holds only the first span. */
-  static void addLaterSpans(long bitmap, SpanSet spans) {
-    long sequence = spans.getLast(0) + 1;
+  /** Adds the spans of {@code bitmap}, whose first span ends at {@code lastSequence}. */
+  static void addLaterSpans(long lastSequence, long bitmap, SpanSet spans) {
+    long sequence = lastSequence + 1;
     for (long remainingBits = bitmap; remainingBits != 0; ) {
       int gapLength = Long.numberOfTrailingZeros(remainingBits);
       remainingBits >>>= gapLength;

@@ -15,6 +15,12 @@ final class SparseSequences {
   /** Whether {@link GapSampler} has found many resolved sequences that no broker stores. */
   boolean hasConfirmedGaps;
 
+  /** How many spans precede the tail that the row holds, or 0 if it holds none. */
+  int olderSpanCount;
+
+  /** Whether the row's tail may have sequences that {@link #spans} lacks. */
+  boolean lacksTail;
+
   private long staleFloor;
 
   /** Makes this an empty set with {@code floor}, all of whose sequences may be unresolved. */

@@ -25,7 +25,7 @@ class SequenceBitmapTest {
 
       SequenceBitmap bitmap = new SequenceBitmap();
       assertThat(bitmap.addSpans(expected)).isTrue();
-      SequenceBitmap.addLaterSpans(bitmap.laterBits, restored);
+      SequenceBitmap.addLaterSpans(bitmap.lastSequence, bitmap.laterBits, restored);
 
       assertThat(restored).isEqualTo(expected);
     }
