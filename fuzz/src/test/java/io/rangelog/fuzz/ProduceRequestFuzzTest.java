@@ -25,6 +25,27 @@ class ProduceRequestFuzzTest {
   @FuzzTest
   void readProduceRequest(byte[] input) {
     ParserCheck.checkParser(input, () -> checkRequest(new ProduceRequest(input)));
+    ParserCheck.checkParser(input, () -> new ProduceRequest(input).peekProducerIds(64, _ -> {}));
+    ParserCheck.checkParser(input, () -> checkPeekedIds(input));
+  }
+
+  /** The lookahead must accept each valid request, and see the IDs that its sections have. */
+  private static void checkPeekedIds(byte[] input) {
+    ProduceRequest.countRecords(input);
+    ParserCheck.checkAccepted(
+        () -> {
+          ProduceRequest request = new ProduceRequest(input);
+          while (request.hasNextSection()) {
+            List<ProducerId> peekedIds = new ArrayList<>();
+            assertThat(request.peekProducerIds(3, peekedIds::add)).isPositive();
+            for (ProducerId peekedId : peekedIds) {
+              assertThat(request.readSection().producerId()).isEqualTo(peekedId);
+              while (request.hasNextRecord()) {
+                request.readRecord();
+              }
+            }
+          }
+        });
   }
 
   /** What a leader accepts must make a block that followers and consumers can read. */

@@ -1,6 +1,7 @@
 package io.rangelog.protocol;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The PRODUCE payload: topic ID, attempt number, then sections. A section is a {@link
@@ -46,6 +47,8 @@ public final class ProduceRequest {
 
   /** A lower age is no sign of a backlog, and is not worth its bytes. */
   private static final long MIN_AGE_NANOS = 200_000_000;
+
+  private static final int MAX_SKIPPED_RECORD_COUNT = 8;
 
   private final WireReader reader;
   private final long topicId;
@@ -199,6 +202,31 @@ public final class ProduceRequest {
   /** Returns whether a section follows. All records of the current one must have been read. */
   public boolean hasNextSection() {
     return reader.hasRemaining();
+  }
+
+  /**
+   * Passes the producer IDs of up to {@code maxCount} next sections without advancing, and returns
+   * their count. It stops at a section of many records, which would be parsed twice.
+   */
+  public int peekProducerIds(int maxCount, Consumer<ProducerId> consumer) {
+    WireReader ahead = new WireReader(reader.getArray(), reader.getOffset(), reader.getRemaining());
+    RecordView skippedRecord = new RecordView();
+    int count = 0;
+    while (count < maxCount && ahead.hasRemaining()) {
+      ProducerId producerId = ProducerId.read(ahead);
+      consumer.accept(producerId);
+      count++;
+      SummaryView.skipAfterId(ahead, producerId.high());
+      int recordCount = ahead.readCount();
+      if (recordCount > MAX_SKIPPED_RECORD_COUNT) {
+        break;
+      }
+      for (int index = 0; index < recordCount; index++) {
+        ahead.readVarint();
+        skippedRecord.read(ahead);
+      }
+    }
+    return count;
   }
 
   public ProducerSummary readSection() {

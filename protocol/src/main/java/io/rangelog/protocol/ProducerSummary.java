@@ -26,7 +26,9 @@ public record ProducerSummary(
   }
 
   public ProducerSummary withProducerId(ProducerId newProducerId) {
-    return new ProducerSummary(newProducerId, lowestUnresolvedSequence, sequences, sendTimes);
+    return newProducerId.equals(producerId)
+        ? this
+        : new ProducerSummary(newProducerId, lowestUnresolvedSequence, sequences, sendTimes);
   }
 
   public void write(WireWriter writer) {

@@ -2,7 +2,6 @@ package io.rangelog.broker.security;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProducerId;
-import io.rangelog.protocol.ProducerSummary;
 import java.util.function.UnaryOperator;
 
 /** The rights of a produce connection whose token has a {@link ProducerNamespace}. */
@@ -20,8 +19,7 @@ record NamespacedAccess(TopicAccess rights, UnaryOperator<ProducerId> idMapper)
 
   /** An automatic ID has 80 random bits that no other client learns, so it needs no namespace. */
   @Override
-  public ProducerSummary applyNamespace(ProducerSummary section) {
-    ProducerId id = section.producerId();
-    return id.isAutomatic() ? section : section.withProducerId(idMapper.apply(id));
+  public ProducerId applyNamespace(ProducerId producerId) {
+    return producerId.isAutomatic() ? producerId : idMapper.apply(producerId);
   }
 }

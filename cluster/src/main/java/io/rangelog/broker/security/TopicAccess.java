@@ -1,7 +1,7 @@
 package io.rangelog.broker.security;
 
 import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.ProducerId;
 
 /** The rights of one data connection. */
 public interface TopicAccess {
@@ -18,8 +18,8 @@ public interface TopicAccess {
     return 0;
   }
 
-  /** Returns a request's {@code section} with the producer ID under which it is deduplicated. */
-  default ProducerSummary applyNamespace(ProducerSummary section) {
-    return section;
+  /** Returns the ID under which the records of a client's {@code producerId} are deduplicated. */
+  default ProducerId applyNamespace(ProducerId producerId) {
+    return producerId;
   }
 }

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.protocol.ProducerId;
-import io.rangelog.protocol.ProducerSummary;
-import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.Tokens;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
@@ -72,8 +70,7 @@ class ProducerNamespaceTest {
 
   private ProducerId mapId(AccessControl control, String token, ProducerId id) {
     connectProducer(control, token);
-    ProducerSummary section = new ProducerSummary(id, 0, new SpanSet());
-    return admitted.removeLast().applyNamespace(section).producerId();
+    return admitted.removeLast().applyNamespace(id);
   }
 
   /** Returns the refusal, which is empty if the connection has passed the access control. */

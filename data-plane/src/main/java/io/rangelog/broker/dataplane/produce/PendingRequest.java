@@ -21,6 +21,7 @@ final class PendingRequest {
   private final ProduceRequest request;
   private final long firstSerial;
   private long nextSerial;
+  private int prefetchedSectionCount;
 
   /** Null between two sections. */
   private @Nullable ProducerSummary section;
@@ -71,12 +72,16 @@ final class PendingRequest {
     long usedBytes = 0;
     while (usedBytes < budgetBytes && !isFinished()) {
       if (section == null) {
+        if (prefetchedSectionCount <= 0 && router != null) {
+          prefetchedSectionCount = router.prefetchProducers(connection, request);
+        }
+        prefetchedSectionCount--;
         ProducerSummary summary = request.readSection();
         usedBytes += ITEM_OVERHEAD_BYTES;
         if (!request.hasNextRecord() && ProduceRequest.isMarker(summary)) {
           continue;
         }
-        section = connection.applyNamespace(summary);
+        section = summary.withProducerId(connection.applyNamespace(summary.producerId()));
       }
       usedBytes += routeSection(section, router, Math.max(1, budgetBytes - usedBytes));
       if (!request.hasNextRecord()) {

@@ -14,7 +14,6 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
-import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
@@ -418,10 +417,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       StreamLeader leader, SequenceQuery query, IntervalSet intervals) {
     ProducerId producerId =
         ProducerId.fromHash(query.getProducerIdHigh(), query.getProducerIdLow());
-    return leader.readSequences(
-        applyNamespace(new ProducerSummary(producerId, 0, new SpanSet())).producerId(),
-        query.getEndSequence(),
-        intervals);
+    return leader.readSequences(applyNamespace(producerId), query.getEndSequence(), intervals);
   }
 
   /** A forbidden topic looks absent. The client then asks for routes, and learns the cause. */
@@ -434,8 +430,8 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     return access.getOwnerId();
   }
 
-  ProducerSummary applyNamespace(ProducerSummary section) {
-    return access.applyNamespace(section);
+  ProducerId applyNamespace(ProducerId producerId) {
+    return access.applyNamespace(producerId);
   }
 
   private SpanSet getUnsentSerials(ProduceOutcome outcome) {

@@ -40,6 +40,7 @@ public final class ProduceService {
   private final AdmissionBudget admissionBudget;
   private final AdmissionQueue admissionQueue;
   private final LeaderTotals leaderTotals;
+  private final ProducerPrefetcher prefetcher = new ProducerPrefetcher();
   private final Long2ObjectHashMap<TopicRouter> routersByTopicId = new Long2ObjectHashMap<>();
   private final List<TopicRouter> routers = new ArrayList<>();
   private final Map<Long, ProduceConnection> connectionsByClientId = new LinkedHashMap<>();
@@ -106,6 +107,10 @@ public final class ProduceService {
 
   CommitCycle getCommitCycle() {
     return commitCycle;
+  }
+
+  ProducerPrefetcher getPrefetcher() {
+    return prefetcher;
   }
 
   AdmissionQueue getAdmissionQueue() {

@@ -11,6 +11,7 @@ import io.rangelog.broker.dataplane.producerstate.table.ProducerState;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.proto.StateLoss;
@@ -74,6 +75,17 @@ final class TopicRouter implements LeaderListener {
     } else {
       applyRoute(route, connection, record, tickedNanos);
     }
+  }
+
+  /** See {@link ProducerPrefetcher#prefetchRows}. */
+  int prefetchProducers(ProduceConnection connection, ProduceRequest request) {
+    if (leaders.isEmpty()) {
+      return Integer.MAX_VALUE;
+    }
+    ProducerState state = leaders.iterator().next().getProducerState();
+    return service
+        .getPrefetcher()
+        .prefetchRows(request, connection::applyNamespace, state.getTable());
   }
 
   void addReport(ProducerSummary report) {

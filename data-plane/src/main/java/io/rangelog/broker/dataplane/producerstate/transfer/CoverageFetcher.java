@@ -113,7 +113,8 @@ public final class CoverageFetcher {
     }
     requests.add(request);
     // A source's own replica is about to provide the coverage, without any transfer.
-    // It gets as long as a copy would take, since a copy slows both brokers during a failover.
+    // A copy slows both brokers, so it starts only once that replica has stood still for as long as
+    // the copy would take.
     long delayNanos = MIN_RETRY_DELAY_NANOS;
     if (request.isLocalSource) {
       delayNanos += state.getTable().getProducerCount() * COPY_NANOS_PER_PRODUCER;
@@ -200,8 +201,7 @@ public final class CoverageFetcher {
 
     boolean isSatisfied() {
       if (operation.hasOpen()) {
-        HashInterval interval = HashInterval.fromProto(operation.getInterval());
-        return state.getCoveredThrough(interval, 0) >= operation.getOpen().getStartPosition()
+        return getCoveredPosition() >= operation.getOpen().getStartPosition()
             && operation.getOpen().getScopesList().stream().allMatch(state::hasScope);
       }
       return sources.isEmpty()
@@ -214,8 +214,18 @@ public final class CoverageFetcher {
      */
     private boolean isSourceStartCovered() {
       // An empty table covers position 0, at which a topic's first segments start.
-      return state.getCoveredThrough(HashInterval.fromProto(operation.getInterval()), 0)
-          >= Math.max(1, operation.getPrepare().getStartPosition());
+      return getCoveredPosition() >= Math.max(1, operation.getPrepare().getStartPosition());
+    }
+
+    private long getCoveredPosition() {
+      return state.getCoveredThrough(HashInterval.fromProto(operation.getInterval()), 0);
+    }
+
+    /** Returns whether this broker's own blocks will supply the missing coverage. */
+    private boolean isLocalReplicaAdvancing(long previousCoveredPosition) {
+      return isLocalSource
+          && previousCoveredPosition < getCoveredPosition()
+          && getCoveredPosition() < operation.getOpen().getStartPosition();
     }
 
     void pullFromNextSource() {
@@ -235,6 +245,7 @@ public final class CoverageFetcher {
 
     void scheduleRetry(long delayNanos) {
       long pageCount = countPages();
+      long coveredPosition = getCoveredPosition();
       long maxPageDelayNanos =
           operation.hasOpen() ? MAX_OPEN_PAGE_DELAY_NANOS : MAX_PREPARE_PAGE_DELAY_NANOS;
       context
@@ -249,9 +260,11 @@ public final class CoverageFetcher {
                 }
                 // A long copy that is making progress is not started again from another source.
                 // Under load a page may take longer than a retry, and each source costs a copy.
-                if (awaitedScanner == null
-                    || (countPages() == pageCount
-                        && !awaitedScanner.isPageExpected(maxPageDelayNanos))) {
+                boolean isCopying =
+                    awaitedScanner != null
+                        && (countPages() > pageCount
+                            || awaitedScanner.isPageExpected(maxPageDelayNanos));
+                if (!isCopying && !isLocalReplicaAdvancing(coveredPosition)) {
                   pullFromNextSource();
                 }
                 scheduleRetry(Math.min(delayNanos * 3 / 2, MAX_RETRY_DELAY_NANOS));

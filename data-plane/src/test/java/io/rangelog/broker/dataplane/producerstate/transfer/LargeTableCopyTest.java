@@ -49,6 +49,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LargeTableCopyTest {
   private static final int PRODUCER_COUNT = 500_000;
   private static final int CHANGED_ROWS_PER_MILLI = 50;
+  private static final int TARGET_BROKER_ID = 0;
   private static final long MILLI_NANOS = 1_000_000;
 
   private final Scheduler scheduler = new Scheduler(1);
@@ -98,6 +99,33 @@ class LargeTableCopyTest {
     fetchCoverage(createPrepare());
 
     assertThat(maxPageBytes).isLessThan(2 * config.producerPageBytes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 0", "15, 1"})
+  void lateLocalReplicaCausesACopyOnlyOnceItStandsStill(
+      long lastLocalPosition, int expectedScanCount) {
+    ProducerState local = fetcher.getState();
+    for (int index = 0; index < PRODUCER_COUNT / 2; index++) {
+      local.addSummary(new ProducerSummary(new ProducerId(0, index), 0, new SpanSet()), 0);
+    }
+    source.addCoverage(HashInterval.ALL, 0, 30);
+    for (long position = 1; position <= lastLocalPosition; position++) {
+      long throughPosition = position;
+      sourceLoop.schedule(
+          position * DataPlaneConfig.TICK_NANOS,
+          () -> local.addCoverage(HashInterval.ALL, 0, throughPosition));
+    }
+    Operation.Builder open = Operation.newBuilder().setInterval(HashInterval.ALL.toProto());
+    open.getOpenBuilder()
+        .setStartPosition(30)
+        .addSources(BrokerEndpoint.newBuilder().setBrokerId(TARGET_BROKER_ID))
+        .addAllSources(endpoints);
+
+    long openMillis = fetchCoverage(open.build());
+
+    assertThat(fullScanCount).isEqualTo(expectedScanCount);
+    assertThat(openMillis).isLessThan(100 * lastLocalPosition + 900);
   }
 
   private void startProducers(long roundTripMillis) {
