@@ -38,6 +38,7 @@ import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.SharedConnection;
+import io.rangelog.runtime.bridge.IoLoops;
 import io.rangelog.storage.Storage;
 import io.rangelog.storage.engine.LogStorage;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class Broker {
 
   private final BrokerConfig config;
   private final BrokerRuntime runtime;
+  private final IoLoops ioLoops;
   private final Network network;
   private final Storage storage;
   private final ClusterMemory memory;
@@ -81,7 +83,9 @@ public final class Broker {
     this.config = config;
     PeerTrafficMeter trafficMeter = new PeerTrafficMeter();
     this.runtime = runtime;
-    network = trafficMeter.wrapNetwork(runtime.network());
+    ioLoops =
+        new IoLoops(runtime.dataLoop(), runtime.ioLoops(), memory.getOwnBudgets().sharedHeap());
+    network = ioLoops.wrapNetwork(trafficMeter.wrapNetwork(runtime.network()));
     this.storage = storage;
     this.memory = memory;
     features =
@@ -262,7 +266,7 @@ public final class Broker {
 
   public BrokerProbe createProbe() {
     return new BrokerProbe(
-        config.cluster().brokerId(), runtime, clusterNode, () -> dataNode, accessControl);
+        config.cluster().brokerId(), runtime, ioLoops, clusterNode, () -> dataNode, accessControl);
   }
 
   private Broker listenAndJoin() {
@@ -272,7 +276,11 @@ public final class Broker {
         runtime.archive().backups().setGrantSupplier(accessControl::listGrants);
       }
     }
-    network.listen(config.cluster().listenAddress(), this::answerHandshake);
+    network.listen(
+        config.cluster().listenAddress(),
+        hello ->
+            ioLoops.bridgeAdmission(
+                hello, answerHandshake(hello), DataNode.selectParser(hello.getKind())));
     clusterNode.start();
     return this;
   }
@@ -362,6 +370,7 @@ public final class Broker {
                 DataNode node =
                     new DataNode(
                         context,
+                        ioLoops,
                         clusterNode.getClock(),
                         delivery,
                         flushPolicy,

@@ -5,6 +5,7 @@ import io.rangelog.broker.cluster.MemberStatus;
 import io.rangelog.broker.cluster.node.CatchUpCheck;
 import io.rangelog.broker.cluster.node.ClusterNode;
 import io.rangelog.broker.cluster.routing.HealthCollector;
+import io.rangelog.broker.dataplane.forwarding.ForwardingStatistics;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTraffic;
 import io.rangelog.consensus.raft.MemberId;
@@ -14,6 +15,7 @@ import io.rangelog.protocol.proto.GetClusterStatus;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.bridge.IoLoops;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +24,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a broker's state on the loops that own it. Any thread may call it. */
 public final class BrokerProbe {
   private final int brokerId;
   private final BrokerRuntime runtime;
+  private final IoLoops ioLoops;
   private final ClusterNode clusterNode;
   private final Supplier<@Nullable DataNode> dataNodeSupplier;
   private final @Nullable AccessControl accessControl;
@@ -35,12 +39,14 @@ public final class BrokerProbe {
   BrokerProbe(
       int brokerId,
       BrokerRuntime runtime,
+      IoLoops ioLoops,
       ClusterNode clusterNode,
       Supplier<@Nullable DataNode> dataNodeSupplier,
       @Nullable AccessControl accessControl) {
     this.accessControl = accessControl;
     this.brokerId = brokerId;
     this.runtime = runtime;
+    this.ioLoops = ioLoops;
     this.clusterNode = clusterNode;
     this.dataNodeSupplier = dataNodeSupplier;
   }
@@ -76,10 +82,30 @@ public final class BrokerProbe {
   /** The result is empty until the disk is registered. */
   public CompletableFuture<Optional<DataStatistics>> readDataStatistics() {
     return runOn(
-        runtime.dataLoop(),
-        callback ->
-            callback.accept(
-                Optional.ofNullable(dataNodeSupplier.get()).map(DataNode::getStatistics)));
+        ioLoops.getForwardingLoop(),
+        callback -> {
+          DataNode node = dataNodeSupplier.get();
+          if (node == null) {
+            callback.accept(Optional.empty());
+            return;
+          }
+          ForwardingStatistics forwarding = node.getForwardingStatistics();
+          runtime
+              .dataLoop()
+              .execute(() -> callback.accept(Optional.of(node.getStatistics(forwarding))));
+        });
+  }
+
+  /** Completes once the control, data, I/O and delivery loops have each run a task. */
+  public CompletableFuture<Void> probeLoops() {
+    return CompletableFuture.allOf(
+        Stream.of(
+                List.of(runtime.controlLoop(), runtime.dataLoop()),
+                runtime.ioLoops(),
+                runtime.deliveryLoops())
+            .flatMap(List::stream)
+            .map(loop -> runOn(loop, callback -> callback.accept(loop)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** The result is empty until the broker has joined a cluster. */

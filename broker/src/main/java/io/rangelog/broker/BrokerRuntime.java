@@ -13,18 +13,26 @@ import org.jspecify.annotations.Nullable;
 public record BrokerRuntime(
     EventLoop controlLoop,
     EventLoop dataLoop,
+    List<EventLoop> ioLoops,
     List<EventLoop> deliveryLoops,
     Network network,
     Disk disk,
     @Nullable ArchiveRuntime archive) {
-  /** Creates the runtime of a broker without an archive. */
+  /** Creates the runtime of a broker without I/O loops and without an archive. */
   public BrokerRuntime(
       EventLoop controlLoop,
       EventLoop dataLoop,
       List<EventLoop> deliveryLoops,
       Network network,
       Disk disk) {
-    this(controlLoop, dataLoop, deliveryLoops, network, disk, /* archive= */ null);
+    this(
+        controlLoop,
+        dataLoop,
+        /* ioLoops= */ List.of(),
+        deliveryLoops,
+        network,
+        disk,
+        /* archive= */ null);
   }
 
   public @Nullable ArchiveStore findArchiveStore() {

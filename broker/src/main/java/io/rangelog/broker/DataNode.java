@@ -14,6 +14,7 @@ import io.rangelog.broker.dataplane.common.ReportSender;
 import io.rangelog.broker.dataplane.common.TransferClient;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.forwarding.ForwardingService;
+import io.rangelog.broker.dataplane.forwarding.ForwardingStatistics;
 import io.rangelog.broker.dataplane.leader.FlushPacer;
 import io.rangelog.broker.dataplane.leader.LeaderServices;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
@@ -40,8 +41,11 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.bridge.FrameParser;
+import io.rangelog.runtime.bridge.IoLoops;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,6 +57,7 @@ final class DataNode {
   private static final long DRAIN_TIMEOUT_NANOS = 2_000_000_000;
 
   private final DataContext context;
+  private final IoLoops ioLoops;
   private final DeliveryService delivery;
   private final CommitCycle commitCycle;
   private final TransferClient transferClient;
@@ -68,11 +73,13 @@ final class DataNode {
 
   DataNode(
       DataContext context,
+      IoLoops ioLoops,
       ClusterClock clock,
       DeliveryService delivery,
       FlushPolicy flushPolicy,
       Function<Hello, Network.Admission> channelAcceptor) {
     this.context = context;
+    this.ioLoops = ioLoops;
     this.delivery = delivery;
     this.commitCycle = new CommitCycle(context.loop());
     ReportSender reportSender = new ReportSender(context);
@@ -96,11 +103,13 @@ final class DataNode {
     produceService = new ProduceService(context, totals, commitCycle);
     forwarding =
         new ForwardingService(
-            context.loop(),
+            ioLoops.getForwardingLoop(),
             context.network(),
             flushPolicy,
             context.createHello(ConnectionKind.PEER_FORWARDING),
-            channelAcceptor);
+            channelAcceptor,
+            selectParser(ConnectionKind.CLIENT_PRODUCE),
+            context.sharedHeap());
     loadSampler = new LoadSampler(context, totals, replicas, delivery, producerStates.getBudget());
   }
 
@@ -152,7 +161,12 @@ final class DataNode {
     return replicas.areCopiesIntact();
   }
 
-  DataStatistics getStatistics() {
+  /** Only the forwarding loop may call this. */
+  ForwardingStatistics getForwardingStatistics() {
+    return forwarding.getStatistics();
+  }
+
+  DataStatistics getStatistics(ForwardingStatistics forwardingStatistics) {
     LeaderTotals totals = leaderServices.totals();
     return new DataStatistics(
         totals.getAppendedRecordCount(),
@@ -168,7 +182,7 @@ final class DataNode {
         getLoad().writeDelayNanos(),
         context.storage().getDiskSpace(),
         delivery.getStatistics(),
-        forwarding.getStatistics());
+        forwardingStatistics);
   }
 
   /** Waits until no stream is active here, or until none has left for the drain timeout. */
@@ -194,7 +208,7 @@ final class DataNode {
   }
 
   void onBrokers(List<BrokerInfo> brokers) {
-    forwarding.setBrokers(brokers);
+    ioLoops.getForwardingLoop().execute(() -> forwarding.setBrokers(brokers));
     archive.ifPresent(service -> service.setBrokers(brokers));
     transferClient.setBrokers(brokers);
     producerStates.setBrokers(brokers);
@@ -217,8 +231,20 @@ final class DataNode {
                       .formatted(context.getBrokerId(), hello.getRecipientBrokerId()))
               .build());
     }
-    return new Network.Accept(
-        context.loop(), connection -> acceptConnection(hello, connection, access));
+    EventLoop loop =
+        switch (hello.getKind()) {
+          case CLIENT_FORWARDING, PEER_FORWARDING -> ioLoops.getForwardingLoop();
+          default -> context.loop();
+        };
+    return new Network.Accept(loop, connection -> acceptConnection(hello, connection, access));
+  }
+
+  /** Returns the work that an I/O loop does on the frames of an accepted connection. */
+  static FrameParser selectParser(ConnectionKind kind) {
+    return switch (kind) {
+      case PEER_REPLICATION -> InboundReplicationConnection::parseFrame;
+      default -> FrameParser.NONE;
+    };
   }
 
   ConnectionHandler acceptConnection(Hello hello, Connection connection, TopicAccess access) {
@@ -227,13 +253,17 @@ final class DataNode {
       case CLIENT_FORWARDING -> forwarding.acceptClient(hello, connection);
       case PEER_FORWARDING -> forwarding.acceptPeer(hello, connection);
       case PEER_REPLICATION ->
-          new InboundReplicationConnection(replicas, hello.getSender(), connection);
+          new InboundReplicationConnection(replicas, hello.getSender(), connection, ioLoops);
       case PEER_TRANSFER -> new TransferServer(replicas, transferScheduler, connection);
       default -> throw new IllegalArgumentException(hello.getKind() + " is not a data connection");
     };
   }
 
   void onCommand(StreamCommand command) {
+    if (ioLoops.isStalled()) {
+      // A report would show this broker as working. Coordinators repeat their commands.
+      return;
+    }
     StreamDescriptor stream = command.getStream();
     if (command.hasDeletedTopicId()) {
       replicas.recordTopicDeletion(command.getDeletedTopicId());
@@ -314,6 +344,10 @@ final class DataNode {
   }
 
   private void onTick() {
+    ioLoops.onTick();
+    if (ioLoops.isStalled()) {
+      return;
+    }
     leaderServices.links().onTick();
     commitCycle.onTick(delivery.isSaturated(), delivery.getFlushDelayNanos());
     replicas.onTick();

@@ -24,6 +24,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.SharedHeapBudget;
+import io.rangelog.runtime.bridge.IoLoops;
 import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.storage.Storage;
@@ -93,6 +94,7 @@ final class TestDataNode implements ControlPlane {
                 1,
                 identity,
                 this),
+            new IoLoops(loop, List.of(), new SharedHeapBudget()),
             new ClusterClock(),
             delivery,
             flushPolicy,

@@ -2,6 +2,7 @@ package io.rangelog.runtime;
 
 import com.google.protobuf.MessageLite;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.WireWriter;
 import java.nio.ByteBuffer;
 
@@ -43,12 +44,16 @@ public interface Connection {
    */
   int getWireVersion();
 
-  /** Returns the bytes that were sent but that the operating system has not accepted yet. */
+  /**
+   * Returns the bytes that were sent but that the operating system has not accepted yet. Any thread
+   * may call this on a socket.
+   */
   long getQueuedBytes();
 
   /**
    * Returns the size at which a sender must stop filling the queue to another broker. That is
-   * {@code ownLimitBytes}, or less while the queues to all brokers fill their common budget.
+   * {@code ownLimitBytes}, or less while the queues to all brokers fill their common budget. Any
+   * thread may call this on a socket.
    */
   default long computeQueueLimit(long ownLimitBytes) {
     return ownLimitBytes;
@@ -80,6 +85,12 @@ public interface Connection {
   default long chargeQuota(int sizeBytes) {
     return 0;
   }
+
+  /**
+   * Reports a frame that a handler on another loop has rejected, as the socket would have done if
+   * {@link ConnectionHandler#onFrame} had thrown {@code error}. A call of {@link #close} follows.
+   */
+  default void reportMalformedFrame(FrameType type, byte[] payload, MalformedDataException error) {}
 
   /** Stops or resumes reading. Frames that were already read may still arrive after a stop. */
   void setReadEnabled(boolean enabled);

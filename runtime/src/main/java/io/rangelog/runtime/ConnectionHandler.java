@@ -16,6 +16,14 @@ public interface ConnectionHandler {
   void onFrame(FrameType type, byte[] payload);
 
   /**
+   * Like {@link #onFrame}, for a frame on which an I/O loop has done the work of a {@link
+   * io.rangelog.runtime.bridge.FrameParser}.
+   */
+  default void onParsedFrame(FrameType type, byte[] payload, Object parsed) {
+    onFrame(type, payload);
+  }
+
+  /**
    * Bytes have arrived after the handshake, but complete no frame. On a slow network, a frame can
    * take longer than any timeout, so a handler that measures silence must count this as input.
    */

@@ -34,8 +34,8 @@ public final class FlushPolicy {
   private long lastSampleNanos;
   private volatile long queueingNanos;
 
-  /** Only one thread may call this. */
-  public void addQueueingDelay(long delayNanos, long nowNanos) {
+  /** Any thread may call this. */
+  public synchronized void addQueueingDelay(long delayNanos, long nowNanos) {
     long previousNanos = nowNanos - lastSampleNanos > SAMPLE_EXPIRY_NANOS ? 0 : queueingNanos;
     long sampleNanos = Math.max(0, Math.min(delayNanos, previousNanos + MAX_SAMPLE_EXCESS_NANOS));
     queueingNanos = previousNanos + Math.floorDiv(sampleNanos - previousNanos, SMOOTHING_DIVISOR);

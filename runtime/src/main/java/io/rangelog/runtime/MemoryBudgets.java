@@ -31,6 +31,7 @@ public record MemoryBudgets(
   public static final long CONTROL_QUEUE_BYTES_PER_PEER = 8 << 20;
   public static final long REPLICATION_QUEUE_BYTES_PER_PEER = 8 << 20;
   public static final long FORWARDING_QUEUE_BYTES_PER_PEER = 16 << 20;
+  public static final long INPUT_QUEUE_BYTES_PER_BRIDGE = 8 << 20;
 
   /** Imports of producer IDs stop at this multiple of {@link #getMaxProducerCount}. */
   public static final int PRODUCER_IMPORT_FACTOR = 4;

@@ -103,6 +103,9 @@ public final class BrokerServer {
         new BrokerRuntime(
             runtime.createLoop("control"),
             runtime.createLoop("data"),
+            IntStream.range(0, config.ioThreadCount())
+                .mapToObj(index -> runtime.createLoop("io-" + index))
+                .toList(),
             IntStream.range(0, config.deliveryThreadCount())
                 .mapToObj(index -> runtime.createLoop("delivery-" + index))
                 .toList(),

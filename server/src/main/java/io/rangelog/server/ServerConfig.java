@@ -19,6 +19,7 @@ public record ServerConfig(
     DiskDelays diskDelays,
     Security security,
     Optional<Archive> archive,
+    int ioThreadCount,
     int deliveryThreadCount,
     Duration warmUpDuration) {
   /**

@@ -23,6 +23,7 @@ public final class SimulatedLoop implements EventLoop {
   private final Runnable pass = this::startPass;
   private final Runnable passContinuation = this::continuePass;
   private final long createdNanos;
+  private boolean hung;
   private boolean passRequested;
   private long passCount;
   private int remainingTaskCount;
@@ -42,6 +43,16 @@ public final class SimulatedLoop implements EventLoop {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Stops or resumes only this loop, as a task that does not end would. */
+  public void setHung(boolean isHung) {
+    hung = isHung;
+    requestPass();
   }
 
   @Override
@@ -117,11 +128,15 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   void requestPass() {
-    if (!passRequested && !tasks.isEmpty() && process.isRunning()) {
+    if (!passRequested && !tasks.isEmpty() && isRunning()) {
       passRequested = true;
       long maxDelayNanos = process.getMaxPassDelayNanos();
       scheduler.schedule(maxDelayNanos == 0 ? 0 : 1 + random.nextLong(maxDelayNanos), pass);
     }
+  }
+
+  private boolean isRunning() {
+    return !hung && process.isRunning();
   }
 
   private void startPass() {
@@ -146,7 +161,7 @@ public final class SimulatedLoop implements EventLoop {
   private void continuePass() {
     scheduler.setCurrentLoop(this);
     try {
-      while (remainingTaskCount > 0 && pendingWorkNanos < MIN_CHARGE_NANOS && process.isRunning()) {
+      while (remainingTaskCount > 0 && pendingWorkNanos < MIN_CHARGE_NANOS && isRunning()) {
         remainingTaskCount--;
         tasks.remove().run();
       }

@@ -48,6 +48,10 @@ public final class SimulatedProcess {
     return loop;
   }
 
+  public List<SimulatedLoop> getLoops() {
+    return List.copyOf(loops);
+  }
+
   /** Returns the count of shared buffers that have not been released. */
   public int getAllocatedBufferCount() {
     return allocatedBufferCount;

@@ -144,6 +144,13 @@ final class SimulatedSocket implements Connection {
   }
 
   @Override
+  public void reportMalformedFrame(FrameType type, byte[] payload, MalformedDataException error) {
+    checkAccess();
+    Frame frame = new Frame(info, !client, type, payload);
+    network.notifyObservers(observer -> observer.onMalformedFrame(frame, error));
+  }
+
+  @Override
   public void setReadEnabled(boolean enabled) {
     checkAccess();
     readEnabled = enabled;

@@ -51,6 +51,7 @@ class RepairRegressionTest {
         BROKER_COUNT,
         /* rackCount= */ 3,
         /* shardCount= */ 1,
+        /* ioLoopCount= */ 0,
         /* deliveryLoopCount= */ 1,
         /* clientCount= */ 1,
         /* maxPassDelayNanos= */ 1_000,

@@ -31,6 +31,9 @@ import picocli.CommandLine.Spec;
 /** The options of {@code broker run}. A flag overrides the same property of the file. */
 final class BrokerOptions {
   private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::");
+  private static final int CORES_PER_IO_THREAD = 4;
+  private static final int MAX_DEFAULT_IO_THREAD_COUNT = 3;
+  private static final int MAX_IO_THREAD_COUNT = 16;
   private static final int MAX_DEFAULT_DELIVERY_THREAD_COUNT = 4;
   private static final int MAX_DELIVERY_THREAD_COUNT = 256;
 
@@ -108,6 +111,17 @@ final class BrokerOptions {
       paramLabel = "DURATION",
       description = "Added to every write, per MiB, to simulate a slower disk (default: 0).")
   private Duration writeDelayPerMebibyte = Duration.ZERO;
+
+  @Option(
+      names = "--io-threads",
+      paramLabel = "N",
+      description =
+          "Threads for the sockets of producers and replicas (default: one per 4 cores, at most"
+              + " 3). With 0, the data thread serves them.")
+  private int ioThreadCount =
+      Math.min(
+          Runtime.getRuntime().availableProcessors() / CORES_PER_IO_THREAD,
+          MAX_DEFAULT_IO_THREAD_COUNT);
 
   @Option(
       names = "--delivery-threads",
@@ -262,6 +276,14 @@ final class BrokerOptions {
 
   Duration getWriteDelayPerMebibyte() {
     return writeDelayPerMebibyte;
+  }
+
+  int getIoThreadCount() {
+    if (ioThreadCount < 0 || ioThreadCount > MAX_IO_THREAD_COUNT) {
+      throw new IllegalArgumentException(
+          "--io-threads must be from 0 to " + MAX_IO_THREAD_COUNT + ", but is " + ioThreadCount);
+    }
+    return ioThreadCount;
   }
 
   int getDeliveryThreadCount() {

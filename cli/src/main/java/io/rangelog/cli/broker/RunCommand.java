@@ -43,6 +43,7 @@ final class RunCommand implements Callable<Integer> {
     BrokerConfig config = options.createBrokerConfig(memory);
     memory.reserveUncheckedState(config.dataPlane().maxSpanCount(), config.cluster().shardCount());
     ClientLimits clientLimits = security.createLimits(memory, config.storage().tailCacheBytes());
+    int ioThreadCount = options.getIoThreadCount();
     int deliveryThreadCount = options.getDeliveryThreadCount();
     security.requireProtection(config.cluster().listenAddress());
     TlsContext tls = security.loadTls(config.cluster().advertisedAddress());
@@ -71,6 +72,7 @@ final class RunCommand implements Callable<Integer> {
                             uri -> ArchiveOption.openStore("--from", uri),
                             backupRetention,
                             limits.computeMaxStoreRequestCount())),
+            ioThreadCount,
             deliveryThreadCount,
             options.getWarmUpDuration()),
         List.of(

@@ -75,10 +75,19 @@ final class GuardedConnection implements Connection, ConnectionHandler {
       checkSubscription(payload, MIN_RECHECK_DELAY_NANOS);
     } else {
       if (type == FrameType.PRODUCE) {
-        long topicId = new ProduceRequest(payload).getTopicId();
-        selectMeter(Right.PRODUCE, control.getNames().findCachedName(topicId));
+        selectProduceMeter(payload);
       }
       Objects.requireNonNull(handler).onFrame(type, payload);
+    }
+  }
+
+  @Override
+  public void onParsedFrame(FrameType type, byte[] payload, Object parsed) {
+    if (type == FrameType.PRODUCE) {
+      selectProduceMeter(payload);
+      Objects.requireNonNull(handler).onParsedFrame(type, payload, parsed);
+    } else {
+      onFrame(type, payload);
     }
   }
 
@@ -190,6 +199,11 @@ final class GuardedConnection implements Connection, ConnectionHandler {
       // In a timer task, unlike in onFrame, the exception would stop the broker.
       abort("malformed frame: " + e.getMessage());
     }
+  }
+
+  private void selectProduceMeter(byte[] payload) {
+    long topicId = new ProduceRequest(payload).getTopicId();
+    selectMeter(Right.PRODUCE, control.getNames().findCachedName(topicId));
   }
 
   private void selectMeter(Right right, @Nullable String topicName) {

@@ -148,6 +148,11 @@ public abstract class Link implements ConnectionHandler {
     return getConnection().computeQueueLimit(ownLimitBytes);
   }
 
+  /** Stops or resumes reading, for all channels. */
+  public final void setReadEnabled(boolean enabled) {
+    getConnection().setReadEnabled(enabled);
+  }
+
   /** Returns an ID for {@link #openChannel}, which must be called before the next allocation. */
   public final long allocateChannelId() {
     nextChannelId += 2;

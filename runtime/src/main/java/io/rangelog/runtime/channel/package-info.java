@@ -6,7 +6,8 @@
  * <ul>
  *   <li>Only a client opens a channel, and a link never reuses a channel ID.
  *   <li>A failed link closes its channels, and a gap in a channel's frame numbers closes it.
- *   <li>A link never stops reading. Each channel has its own credit instead.
+ *   <li>No channel stops its link. Each has its own credit instead. A broker stops reading its
+ *       links only while the loop of the channels' handlers is far behind.
  * </ul>
  */
 package io.rangelog.runtime.channel;

@@ -47,7 +47,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private ClientAccounts.@Nullable Lease lease;
 
   /** Null unless the connection is open and leads to another broker. */
-  private @Nullable PeerQueueBudget peerQueues;
+  private volatile @Nullable PeerQueueBudget peerQueues;
 
   private EventLoop.@Nullable Timer handshakeTimer;
   private long handshakeStepTimeoutNanos;
@@ -73,7 +73,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean flushRequested;
   private long unflushedBytes;
   private long previousFlushBytes;
-  private long queuedBytes;
+  private volatile long queuedBytes;
   private long retainedBytes;
   private long stateBytes;
   private long reportedBytes;
@@ -109,8 +109,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   private void evict(String reason) {
-    log.logWarning("Closing the connection to " + peerAddress + ": " + reason);
+    logClose(reason);
     fail(reason);
+  }
+
+  private void logClose(String reason) {
+    log.logWarning("Closing the connection to " + peerAddress + ": " + reason);
   }
 
   /** Starts the connecting side, which {@link #sendHello} continues. */
@@ -246,9 +250,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   @Override
   public long computeQueueLimit(long ownLimitBytes) {
-    return peerQueues == null ? ownLimitBytes : peerQueues.computeQueueLimit(ownLimitBytes);
+    PeerQueueBudget budget = peerQueues;
+    return budget == null ? ownLimitBytes : budget.computeQueueLimit(ownLimitBytes);
   }
 
+  @Override
+  public void reportMalformedFrame(FrameType type, byte[] payload, MalformedDataException error) {
+    logClose("malformed frame: " + error.getMessage());
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
   private void addQueuedBytes(long deltaBytes) {
     queuedBytes += deltaBytes;
     if (peerQueues != null) {

@@ -67,12 +67,12 @@ public final class MonitoringRoutes {
   }
 
   private Response checkLiveness() throws InterruptedException {
-    readValue(probe.readMemberStatus());
-    readValue(probe.readDataStatistics());
+    readValue(probe.probeLoops());
     return Response.createText(200, TEXT_TYPE, "ok\n");
   }
 
   private Response checkReadiness() throws InterruptedException {
+    readValue(probe.probeLoops());
     Optional<DataStatistics> data = readValue(probe.readDataStatistics());
     return findObstacle(readValue(probe.readMemberStatus()), data)
         .map(obstacle -> Response.createText(503, TEXT_TYPE, obstacle + "\n"))

@@ -34,7 +34,10 @@ public final class ThreadPriorities {
   /** The first rule that matches applies. */
   private static final List<Rule> RULES =
       List.of(
-          new Rule(List.of("broker-data", "disk-commit", "disk-fsync"), SCHED_OTHER, 100_000),
+          new Rule(
+              List.of("broker-data", "broker-io", "disk-commit", "disk-fsync"),
+              SCHED_OTHER,
+              100_000),
           new Rule(List.of("broker-delivery"), SCHED_OTHER, 500_000),
           // Any thread may have to wait for these. On contended cores, a higher nice value or a far
           // longer slice therefore pauses the whole process (journal/bugs/election-storm.md).

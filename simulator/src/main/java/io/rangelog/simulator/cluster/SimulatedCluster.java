@@ -164,6 +164,9 @@ public final class SimulatedCluster {
         new BrokerRuntime(
             process.createLoop("control"),
             process.createLoop("data"),
+            IntStream.range(0, scenario.ioLoopCount())
+                .<EventLoop>mapToObj(index -> process.createLoop("io" + index))
+                .toList(),
             IntStream.range(0, scenario.deliveryLoopCount())
                 .<EventLoop>mapToObj(index -> process.createLoop("delivery" + index))
                 .toList(),

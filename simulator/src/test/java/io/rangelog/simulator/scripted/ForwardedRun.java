@@ -45,7 +45,11 @@ final class ForwardedRun implements FrameObserver {
   private final Set<Integer> directLeaderIds = new HashSet<>();
 
   ForwardedRun(long seed) {
-    run = new RunBuilder(seed).setBrokerCount(BROKER_COUNT).start();
+    this(new RunBuilder(seed));
+  }
+
+  ForwardedRun(RunBuilder builder) {
+    run = builder.setBrokerCount(BROKER_COUNT).start();
     keys = createKeyPerBroker(run, BROKER_COUNT);
     producer = run.startProducer("producer");
     run.getNetwork().addObserver(this);

@@ -30,6 +30,7 @@ final class RunBuilder {
   private int brokerCount = 6;
   private int maxFounderCount = Integer.MAX_VALUE;
   private int shardCount = 1;
+  private int ioLoopCount = Integer.getInteger("rangelog.ioLoopCount", 0);
   private Duration retention = Duration.ofDays(7);
   private Duration memberReplacementDelay =
       Duration.ofNanos(ClusterTimeouts.createDefault().memberReplacementNanos());
@@ -65,6 +66,11 @@ final class RunBuilder {
 
   RunBuilder setShardCount(int shardCount) {
     this.shardCount = shardCount;
+    return this;
+  }
+
+  RunBuilder setIoLoopCount(int ioLoopCount) {
+    this.ioLoopCount = ioLoopCount;
     return this;
   }
 
@@ -155,6 +161,7 @@ final class RunBuilder {
         brokerCount,
         RACK_COUNT,
         shardCount,
+        ioLoopCount,
         /* deliveryLoopCount= */ 1,
         /* clientCount= */ 0,
         /* maxPassDelayNanos= */ 50_000,

@@ -1,6 +1,7 @@
 package io.rangelog.broker.cluster.link;
 
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
@@ -205,6 +206,11 @@ public final class PeerTrafficMeter {
     @Override
     public void setStateBytes(long sizeBytes) {
       connection.setStateBytes(sizeBytes);
+    }
+
+    @Override
+    public void reportMalformedFrame(FrameType type, byte[] payload, MalformedDataException error) {
+      connection.reportMalformedFrame(type, payload, error);
     }
 
     @Override

@@ -8,8 +8,12 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.SharedHeapBudget;
+import io.rangelog.runtime.bridge.FrameParser;
+import io.rangelog.runtime.bridge.LoopBridge;
 import io.rangelog.runtime.channel.Link;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +22,11 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A broker's forwarding links, to clients and to other brokers. It runs on the data loop. */
+/**
+ * A broker's forwarding links, to clients and to other brokers. All of them run on one loop, which
+ * is an I/O loop if the broker has any. The handlers of the channels that end here run on their own
+ * loops.
+ */
 public final class ForwardingService {
   /** There are no ticks without links. */
   static final long TICK_NANOS = 25_000_000;
@@ -29,7 +37,16 @@ public final class ForwardingService {
    */
   private static final double CLIENT_COUNT_DECAY = 0.985;
 
+  /**
+   * Batches for a handler's loop wait for the flush interval of this many socket writes, which is a
+   * quarter of the policy's unit. An idle broker does not wait.
+   */
+  private static final double WRITES_PER_WAKE_UP = 1.0 / 16;
+
   private final EventLoop loop;
+  private final SharedHeapBudget heapBudget;
+  private final FrameParser channelParser;
+  private final Map<EventLoop, LoopBridge> bridgesByHandlerLoop = new LinkedHashMap<>();
   private final Network network;
   private final Hello peerHello;
   private final Function<Hello, Network.Admission> acceptor;
@@ -55,13 +72,18 @@ public final class ForwardingService {
    * Creates the service of one broker.
    *
    * @param acceptor answers the handshake of a channel, as it does that of a direct connection
+   * @param channelParser runs on {@code loop} for the frames of channels that end at this broker
    */
   public ForwardingService(
       EventLoop loop,
       Network network,
       FlushPolicy flushPolicy,
       Hello peerHello,
-      Function<Hello, Network.Admission> acceptor) {
+      Function<Hello, Network.Admission> acceptor,
+      FrameParser channelParser,
+      SharedHeapBudget heapBudget) {
+    this.channelParser = channelParser;
+    this.heapBudget = heapBudget;
     this.loop = loop;
     this.network = network;
     this.peerHello = peerHello;
@@ -91,6 +113,7 @@ public final class ForwardingService {
     ClientLink link = new ClientLink(this, hello, connection);
     link.attachConnection(connection);
     clientLinks.add(link);
+    pauseIfBridgeIsFull(link);
     scheduleTick();
     return link;
   }
@@ -98,6 +121,7 @@ public final class ForwardingService {
   public ConnectionHandler acceptPeer(Hello hello, Connection connection) {
     ForwardingPeerLink link = addPeerLink(hello.getSender().getBrokerId());
     link.attachConnection(connection);
+    pauseIfBridgeIsFull(link);
     return link;
   }
 
@@ -148,6 +172,7 @@ public final class ForwardingService {
     if (link == null) {
       link = addPeerLink(brokerId);
       link.connect(network, address, peerHello);
+      pauseIfBridgeIsFull(link);
     }
     return link;
   }
@@ -181,7 +206,13 @@ public final class ForwardingService {
   void admitChannel(Link link, long channelId, Hello hello) {
     switch (acceptor.apply(hello.toBuilder().setKind(ConnectionKind.CLIENT_PRODUCE).build())) {
       case Network.Accept accept ->
-          new LeaderChannel(link, channelId, hello.getMaxVersion(), getProcessId()).start(accept);
+          new LeaderChannel(
+                  link,
+                  channelId,
+                  hello.getMaxVersion(),
+                  getProcessId(),
+                  getOrCreateBridge(accept.loop()))
+              .start(accept, channelParser);
       case Network.Refuse refuse -> link.refuseChannel(channelId, refuse.failure());
     }
   }
@@ -198,6 +229,38 @@ public final class ForwardingService {
   void removePeerLink(int brokerId, ForwardingPeerLink link) {
     peerLinks.remove(link);
     peerLinksByBrokerId.remove(brokerId, link);
+  }
+
+  private LoopBridge getOrCreateBridge(EventLoop handlerLoop) {
+    return bridgesByHandlerLoop.computeIfAbsent(
+        handlerLoop,
+        _ -> {
+          LoopBridge bridge =
+              new LoopBridge(
+                  loop,
+                  handlerLoop,
+                  heapBudget,
+                  () -> flushPolicy.getIntervalNanos(WRITES_PER_WAKE_UP));
+          bridge.addWindowListener(this::updateReading);
+          return bridge;
+        });
+  }
+
+  /** Credit bounds each channel, but not the sum of all, so a full bridge stops all links. */
+  private void updateReading() {
+    boolean enabled = !isAnyBridgeFull();
+    clientLinks.forEach(link -> link.setReadEnabled(enabled));
+    peerLinks.forEach(link -> link.setReadEnabled(enabled));
+  }
+
+  private void pauseIfBridgeIsFull(Link link) {
+    if (isAnyBridgeFull()) {
+      link.setReadEnabled(false);
+    }
+  }
+
+  private boolean isAnyBridgeFull() {
+    return bridgesByHandlerLoop.values().stream().anyMatch(LoopBridge::isFull);
   }
 
   private ForwardingPeerLink addPeerLink(int brokerId) {

@@ -17,6 +17,8 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.SilenceDetector;
+import io.rangelog.runtime.bridge.FrameParser;
+import io.rangelog.runtime.bridge.IoLoops;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class InboundReplicationConnection implements ConnectionHandler {
 
   private final ReplicaStore store;
   private final DataContext context;
+  private final IoLoops ioLoops;
   private final BrokerIdentity leader;
   private final Connection connection;
   private final PositionBatch acknowledgements;
@@ -57,7 +60,8 @@ public final class InboundReplicationConnection implements ConnectionHandler {
   private boolean closed;
 
   public InboundReplicationConnection(
-      ReplicaStore store, BrokerIdentity leader, Connection connection) {
+      ReplicaStore store, BrokerIdentity leader, Connection connection, IoLoops ioLoops) {
+    this.ioLoops = ioLoops;
     this.store = store;
     this.context = store.getServices().context();
     this.leader = leader;
@@ -69,10 +73,20 @@ public final class InboundReplicationConnection implements ConnectionHandler {
     this.tickTimer = context.loop().schedule(DataPlaneConfig.TICK_NANOS, this::onTick);
   }
 
+  /** Verifies a block's checksum and structure. This is a {@link FrameParser}. */
+  public static @Nullable Block parseFrame(FrameType type, byte[] payload) {
+    return type == FrameType.STREAM_APPEND ? Block.read(new WireReader(payload)) : null;
+  }
+
+  @Override
+  public void onParsedFrame(FrameType type, byte[] payload, Object parsed) {
+    recordWholeFrame();
+    onAppend((Block) parsed);
+  }
+
   @Override
   public void onFrame(FrameType type, byte[] payload) {
-    hasWholeFrame = true;
-    silence.onFrame();
+    recordWholeFrame();
     switch (type) {
       case STREAM_APPEND -> onAppend(Block.read(new WireReader(payload)));
       case STREAM_COMMIT -> onCommits(new StreamPositions(payload));
@@ -132,6 +146,11 @@ public final class InboundReplicationConnection implements ConnectionHandler {
             .setStreamId(streamId)
             .setRefused(StreamNotice.Refused.getDefaultInstance())
             .build());
+  }
+
+  private void recordWholeFrame() {
+    hasWholeFrame = true;
+    silence.onFrame();
   }
 
   private void onStart(StreamStart start) {
@@ -217,6 +236,9 @@ public final class InboundReplicationConnection implements ConnectionHandler {
 
   private void onTick() {
     tickTimer = context.loop().schedule(DataPlaneConfig.TICK_NANOS, this::onTick);
+    if (ioLoops.isStalled()) {
+      return;
+    }
     updatePartialInput();
     // A follower whose own disk keeps it from reading is cut off from commits just the same.
     silence.onTick(DataPlaneConfig.TICK_NANOS);

@@ -20,6 +20,8 @@ import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
+import io.rangelog.runtime.SharedHeapBudget;
+import io.rangelog.runtime.bridge.FrameParser;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
@@ -214,7 +216,9 @@ final class ForwardingFixture {
             hello ->
                 accessControl == null
                     ? acceptChannel(loop, hello)
-                    : accessControl.admit(hello, (checked, _) -> acceptChannel(loop, checked)));
+                    : accessControl.admit(hello, (checked, _) -> acceptChannel(loop, checked)),
+            FrameParser.NONE,
+            new SharedHeapBudget());
     brokerNetwork.listen(
         formatAddress(brokerId),
         hello ->
