@@ -6,7 +6,9 @@ import static io.rangelog.client.ClientSimulation.UPPER_KEY;
 import static io.rangelog.client.ClientSimulation.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.protocol.FrameType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -18,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BacklogTest {
   private static final int VALUE_BYTES = 16 << 10;
   private static final int TIMEOUT_MILLIS = 4000;
+  private static final int TOPIC_COUNT = 64;
+  private static final int RECORDS_PER_TOPIC = 200;
 
   private final ClientSimulation simulation =
       new ClientSimulation(
@@ -73,6 +77,45 @@ class BacklogTest {
 
     simulation.awaitResult(oldestSend);
     assertThat(backlog.get(5)).isNotDone();
+  }
+
+  @Test
+  void backlogsOfManyTopicsTakeTurnsWithLargeRequests() {
+    simulation.cluster.commitDelayNanos = Duration.ofMillis(20).toNanos();
+
+    sendToManyTopics().forEach(simulation::awaitResult);
+
+    // Equal shares of the window would hold two records each.
+    assertThat(simulation.listFrames(FrameType.PRODUCE))
+        .hasSizeLessThan(TOPIC_COUNT * RECORDS_PER_TOPIC / 20);
+  }
+
+  @Test
+  void quietTopicPrecedesTheBacklogsOfManyTopics() {
+    simulation.cluster.commitDelayNanos = Duration.ofMillis(20).toNanos();
+    List<CompletableFuture<SendResult>> backlog = sendToManyTopics();
+    simulation.runForMillis(500);
+
+    for (int count = 0; count < 5; count++) {
+      CompletableFuture<SendResult> send = producer.trySend(toBytes(LOWER_KEY), new byte[100]);
+      simulation.runForMillis(45);
+      assertThat(send).isCompleted();
+    }
+    assertThat(backlog).anyMatch(send -> !send.isDone());
+  }
+
+  private List<CompletableFuture<SendResult>> sendToManyTopics() {
+    List<Producer> producers = new ArrayList<>();
+    for (int index = 0; index < TOPIC_COUNT; index++) {
+      simulation.cluster.createTopic("topic-" + index);
+      producers.add(
+          simulation.awaitResult(simulation.client.createProducerAsync("topic-" + index)));
+    }
+    List<CompletableFuture<SendResult>> sends = new ArrayList<>();
+    for (int count = 0; count < RECORDS_PER_TOPIC; count++) {
+      producers.forEach(other -> sends.add(other.trySend(toBytes(LOWER_KEY), new byte[100])));
+    }
+    return sends;
   }
 
   private List<CompletableFuture<SendResult>> sendRecords(String key, int recordCount) {

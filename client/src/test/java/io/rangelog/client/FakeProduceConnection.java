@@ -93,6 +93,15 @@ final class FakeProduceConnection implements ConnectionHandler {
   @Override
   public void onClose(Failure failure) {}
 
+  /** Tells the client that {@code interval} has moved, before any record shows it. */
+  void announceHandoff(FakeTopic topic, HashInterval interval) {
+    rejectIfNotLeader(
+        topic.topicId,
+        topic,
+        interval.first(),
+        minAttempts.computeIfAbsent(topic.topicId, id -> new IntervalMap<>()));
+  }
+
   private void commitRequest(ProduceRequest request) {
     FakeTopic topic = cluster.findTopic(request.getTopicId());
     IntervalMap<Long> attempts =

@@ -2,12 +2,10 @@ package io.rangelog.client.produce;
 
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
-import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
-import io.rangelog.protocol.proto.StateLoss;
 import java.util.function.Consumer;
 
 /**
@@ -63,16 +61,6 @@ final class BarrierConnections {
 
     @Override
     public void onOutcomesApplied() {}
-
-    @Override
-    public void onRejection(
-        ClientProduceConnection connection,
-        long topicId,
-        IntervalSet intervals,
-        String leaderHint) {}
-
-    @Override
-    public void onStateLoss(long topicId, StateLoss loss) {}
 
     @Override
     public void onQuotaPause(long pauseNanos) {}

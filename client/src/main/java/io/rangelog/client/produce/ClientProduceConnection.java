@@ -11,30 +11,24 @@ import io.rangelog.protocol.Linger;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
-import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
-import io.rangelog.protocol.proto.SendTimeCorrection;
-import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.SilenceDetector;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The produce connection to one broker: its send queues, its window and its attempt number. */
@@ -45,8 +39,6 @@ final class ClientProduceConnection implements LeaderPath.Handler {
    */
   private static final int TARGET_REQUEST_BYTES = 256 << 10;
 
-  private static final int MAX_SEQUENCE_BYTES = 9;
-
   /** With the default timeout, the failover from an overloaded broker stays below 1.5 s. */
   private static final double MAX_SILENCE_FACTOR = 1.5;
 
@@ -55,9 +47,6 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   /** A channel that waits for answers asks for a heartbeat after each such silence. */
   private static final long HEARTBEAT_INTERVAL_NANOS = 2 * Ticker.INTERVAL_NANOS;
-
-  /** The routes of records that are older than this are looked up once per such interval. */
-  private static final long ROUTE_CHECK_INTERVAL_NANOS = 3_000_000_000L;
 
   /**
    * A record that has waited this long for its route is part of a backlog. No failover takes it.
@@ -75,11 +64,6 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
     /** Follows the outcomes of one frame. */
     void onOutcomesApplied();
-
-    void onRejection(
-        ClientProduceConnection connection, long topicId, IntervalSet intervals, String leaderHint);
-
-    void onStateLoss(long topicId, StateLoss loss);
 
     void onQuotaPause(long pauseNanos);
 
@@ -99,7 +83,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private final LoopContext context;
   private final String address;
   private final Listener listener;
-  private final WireWriter writer;
+  private final RequestEncoder encoder;
   private final LeaderPath path;
   private final Connection connection;
 
@@ -110,14 +94,18 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private final CoalescedTask flushTask;
   private final InFlightWindow window = new InFlightWindow();
   private final CongestionWindow congestionWindow;
-  private final UnsentRecords unsentRecords = new UnsentRecords();
+  private final RequestScheduler scheduler = new RequestScheduler();
+
+  /** The topics whose routes use or await this connection. */
+  private final Map<Long, LeaderQueue> queuesByTopicId = new LinkedHashMap<>();
+
   private final SilenceDetector silence;
   private final ReceiptMonitor receipts;
   private final long startNanos;
   private long checkedProgressCount;
   private long quotaPauseEndNanos;
   private long lastRequestNanos;
-  private long lastRouteCheckNanos;
+  private long lastProgressNanos = Long.MIN_VALUE;
   private boolean pacingTimerScheduled;
   private long attempt;
   private int handshakeTickCount;
@@ -126,8 +114,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private boolean hasAcknowledgement;
   private boolean hasAcknowledgementSinceTick;
 
-  /** Whether any record that was queued here had a timeout that excludes its queue time. */
-  private boolean restartsTimeouts;
+  /** Whether the window has held back records since the last request. */
+  private boolean isWindowFull;
 
   /** The broker drops every request without a send time, and only then tells the time. */
   private boolean lacksSendTime;
@@ -136,27 +124,22 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private boolean closed;
   private boolean pathSuspected;
 
-  /**
-   * Starts to connect.
-   *
-   * @param writer scratch space, which all connections of the loop may share
-   */
+  /** Starts to connect. */
   ClientProduceConnection(
       LoopContext context,
       String address,
       LeaderPath path,
       Hello hello,
-      WireWriter writer,
+      RequestEncoder encoder,
       Listener listener) {
     this.context = context;
     this.address = address;
-    this.writer = writer;
+    this.encoder = encoder;
     this.listener = listener;
     this.congestionWindow =
         new CongestionWindow(
             context.config().connectionWindowBytes(), context.loop().getMonotonicNanos());
     this.startNanos = context.loop().getMonotonicNanos();
-    this.lastRouteCheckNanos = startNanos;
     this.quotaPauseEndNanos = startNanos;
     long timeoutNanos = context.config().silenceTimeout().toNanos();
     this.silence = new SilenceDetector(timeoutNanos, (long) (timeoutNanos * MAX_SILENCE_FACTOR));
@@ -198,25 +181,51 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   @Override
   public long getBacklogBytes() {
-    return unsentRecords.getSizeBytes() + window.getSizeBytes();
+    return scheduler.getUnsentBytes() + scheduler.getInFlightBytes();
   }
 
-  void enqueueRecord(PendingRecord record) {
-    if (!hasAcknowledgement
-        && record.producer.automatic
-        && record.producer.topic.getClock().getSeconds(context.loop().getMonotonicNanos()) == 0) {
-      lacksSendTime = true;
-    }
-    if (record.probedInterval == null
-        && context.loop().getMonotonicNanos() - record.sendNanos >= MIN_BACKLOG_AGE_NANOS) {
-      // A leader admits whole requests in turn. If each client sent its whole backlog, the oldest
-      // records of the last client would wait for the newest records of all others. A probe is old
-      // too, but comes alone, and would shrink the window of the leader's healthy keys repeatedly.
+  /** Returns the {@link SendTimeoutClock} at the last tick that followed an acknowledgement. */
+  long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  LeaderQueue getOrCreateQueue(TopicSender topic) {
+    return queuesByTopicId.computeIfAbsent(
+        topic.getTopicId(), topicId -> new LeaderQueue(topic, this, scheduler));
+  }
+
+  /** Forgets a terminated topic, which has taken back its records. */
+  void removeQueue(TopicSender topic) {
+    queuesByTopicId.remove(topic.getTopicId());
+  }
+
+  List<TopicSender> listTopics() {
+    return queuesByTopicId.values().stream().map(queue -> queue.topic).toList();
+  }
+
+  void onRecordsAdded(TopicSender topic, long sizeBytes) {
+    lacksSendTime |= !hasAcknowledgement && topic.lacksSendTime(context.loop().getMonotonicNanos());
+    path.addOfferedBytes(sizeBytes);
+    flushTask.request();
+  }
+
+  /**
+   * A leader admits whole requests in turn. If each client sent its whole backlog, the oldest
+   * records of the last client would wait for the newest records of all others. A window that is
+   * already full has adapted to its leader, so it keeps its size.
+   *
+   * @param oldestSendNanos the send time of the oldest record that a route has just brought here
+   */
+  void onBacklogAdded(long oldestSendNanos) {
+    if (!isWindowFull
+        && context.loop().getMonotonicNanos() - oldestSendNanos >= MIN_BACKLOG_AGE_NANOS) {
       congestionWindow.restart();
     }
-    unsentRecords.addRecord(record);
-    restartsTimeouts |= record.producer.excludesQueueTime;
-    path.addOfferedBytes(record.encodedLength);
+  }
+
+  /** Stops waiting for the answer to {@code record}. */
+  void removeFromWindow(PendingRecord record) {
+    window.removeRecord(record);
     flushTask.request();
   }
 
@@ -230,30 +239,13 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   /** Sends a section without records, which is not answered and may be dropped. */
-  void sendReport(long topicId, ProducerSummary summary) {
+  void sendReport(TopicSender topic, ProducerSummary summary) {
     if (open && getCreditBytes() > 0) {
-      writer.clear();
-      ProduceRequest.writeHeader(writer, topicId, attempt);
-      ProduceRequest.writeSection(writer, summary, 0);
-      connection.send(FrameType.PRODUCE, writer);
+      // The broker may now announce changes of this topic.
+      getOrCreateQueue(topic);
+      encoder.encodeReport(topic.getTopicId(), attempt, summary);
+      connection.send(FrameType.PRODUCE, encoder.getPayload());
     }
-  }
-
-  /** Removes the matching records, both transmitted and queued. */
-  void removeRecords(Predicate<PendingRecord> filter, Consumer<PendingRecord> action) {
-    window.removeRecords(filter, action);
-    unsentRecords.removeRecords(filter, action);
-    flushTask.request();
-  }
-
-  /** Returns the transmitted records, and then the queued ones. */
-  Stream<PendingRecord> streamRecords() {
-    return Stream.concat(window.streamRecords(), unsentRecords.streamRecords());
-  }
-
-  /** Must follow the failure of queued records, before the next loop task. */
-  void removeFailedRecords() {
-    unsentRecords.removeRecords(record -> record.resolved, record -> {});
   }
 
   void onTick(long timeoutClockNanos) {
@@ -261,8 +253,10 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       return;
     }
     checkLinkProgress();
-    restartQueuedTimeouts(timeoutClockNanos);
-    checkRoutesOfLateRecords();
+    if (hasAcknowledgementSinceTick) {
+      hasAcknowledgementSinceTick = false;
+      lastProgressNanos = timeoutClockNanos;
+    }
     if (open ? checkSilence() || receipts.isTimedOut() : checkHandshake()) {
       pathSuspected = true;
       countTransferFailure();
@@ -354,29 +348,6 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     }
   }
 
-  /** A transmitted record is left out, so that it times out if only its own key is unavailable. */
-  private void restartQueuedTimeouts(long timeoutClockNanos) {
-    if (restartsTimeouts && hasAcknowledgementSinceTick) {
-      unsentRecords
-          .streamRecords()
-          .filter(record -> record.producer.excludesQueueTime && record.transmissionCount == 0)
-          .forEach(record -> record.timeoutStartNanos = timeoutClockNanos);
-    }
-    hasAcknowledgementSinceTick = false;
-  }
-
-  private void checkRoutesOfLateRecords() {
-    long nowNanos = context.loop().getMonotonicNanos();
-    if (nowNanos - lastRouteCheckNanos >= ROUTE_CHECK_INTERVAL_NANOS) {
-      lastRouteCheckNanos = nowNanos;
-      streamRecords()
-          .filter(
-              record ->
-                  !record.resolved && nowNanos - record.sendNanos >= ROUTE_CHECK_INTERVAL_NANOS)
-          .forEach(record -> record.producer.topic.requestRouteCheck());
-    }
-  }
-
   /** The frames of a channel wait behind the batch that its link is transmitting. */
   private void checkLinkProgress() {
     if (channel != null && checkedProgressCount != channel.getLink().getProgressCount()) {
@@ -405,7 +376,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
    * so its silence counts only while records wait for an answer or for credit.
    */
   private boolean checkSilence() {
-    if (channel != null && window.getSizeBytes() == 0 && unsentRecords.isEmpty()) {
+    if (channel != null && getBacklogBytes() == 0) {
       return false;
     }
     silence.onTick(Ticker.INTERVAL_NANOS);
@@ -442,8 +413,8 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private void changePathIfDrained() {
     if (draining
         && open
-        && (window.getSizeBytes() == 0 || drainTickCount >= MAX_DRAIN_TICK_COUNT)) {
-      if (window.getSizeBytes() > 0) {
+        && (scheduler.getInFlightBytes() == 0 || drainTickCount >= MAX_DRAIN_TICK_COUNT)) {
+      if (scheduler.getInFlightBytes() > 0) {
         countTransferFailure();
       }
       changePath();
@@ -459,53 +430,26 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private void handleRejection(ProduceRejection rejection) {
     IntervalSet intervals = IntervalSet.fromProto(rejection.getIntervalsList());
     attempt++;
-    if (rejection.hasSendTimeCorrection()) {
-      resendDroppedRecords(rejection.getTopicId(), rejection.getSendTimeCorrection());
-    }
-    rejection
-        .getStateLossesList()
-        .forEach(loss -> listener.onStateLoss(rejection.getTopicId(), loss));
-    if (intervals.isEmpty()) {
-      return;
-    }
-    if (rejection.hasFirstDroppedSerial()) {
-      window
-          .streamRecords(rejection.getFirstDroppedSerial())
-          .filter(record -> record.producer.topic.getTopicId() == rejection.getTopicId())
-          .filter(record -> intervals.contains(record.keyHash))
-          .forEach(PendingRecord::undoSendTime);
-    }
-    long inFlightBytes = window.getSizeBytes();
-    listener.onRejection(this, rejection.getTopicId(), intervals, rejection.getLeaderAddress());
-    if (rejection.getLeaderAddress().isEmpty()) {
-      congestionWindow.onDropped(inFlightBytes - window.getSizeBytes());
-    }
-  }
-
-  private void resendDroppedRecords(long topicId, SendTimeCorrection correction) {
-    if (lacksSendTime) {
+    if (rejection.hasSendTimeCorrection() && lacksSendTime) {
       lacksSendTime = false;
       congestionWindow.limitToLinkRate(
-          window.getSizeBytes(), context.loop().getMonotonicNanos() - lastRequestNanos);
+          scheduler.getInFlightBytes(), context.loop().getMonotonicNanos() - lastRequestNanos);
     }
-    List<PendingRecord> records = new ArrayList<>();
-    window.removeRecords(
-        correction.getFirstDroppedSerial(),
-        record -> record.producer.topic.getTopicId() == topicId,
-        records::add);
-    for (PendingRecord record : records) {
-      TopicSender topic = record.producer.topic;
-      topic.getClock().advanceTo(correction.getSendSeconds(), context.loop().getMonotonicNanos());
-      if (!record.resolved) {
-        record.undoTransmission();
-        if (record.followsFailedRecord()) {
-          topic.takeBackRecord(record);
-        } else {
-          unsentRecords.addRecord(record);
-        }
+    LeaderQueue queue = queuesByTopicId.get(rejection.getTopicId());
+    if (queue == null) {
+      return;
+    }
+    if (rejection.hasSendTimeCorrection()) {
+      queue.topic.onSendTimeCorrection(this, rejection.getSendTimeCorrection());
+    }
+    rejection.getStateLossesList().forEach(queue.topic::addStateLoss);
+    if (!intervals.isEmpty()) {
+      long inFlightBytes = scheduler.getInFlightBytes();
+      queue.topic.onRejection(this, intervals, rejection);
+      if (rejection.getLeaderAddress().isEmpty()) {
+        congestionWindow.onDropped(inFlightBytes - scheduler.getInFlightBytes());
       }
     }
-    flushTask.request();
   }
 
   private void handleAcknowledgement(WireReader reader) {
@@ -514,7 +458,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     lacksSendTime = false;
     path.getBackoff().reset();
     ProduceOutcome outcome = ProduceOutcome.read(reader);
-    long inFlightBytes = window.getSizeBytes();
+    long inFlightBytes = scheduler.getInFlightBytes();
     window.removeSerials(SpanSet.read(reader), record -> listener.onOutcome(record, outcome));
     listener.onOutcomesApplied();
     if (channel == null) {
@@ -523,40 +467,38 @@ final class ClientProduceConnection implements LeaderPath.Handler {
           reader.hasRemaining() ? Linger.limitNanos(reader.readVarint()) : 0,
           context.loop().getMonotonicNanos());
     }
-    if (window.getSizeBytes() < inFlightBytes) {
+    if (scheduler.getInFlightBytes() < inFlightBytes) {
       congestionWindow.onAcknowledged(
-          inFlightBytes - window.getSizeBytes(),
+          inFlightBytes - scheduler.getInFlightBytes(),
           inFlightBytes,
           window.getLastAnsweredSendNanos(),
           context.loop().getMonotonicNanos());
     }
-    if (!unsentRecords.isEmpty()) {
+    if (scheduler.getUnsentBytes() > 0) {
       flushTask.request();
     }
   }
 
-  /** Topics take turns, so that a busy one cannot keep the window to itself. */
   private void sendRequests() {
     long nowNanos = context.loop().getMonotonicNanos();
-    TopicSender topic = findSendableTopic();
-    if (topic == null || deferRequests(nowNanos)) {
+    LeaderQueue queue = selectQueue();
+    if (queue == null || deferRequests(nowNanos)) {
       return;
     }
     lastRequestNanos = nowNanos;
-    for (; topic != null; topic = findSendableTopic()) {
-      unsentRecords.serveTopic(topic, queue -> sendRequest(queue, nowNanos));
+    for (; queue != null; queue = selectQueue()) {
+      LeaderQueue selected = queue;
+      scheduler.serveQueue(selected, () -> sendRequest(selected, nowNanos));
     }
   }
 
-  private @Nullable TopicSender findSendableTopic() {
-    if (open && !draining && getCreditBytes() > 0) {
-      for (TopicSender topic : unsentRecords.getTopics()) {
-        if (getFreeWindowBytes(topic) > 0) {
-          return topic;
-        }
-      }
+  private @Nullable LeaderQueue selectQueue() {
+    if (!open || draining || getCreditBytes() <= 0) {
+      return null;
     }
-    return null;
+    LeaderQueue queue = scheduler.selectQueue(getWindowBytes());
+    isWindowFull = queue == null && scheduler.getUnsentBytes() > 0;
+    return queue;
   }
 
   /** Returns whether the queued records must wait for the pacing timer. */
@@ -566,7 +508,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
         channel != null
             ? 0
             : congestionWindow.getPacingIntervalNanos(
-                unsentRecords.getSizeBytes(), window.getSizeBytes());
+                scheduler.getUnsentBytes(), scheduler.getInFlightBytes());
     long remainingNanos =
         Math.max(
             quotaPauseEndNanos - nowNanos,
@@ -588,76 +530,29 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     return true;
   }
 
-  /** Returns the records that it has removed from {@code queue}. */
-  private List<PendingRecord> sendRequest(ArrayDeque<PendingRecord> queue, long nowNanos) {
-    TopicSender topic = queue.getFirst().producer.topic;
-    writer.clear();
-    ProduceRequest.writeHeader(writer, topic.getTopicId(), attempt);
-    ProduceRequest.writeLossEpoch(writer, topic.getLossEpoch());
-    ProduceRequest.writeAge(writer, nowNanos - queue.getFirst().sendNanos);
-    ProduceRequest.writeLinger(writer, channel == null ? listener.getLingerNanos() : 0);
-    long limitBytes = writer.getSize() + Math.min(TARGET_REQUEST_BYTES, getFreeWindowBytes(topic));
-    List<PendingRecord> records = new ArrayList<>();
-    while (!queue.isEmpty() && writer.getSize() < limitBytes) {
-      ProducerSendState producer = queue.getFirst().producer;
-      // A leader judges each record of a section by the section's earliest send time, so a retry
-      // that is too old must not share its section with later records.
-      long sendSeconds = queue.getFirst().sendSeconds;
-      long precedingLossId = getPrecedingLossId(queue.getFirst());
-      int sectionStart = records.size();
-      long requestBytes = writer.getSize();
-      while (!queue.isEmpty()
-          && queue.getFirst().producer == producer
-          && queue.getFirst().sendSeconds == sendSeconds
-          && getPrecedingLossId(queue.getFirst()) == precedingLossId
-          && requestBytes < limitBytes) {
-        PendingRecord record = queue.removeFirst();
-        records.add(record);
-        requestBytes += MAX_SEQUENCE_BYTES + record.encodedLength;
-      }
-      List<PendingRecord> section = records.subList(sectionStart, records.size());
-      if (sendSeconds == 0 && topic.hasStateLosses()) {
-        section.forEach(record -> record.precedingLossId = topic.getStateLossId(record.keyHash));
-      }
-      ProducerSummary summary = producer.createSummary(section, nowNanos, context.loop());
-      ProduceRequest.writePrecedingLoss(writer, precedingLossId);
-      ProduceRequest.writeFirstUse(writer, producer.firstUseSeconds);
-      if (producer.isEstablished() && summary.sequences().isEmpty()) {
-        ProduceRequest.writeEstablishedMarker(writer);
-      }
-      ProduceRequest.writeSection(writer, summary, section.size());
-      section.forEach(this::writeRecord);
-    }
-    window.addRequest(records, nowNanos);
-    receipts.onRequestSent(records.size(), writer.getSize());
+  private void sendRequest(LeaderQueue queue, long nowNanos) {
+    long freeBytes =
+        Math.min(getCreditBytes(), scheduler.computeFreeBytes(queue, getWindowBytes()));
+    List<PendingRecord> records =
+        encoder.encodeRecords(
+            queue,
+            attempt,
+            channel == null ? listener.getLingerNanos() : 0,
+            Math.min(TARGET_REQUEST_BYTES, freeBytes),
+            nowNanos);
+    window.addRequest(queue, records, nowNanos);
+    receipts.onRequestSent(records.size(), encoder.getPayload().getSize());
     if (channel == null) {
       long queuedNanos = nowNanos - records.get(0).sendNanos;
       context.loop().recordLatency(LatencyStage.CLIENT_QUEUE, queuedNanos, 1);
     }
-    connection.send(FrameType.PRODUCE, writer);
-    return records;
+    connection.send(FrameType.PRODUCE, encoder.getPayload());
   }
 
-  /** Only a record with a send time is a retry, and only a retry can be refused for a loss. */
-  private static long getPrecedingLossId(PendingRecord record) {
-    return record.sendSeconds == 0 ? 0 : record.precedingLossId;
-  }
-
-  private void writeRecord(PendingRecord record) {
-    if (record.resolved) {
-      throw new IllegalStateException("resolved record " + record.sendIndex + " is still queued");
-    }
-    record.transmissionCount++;
-    record.inFlight = true;
-    ProduceRequest.writeRecord(writer, record.sequence, record.encoded, 0, record.encodedLength);
-  }
-
-  private long getFreeWindowBytes(TopicSender topic) {
-    long sizeBytes =
-        Math.min(
-            congestionWindow.getSizeBytes(),
-            lacksSendTime ? CongestionWindow.MIN_SIZE_BYTES : Long.MAX_VALUE);
-    return Math.min(getCreditBytes(), window.computeFreeBytes(topic, sizeBytes));
+  private long getWindowBytes() {
+    return Math.min(
+        congestionWindow.getSizeBytes(),
+        lacksSendTime ? CongestionWindow.MIN_SIZE_BYTES : Long.MAX_VALUE);
   }
 
   private long getCreditBytes() {

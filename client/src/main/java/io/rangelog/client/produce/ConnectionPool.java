@@ -3,7 +3,6 @@ package io.rangelog.client.produce;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.forwarding.LeaderPaths;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
 import java.util.HashMap;
@@ -20,7 +19,7 @@ final class ConnectionPool {
   private final ClientProduceConnection.Listener listener;
   private final Map<String, ClientProduceConnection> connections = new LinkedHashMap<>();
   private final Map<String, Long> processIdsByAddress = new HashMap<>();
-  private final WireWriter requestWriter = new WireWriter();
+  private final RequestEncoder encoder;
 
   /** The brokers whose last connection closed, perhaps because they were overloaded. */
   private final Set<String> disconnectedAddresses = new HashSet<>();
@@ -37,6 +36,7 @@ final class ConnectionPool {
     this.context = context;
     this.paths = new LeaderPaths(context, control, dispatchTask);
     this.listener = listener;
+    this.encoder = new RequestEncoder(context.loop());
   }
 
   ClientProduceConnection getOrConnect(String address) {
@@ -54,7 +54,7 @@ final class ConnectionPool {
               .build();
       connection =
           new ClientProduceConnection(
-              context, address, paths.getOrCreatePath(address), hello, requestWriter, listener);
+              context, address, paths.getOrCreatePath(address), hello, encoder, listener);
       if (disconnectedAddresses.remove(address)) {
         connection.restartCongestionWindow();
       }

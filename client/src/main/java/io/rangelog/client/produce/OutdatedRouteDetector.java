@@ -1,11 +1,13 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.client.produce.RouteTable.Route;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.Routes;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /**
  * Finds the connections that hold records of one topic for a broker that no longer leads their
@@ -16,48 +18,45 @@ final class OutdatedRouteDetector {
 
   private long lastCheckNanos;
 
-  /** The misrouted records of the previous check. */
-  private Set<PendingRecord> misroutedRecords = Set.of();
+  /** The oldest misrouted record of each connection at the previous check. */
+  private Map<String, PendingRecord> misroutedRecordsByAddress = Map.of();
 
   /**
-   * Replaces each connection that still holds a record that the previous check found misrouted. A
-   * timely broker has rejected it by then, and its connection keeps the other records.
+   * Returns the addresses whose connections still hold the record that the previous check found
+   * misrouted. A timely broker has rejected it by then, and its connection keeps the other records.
    */
-  void replaceOutdatedConnections(
-      TopicSender topic,
-      Routes freshRoutes,
-      List<ClientProduceConnection> connections,
-      long nowNanos) {
-    if (!misroutedRecords.isEmpty() && nowNanos - lastCheckNanos < REJECTION_TIMEOUT_NANOS) {
-      return;
+  List<String> findOutdatedAddresses(
+      Routes freshRoutes, RouteTable routes, KeyQueues queues, long nowNanos) {
+    if (!misroutedRecordsByAddress.isEmpty()
+        && nowNanos - lastCheckNanos < REJECTION_TIMEOUT_NANOS) {
+      return List.of();
     }
     lastCheckNanos = nowNanos;
-    IntervalMap<String> leaderAddresses = new IntervalMap<>();
+    Map<String, PendingRecord> previousRecords = misroutedRecordsByAddress;
+    Map<String, PendingRecord> records = new LinkedHashMap<>();
     for (Routes.Run run : freshRoutes.getRunsList()) {
-      if (!run.getLeaderAddress().isEmpty()) {
-        leaderAddresses.put(HashInterval.fromProto(run.getInterval()), run.getLeaderAddress());
+      String leaderAddress = run.getLeaderAddress();
+      for (IntervalMap.Entry<Route> entry :
+          routes.listEntries(HashInterval.fromProto(run.getInterval()))) {
+        String address = entry.value().address();
+        if (entry.value().usesConnection()
+            && !leaderAddress.isEmpty()
+            && !leaderAddress.equals(address)) {
+          for (KeyQueue queue : queues.isolateQueues(entry.interval())) {
+            PendingRecord oldest = queue.getOldestRecord();
+            if (oldest != null && (queue.isBound() || oldest.inFlight)) {
+              records.merge(address, oldest, BinaryOperator.minBy(PendingRecord.SEND_ORDER));
+            }
+          }
+        }
       }
     }
-    Set<PendingRecord> previousRecords = misroutedRecords;
-    misroutedRecords = new HashSet<>();
-    for (ClientProduceConnection connection : connections) {
-      PendingRecord misrouted =
-          connection
-              .streamRecords()
-              .filter(
-                  record -> {
-                    String address = leaderAddresses.get(record.keyHash);
-                    return record.producer.topic == topic
-                        && address != null
-                        && !address.equals(connection.getAddress());
-                  })
-              .findFirst()
-              .orElse(null);
-      if (misrouted != null && previousRecords.contains(misrouted)) {
-        connection.changePath();
-      } else if (misrouted != null) {
-        misroutedRecords.add(misrouted);
-      }
-    }
+    List<String> outdatedAddresses =
+        records.keySet().stream()
+            .filter(address -> records.get(address) == previousRecords.get(address))
+            .toList();
+    outdatedAddresses.forEach(records::remove);
+    misroutedRecordsByAddress = records;
+    return outdatedAddresses;
   }
 }

@@ -2,6 +2,7 @@ package io.rangelog.client.produce;
 
 import io.rangelog.client.SendResult;
 import io.rangelog.client.common.GuardedFuture;
+import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
 import io.rangelog.protocol.HashInterval;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One send. The application's thread creates it, and after that only the loop uses it. It is a node
- * of three linked lists, so that resolving it in any order takes constant time.
+ * of four linked lists, so that resolving it in any order takes constant time.
  */
 final class PendingRecord {
   static final long NO_SEQUENCE = -1;
@@ -18,7 +19,7 @@ final class PendingRecord {
       Comparator.comparingLong(record -> record.sendIndex);
 
   /** The approximate size of this object and its future. */
-  private static final int OVERHEAD_BYTES = 128;
+  static final int OVERHEAD_BYTES = 128;
 
   private static final byte[] RELEASED = {};
 
@@ -39,9 +40,10 @@ final class PendingRecord {
 
   long sendNanos;
 
-  /**
-   * The {@link SendTimeoutClock} at the send, unless the producer's timeout excludes queue time.
-   */
+  /** The {@link SendTimeoutClock} at the send. */
+  long firstTimeoutStartNanos;
+
+  /** The same, unless {@link #updateTimeoutStart} has restarted the timeout. */
   long timeoutStartNanos;
 
   /** The send time of an automatic producer's record, or 0 while no broker can have accepted it. */
@@ -63,6 +65,12 @@ final class PendingRecord {
   /** Whether a connection awaits the answer to the latest transmission. */
   boolean inFlight;
 
+  /** The number of the latest transmission on its connection. */
+  long serial;
+
+  /** Null once the record is resolved and no longer in flight. */
+  @Nullable KeyQueue queue;
+
   boolean resolved;
 
   /** The interval whose other records wait until this one is answered. */
@@ -70,6 +78,9 @@ final class PendingRecord {
 
   /** The producer has seen every sequence from this one up to {@code sequence - 1} acknowledged. */
   long acknowledgedRunFirst;
+
+  /** {@link #acknowledgedRunFirst} is valid only in this epoch of its {@link SequenceTracker}. */
+  int spanEpoch;
 
   /** Whether the producer had a higher unresolved sequence when this one was sent. */
   boolean outOfOrder;
@@ -83,6 +94,8 @@ final class PendingRecord {
   @Nullable PendingRecord nextInProducer;
   @Nullable PendingRecord previousInSendOrder;
   @Nullable PendingRecord nextInSendOrder;
+  @Nullable PendingRecord previousInQueue;
+  @Nullable PendingRecord nextInQueue;
 
   PendingRecord(
       ProducerSendState producer, long sequence, long keyHash, byte[] encoded, int encodedLength) {
@@ -102,10 +115,28 @@ final class PendingRecord {
     return batch != null && batch.hasFailureBefore(this);
   }
 
+  /** Returns the failure that an earlier record's failure causes for this one, or null. */
+  @Nullable SendFailure findStopFailure() {
+    SendFailure stopFailure = producer.stopFailure;
+    if (stopFailure != null && sendIndex > producer.firstFailedSendIndex) {
+      return stopFailure;
+    }
+    return !inFlight && followsFailedRecord() ? SendBatch.STOP_FAILURE : null;
+  }
+
+  /**
+   * Restarts a timeout that excludes queue time at the last progress of the record's leader. A
+   * transmitted record is left out, so that it times out if only its own key is unavailable.
+   */
+  void updateTimeoutStart() {
+    if (producer.excludesQueueTime && transmissionCount == 0 && queue != null) {
+      timeoutStartNanos = Math.max(timeoutStartNanos, queue.getLastProgressNanos());
+    }
+  }
+
   /** Forgets the latest transmission, which its broker has certainly dropped. */
   void undoTransmission() {
     transmissionCount--;
-    inFlight = false;
     undoSendTime();
   }
 

@@ -8,7 +8,6 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendTimes;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -123,17 +122,9 @@ final class ProducerSendState {
     }
   }
 
-  /** Returns the unresolved records that were sent after the one with {@code sendIndex}. */
-  List<PendingRecord> listRecordsAfter(long sendIndex) {
-    List<PendingRecord> records = new ArrayList<>();
-    for (PendingRecord record = unresolvedRecords.getOldestRecord();
-        record != null;
-        record = record.nextInSendOrder) {
-      if (record.sendIndex > sendIndex) {
-        records.add(record);
-      }
-    }
-    return records;
+  /** Returns the unresolved records that were sent after the earliest failed one. */
+  List<PendingRecord> listRecordsAfterFailure() {
+    return unresolvedRecords.listRecordsAfter(firstFailedSendIndex);
   }
 
   /** Returns whether any record was acknowledged, so that some broker knows the ID. */

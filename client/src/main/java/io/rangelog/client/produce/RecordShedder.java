@@ -3,6 +3,7 @@ package io.rangelog.client.produce;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.IntervalSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -65,11 +66,12 @@ final class RecordShedder {
     remainingPressureNanos = PRESSURE_NANOS;
   }
 
-  void onTick(Iterable<TopicSender> topics, long nowNanos) {
+  /** Only {@code activeTopics}, which are among {@code topics}, can have waiting records. */
+  void onTick(Collection<TopicSender> topics, List<TopicSender> activeTopics, long nowNanos) {
     List<TopicSender> unavailableTopics = new ArrayList<>();
-    boolean hasAvailableKeys = false;
+    boolean hasAvailableKeys = topics.size() > activeTopics.size();
     long failingBytes = 0;
-    for (TopicSender topic : topics) {
+    for (TopicSender topic : activeTopics) {
       IntervalSet unavailable =
           topic.getWaitingBytes() == 0
               ? IntervalSet.EMPTY

@@ -6,12 +6,13 @@ import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Routes;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
  * Where each key of one topic is sent. The address of an interval changes only in the phases in
- * which none of its records is on a connection.
+ * which none of its records is in flight.
  *
  * <pre>
  * SUSPENDED -- fresh routes, or none for a second --> READY
@@ -90,22 +91,27 @@ final class RouteTable {
   private static final Route UNKNOWN = new Route("", Phase.SUSPENDED, Failures.NONE);
 
   private final IntervalMap<Route> routes = new IntervalMap<>();
+  private final BiConsumer<HashInterval, Route> onChange;
   private boolean hasFailures;
 
-  RouteTable() {
+  /** {@code onChange} receives each interval whose route has changed. */
+  RouteTable(BiConsumer<HashInterval, Route> onChange) {
+    this.onChange = onChange;
     routes.put(HashInterval.ALL, UNKNOWN);
+  }
+
+  /** Returns whether {@link #expireFailures} may have work. */
+  boolean hasFailures() {
+    return hasFailures;
   }
 
   Route getRoute(long keyHash) {
     return Objects.requireNonNull(routes.get(keyHash));
   }
 
-  HashInterval getIntervalAt(long keyHash) {
-    return routes.getIntervalAt(keyHash);
-  }
-
-  List<Route> listRoutes(HashInterval interval) {
-    return routes.getEntries(interval).stream().map(IntervalMap.Entry::value).toList();
+  /** Returns the routes of {@code interval}, clipped to it. */
+  List<IntervalMap.Entry<Route>> listEntries(HashInterval interval) {
+    return routes.getEntries(interval);
   }
 
   IntervalSet findUnavailableIntervals(long nowNanos) {
@@ -135,8 +141,8 @@ final class RouteTable {
     if (hasFailures) {
       Route route = getRoute(keyHash);
       if (!route.failures().answered()) {
-        routes.put(
-            getIntervalAt(keyHash),
+        setRoute(
+            routes.getIntervalAt(keyHash),
             new Route(route.address(), route.phase(), route.failures().markAnswered()));
       }
     }
@@ -163,13 +169,12 @@ final class RouteTable {
     }
   }
 
-  /** Follows a hint for {@code intervals} that have no record on a connection. It is no failure. */
+  /** Follows a hint for {@code intervals} that have no record in flight. It is no failure. */
   void applyHandoff(String address, IntervalSet intervals, String newAddress, boolean isOpen) {
     for (HashInterval interval : intervals) {
       updateRoutes(
           interval,
           route -> route.phase() != Phase.SUSPENDED && route.address().equals(address),
-          // Only a bound route is certain to have no waiting records.
           route ->
               new Route(
                   newAddress,
@@ -202,11 +207,8 @@ final class RouteTable {
         route -> route.withPhase(Phase.BOUND));
   }
 
-  /** Returns the interval for which a record with {@code keyHash} is now the probe. */
-  HashInterval startProbe(long keyHash) {
-    HashInterval interval = routes.getIntervalAt(keyHash);
-    routes.put(interval, getRoute(keyHash).withPhase(Phase.PROBING));
-    return interval;
+  void startProbe(HashInterval interval) {
+    updateRoutes(interval, route -> true, route -> route.withPhase(Phase.PROBING));
   }
 
   /** Binds the parts of {@code interval} that were not rejected during the probe. */
@@ -260,8 +262,16 @@ final class RouteTable {
       HashInterval interval, Predicate<Route> filter, UnaryOperator<Route> function) {
     for (IntervalMap.Entry<Route> entry : routes.getEntries(interval)) {
       if (filter.test(entry.value())) {
-        routes.put(entry.interval(), function.apply(entry.value()));
+        Route route = function.apply(entry.value());
+        if (!route.equals(entry.value())) {
+          setRoute(entry.interval(), route);
+        }
       }
     }
+  }
+
+  private void setRoute(HashInterval interval, Route route) {
+    routes.put(interval, route);
+    onChange.accept(interval, route);
   }
 }

@@ -3,8 +3,10 @@ package io.rangelog.client.produce;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
 import io.rangelog.protocol.Hashes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -26,6 +28,9 @@ public final class SendBatch {
 
   /** The lowest send index of each key's failed records. Only the loop uses it. */
   private final Map<Long, Long> failedIndexesByKeyHash = new HashMap<>();
+
+  /** In send order. Only the loop uses it. */
+  final List<PendingRecord> records = new ArrayList<>();
 
   /** The send time of all copies of a temporary producer's batch, or 0. */
   final long sendSeconds;

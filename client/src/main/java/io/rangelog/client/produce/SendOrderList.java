@@ -1,5 +1,8 @@
 package io.rangelog.client.produce;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The unresolved records of one producer in send order, also those without a sequence. */
@@ -9,6 +12,18 @@ final class SendOrderList {
 
   @Nullable PendingRecord getOldestRecord() {
     return oldest;
+  }
+
+  /** Returns the records that were sent after the one with {@code sendIndex}, in send order. */
+  List<PendingRecord> listRecordsAfter(long sendIndex) {
+    List<PendingRecord> records = new ArrayList<>();
+    for (PendingRecord record = newest;
+        record != null && record.sendIndex > sendIndex;
+        record = record.previousInSendOrder) {
+      records.add(record);
+    }
+    Collections.reverse(records);
+    return records;
   }
 
   void addRecord(PendingRecord record) {

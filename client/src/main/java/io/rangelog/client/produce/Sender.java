@@ -11,13 +11,11 @@ import io.rangelog.client.common.PendingCalls;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.UnresolvedRecords.SendFailure;
-import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Linger;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.SequenceQuery;
-import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +83,8 @@ public final class Sender implements Ticker.Listener {
         new TopicRegistry(
             context,
             control,
-            (name, routes) -> new TopicSender(context, control, pool, records, name, routes));
+            (onActive, name, routes) ->
+                new TopicSender(context, control, pool, records, onActive, name, routes));
     this.availability = new AvailabilityMonitor(context);
     this.shedder =
         new RecordShedder(availability, timeoutClock, buffer, context.config().sendBufferBytes());
@@ -206,10 +205,8 @@ public final class Sender implements Ticker.Listener {
     connections.onTick(timeoutClock.getNanos(nowNanos));
     barrierConnections.onTick(timeoutClock.getNanos(nowNanos));
     failExpiredRecords(nowNanos);
-    topics.removeTerminatedTopics();
-    topics.getTopics().forEach(topic -> topic.onTick(nowNanos));
-    shedder.onTick(topics.getTopics(), nowNanos);
-    failRecordsOfStoppedProducers();
+    shedder.onTick(topics.getTopics(), topics.tickTopics(nowNanos), nowNanos);
+    unresolvedRecords.failRecordsOfStoppedProducers();
   }
 
   @Nullable SendException submitRecord(PendingRecord record, boolean mayBlock) {
@@ -300,37 +297,22 @@ public final class Sender implements Ticker.Listener {
     records.clear();
     spareRecordList = records;
     shedder.shedRecords(nowNanos);
-    failRecordsOfStoppedProducers();
+    unresolvedRecords.failRecordsOfStoppedProducers();
   }
 
   private void failExpiredRecords(long nowNanos) {
-    PendingRecord oldest = unresolvedRecords.getOldestRecord();
-    if (oldest == null
-        || timeoutClock.isStopped()
-        || nowNanos - oldest.sendNanos < sendTimeoutNanos) {
+    if (timeoutClock.isStopped()) {
       return;
     }
-    // No timeout starts before its send, but a restarted one may keep the oldest record alive.
-    String detail =
-        String.format(
-            "the record was not acknowledged within %d ms; last connection error: %s",
-            context.config().sendTimeout().toMillis(), lastConnectionError);
-    long clockNanos = timeoutClock.getNanos(nowNanos);
-    unresolvedRecords.failRecords(
-        record -> clockNanos - record.timeoutStartNanos >= sendTimeoutNanos,
-        SendFailure.create(ErrorCode.TIMEOUT, detail));
-    removeFailedRecords();
-  }
-
-  private void failRecordsOfStoppedProducers() {
-    if (unresolvedRecords.failRecordsOfStoppedProducers()) {
-      removeFailedRecords();
+    List<PendingRecord> records =
+        unresolvedRecords.takeExpiredRecords(timeoutClock.getNanos(nowNanos) - sendTimeoutNanos);
+    if (!records.isEmpty()) {
+      String detail =
+          String.format(
+              "the record was not acknowledged within %d ms; last connection error: %s",
+              context.config().sendTimeout().toMillis(), lastConnectionError);
+      unresolvedRecords.failRecords(records, SendFailure.create(ErrorCode.TIMEOUT, detail));
     }
-  }
-
-  private void removeFailedRecords() {
-    topics.getTopics().forEach(TopicSender::removeFailedRecords);
-    connections.listConnections().forEach(ClientProduceConnection::removeFailedRecords);
   }
 
   private void checkDrained() {
@@ -345,10 +327,10 @@ public final class Sender implements Ticker.Listener {
     @Override
     public void onOpen(ClientProduceConnection connection) {
       context.brokers().markReachable(connection.getAddress());
-      boolean isSameProcess = connections.updateProcessId(connection);
-      topics
-          .getTopics()
-          .forEach(isSameProcess ? TopicSender::requestResume : TopicSender::onNewLeaderProcess);
+      if (!connections.updateProcessId(connection)) {
+        topics.getTopics().forEach(TopicSender::onNewLeaderProcess);
+      }
+      connection.listTopics().forEach(TopicSender::requestResume);
     }
 
     @Override
@@ -360,31 +342,7 @@ public final class Sender implements Ticker.Listener {
 
     @Override
     public void onOutcomesApplied() {
-      failRecordsOfStoppedProducers();
-    }
-
-    @Override
-    public void onStateLoss(long topicId, StateLoss loss) {
-      TopicSender topic = topics.findTopic(topicId);
-      if (topic != null) {
-        topic.addStateLoss(loss);
-      }
-    }
-
-    @Override
-    public void onRejection(
-        ClientProduceConnection connection,
-        long topicId,
-        IntervalSet intervals,
-        String leaderHint) {
-      TopicSender topic = topics.findTopic(topicId);
-      if (topic != null) {
-        topic.onRejection(connection, intervals, leaderHint);
-      } else {
-        // The topic was deleted, so its records have failed; they still occupy the window.
-        connection.removeRecords(
-            record -> record.producer.topic.getTopicId() == topicId, record -> {});
-      }
+      unresolvedRecords.failRecordsOfStoppedProducers();
     }
 
     @Override
@@ -419,20 +377,13 @@ public final class Sender implements Ticker.Listener {
         context.brokers().markDisconnected(address);
       }
       connections.removeFailedConnection(connection);
-      topics.getTopics().forEach(topic -> topic.onConnectionClose(address));
-      takeBackRecords(connection);
+      connection.listTopics().forEach(topic -> topic.onConnectionClose(connection));
     }
 
     @Override
     public void onPathChange(ClientProduceConnection connection) {
       connections.removeConnection(connection);
-      topics.getTopics().forEach(topic -> topic.onPathChange(connection.getAddress()));
-      takeBackRecords(connection);
-    }
-
-    private void takeBackRecords(ClientProduceConnection connection) {
-      connection.removeRecords(
-          record -> true, record -> record.producer.topic.takeBackRecord(record));
+      connection.listTopics().forEach(topic -> topic.onPathChange(connection));
     }
   }
 }

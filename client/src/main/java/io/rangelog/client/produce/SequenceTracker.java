@@ -23,6 +23,9 @@ final class SequenceTracker {
   private int recordCount;
   private long highestSequence = -1;
 
+  /** Counts the calls of {@link #forgetSpans}, which thus visit no record. */
+  private int spanEpoch;
+
   /** Counts the unresolved out-of-order records by sequence; null if there are none. */
   private @Nullable TreeMap<Long, Integer> outOfOrderCounts;
 
@@ -44,9 +47,9 @@ final class SequenceTracker {
       highestSequence = record.sequence;
     }
     if (tailFirst <= tailLast && tailLast + 1 == record.sequence) {
-      record.acknowledgedRunFirst = tailFirst;
+      setRunFirst(record, tailFirst);
     } else {
-      record.acknowledgedRunFirst = record.sequence;
+      setRunFirst(record, record.sequence);
       addDetachedSpan(tailFirst, tailLast);
     }
     tailFirst = 0;
@@ -63,9 +66,9 @@ final class SequenceTracker {
 
   void removeRecord(PendingRecord record, boolean acknowledged) {
     if (acknowledged) {
-      addSpanBefore(record.nextInProducer, record.acknowledgedRunFirst, record.sequence);
+      addSpanBefore(record.nextInProducer, getRunFirst(record), record.sequence);
     } else {
-      addDetachedSpan(record.acknowledgedRunFirst, record.sequence - 1);
+      addDetachedSpan(getRunFirst(record), record.sequence - 1);
     }
     if (record.outOfOrder && outOfOrderCounts != null) {
       outOfOrderCounts.computeIfPresent(
@@ -100,8 +103,8 @@ final class SequenceTracker {
     SpanSet spans = detachedSpans == null ? new SpanSet() : new SpanSet(detachedSpans);
     PendingRecord record = oldest;
     while (record != null && spans.getSpanCount() < MAX_REPORTED_SPAN_COUNT) {
-      if (isWorthReporting(record.acknowledgedRunFirst, record.sequence - 1)) {
-        spans.add(record.acknowledgedRunFirst, record.sequence - 1);
+      if (isWorthReporting(getRunFirst(record), record.sequence - 1)) {
+        spans.add(getRunFirst(record), record.sequence - 1);
       }
       record = includeAll ? record.nextInProducer : null;
     }
@@ -112,9 +115,7 @@ final class SequenceTracker {
   }
 
   void forgetSpans() {
-    for (PendingRecord record = oldest; record != null; record = record.nextInProducer) {
-      record.acknowledgedRunFirst = record.sequence;
-    }
+    spanEpoch++;
     tailFirst = 0;
     tailLast = -1;
     detachedSpans = null;
@@ -127,9 +128,18 @@ final class SequenceTracker {
     }
   }
 
+  private long getRunFirst(PendingRecord record) {
+    return record.spanEpoch == spanEpoch ? record.acknowledgedRunFirst : record.sequence;
+  }
+
+  private void setRunFirst(PendingRecord record, long sequence) {
+    record.spanEpoch = spanEpoch;
+    record.acknowledgedRunFirst = sequence;
+  }
+
   private void addSpanBefore(@Nullable PendingRecord next, long first, long last) {
-    if (next != null && next.acknowledgedRunFirst == last + 1) {
-      next.acknowledgedRunFirst = first;
+    if (next != null && getRunFirst(next) == last + 1) {
+      setRunFirst(next, first);
     } else if (next == null && tailFirst > tailLast) {
       tailFirst = first;
       tailLast = last;

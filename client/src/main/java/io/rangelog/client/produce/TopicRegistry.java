@@ -14,10 +14,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.BiFunction;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ final class TopicRegistry {
   private final LoopContext context;
   private final EventLoop loop;
   private final ControlClient control;
-  private final BiFunction<String, Routes, TopicSender> topicFactory;
+  private final TopicFactory topicFactory;
   private final Map<Long, TopicSender> topicsById = new LinkedHashMap<>();
   private final Map<String, KnownName> knownNames = new HashMap<>();
   private final Map<String, Lookup> lookups = new HashMap<>();
@@ -56,10 +57,15 @@ final class TopicRegistry {
   /** The topics in the order of their next existence checks. */
   private final Queue<TopicSender> checkQueue = new ArrayDeque<>();
 
-  TopicRegistry(
-      LoopContext context,
-      ControlClient control,
-      BiFunction<String, Routes, TopicSender> topicFactory) {
+  /** The topics that need ticks. */
+  private final Set<TopicSender> activeTopics = new LinkedHashSet<>();
+
+  /** Creates the sender of a topic, which calls {@code onActive} when it starts to need ticks. */
+  interface TopicFactory {
+    TopicSender createTopic(Consumer<TopicSender> onActive, String name, Routes routes);
+  }
+
+  TopicRegistry(LoopContext context, ControlClient control, TopicFactory topicFactory) {
     this.context = context;
     this.loop = context.loop();
     this.control = control;
@@ -98,11 +104,17 @@ final class TopicRegistry {
     return topicsById.values();
   }
 
-  void removeTerminatedTopics() {
-    if (topicsById.values().removeIf(TopicSender::isTerminated)) {
+  /** Ticks the active topics, and returns them. An idle topic costs nothing. */
+  List<TopicSender> tickTopics(long nowNanos) {
+    if (activeTopics.removeIf(TopicSender::isTerminated)) {
+      topicsById.values().removeIf(TopicSender::isTerminated);
       checkQueue.removeIf(TopicSender::isTerminated);
+      knownNames.values().removeIf(known -> known.topic().isTerminated());
     }
-    knownNames.values().removeIf(known -> known.topic().isTerminated());
+    List<TopicSender> topics = List.copyOf(activeTopics);
+    topics.forEach(topic -> topic.onTick(nowNanos));
+    activeTopics.removeIf(topic -> !topic.isActive());
+    return topics;
   }
 
   private TopicSender createTopic(String name, Routes routes) {
@@ -113,7 +125,7 @@ final class TopicRegistry {
         loop.execute(() -> checkExistence(checkedTopic));
       }
     }
-    TopicSender topic = topicFactory.apply(name, routes);
+    TopicSender topic = topicFactory.createTopic(activeTopics::add, name, routes);
     checkQueue.add(topic);
     return topic;
   }

@@ -15,7 +15,9 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SendClock;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetRoutes;
+import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.Routes;
+import io.rangelog.protocol.proto.SendTimeCorrection;
 import io.rangelog.protocol.proto.SequenceQuery;
 import io.rangelog.protocol.proto.StateLoss;
 import io.rangelog.runtime.Backoff;
@@ -24,21 +26,26 @@ import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes the records of one topic, and holds those whose interval has no connection. An interval
- * becomes bound only in {@link #resumeWaitingRecords}, which moves its waiting records in the same
- * step, so a new record never overtakes them.
+ * Routes the records of one topic. Each change of a route attaches the {@link KeyQueue}s of its
+ * interval to the route's connection, or detaches them.
  */
 final class TopicSender {
   private static final long ROUTE_FALLBACK_NANOS = 1_000_000_000;
 
   private static final long TIME_LOOKUP_TIMEOUT_NANOS = 1_000_000_000;
   private static final long TIME_LOOKUP_INTERVAL_NANOS = 30_000_000_000L;
+
+  /** The routes of records that are older than this are looked up once per such interval. */
+  private static final long ROUTE_CHECK_INTERVAL_NANOS = 3_000_000_000L;
 
   /** Bounds the extra frames of a producer that flushes often. */
   private static final int MIN_RECORDS_PER_REPORT_FRAME = 4;
@@ -52,16 +59,24 @@ final class TopicSender {
   private final UnresolvedRecords unresolvedRecords;
   private final String name;
   private final long topicId;
-  private final RouteTable routes = new RouteTable();
+  private final Consumer<TopicSender> onActive;
+  private final KeyQueues queues = new KeyQueues();
+  private final RouteTable routes = new RouteTable(this::attachQueues);
   private final SendClock clock = new SendClock();
   private final IntervalMap<Long> stateLossIds = new IntervalMap<>();
   private final LeaderSearch leaderSearch;
   private final Backoff refreshBackoff;
   private final CoalescedTask resumeTask;
   private final List<EndedProbe> endedProbes = new ArrayList<>();
-  private final WaitingRecords waitingRecords = new WaitingRecords();
   private final OutdatedRouteDetector outdatedRoutes = new OutdatedRouteDetector();
+  private int unresolvedCount;
+
+  /** Whether the topic receives ticks. */
+  private boolean active;
+
+  private long lastRouteCheckNanos;
   private boolean routeCheckDue;
+  private boolean hasAutomaticProducer;
   private boolean hasLeaderTime;
   private @Nullable CompletableFuture<StoredSequences> timeLookup;
   private long timeLookupStartNanos;
@@ -74,13 +89,16 @@ final class TopicSender {
   /** Set once the topic is deleted or the client is closed. */
   private @Nullable SendFailure terminalFailure;
 
+  /** {@code onActive} must tick the topic for as long as {@link #isActive} holds. */
   TopicSender(
       LoopContext context,
       ControlClient control,
       ConnectionPool connections,
       UnresolvedRecords unresolvedRecords,
+      Consumer<TopicSender> onActive,
       String name,
       Routes initialRoutes) {
+    this.onActive = onActive;
     this.loop = context.loop();
     this.network = context.network();
     this.control = control;
@@ -168,35 +186,66 @@ final class TopicSender {
     return terminalFailure != null;
   }
 
+  /** Returns whether the topic has records or recent route changes, and so needs ticks. */
+  boolean isActive() {
+    return active;
+  }
+
+  /** Returns whether a broker would drop a request of this topic, and only then tell its time. */
+  boolean lacksSendTime(long nowNanos) {
+    return hasAutomaticProducer && clock.getSeconds(nowNanos) == 0;
+  }
+
+  /** Returns the buffer bytes of the records whose routes accept none. */
   long getWaitingBytes() {
-    return waitingRecords.getSizeBytes();
+    return queues.getWaitingBytes();
   }
 
   void dispatchRecord(PendingRecord record) {
-    SendFailure failure = findFailure(record);
+    unresolvedCount++;
+    SendFailure failure = terminalFailure != null ? terminalFailure : record.findStopFailure();
     if (failure != null) {
       unresolvedRecords.failRecord(record, failure);
       return;
     }
-    Route route = routes.getRoute(record.keyHash);
-    if (route.phase() == Phase.BOUND) {
-      connections.getOrConnect(route.address()).enqueueRecord(record);
-      return;
+    activate();
+    hasAutomaticProducer |= record.producer.automatic;
+    KeyQueue queue = queues.getQueue(record.keyHash);
+    queue.addRecord(record);
+    if (!queue.isBound()) {
+      prepareRoute(routes.getRoute(record.keyHash));
     }
-    addWaitingRecord(record);
-    prepareRoute(route);
   }
 
-  /** Returns why {@code record} must not be sent, or null. */
-  private @Nullable SendFailure findFailure(PendingRecord record) {
-    if (terminalFailure != null) {
-      return terminalFailure;
+  private void activate() {
+    if (!active) {
+      active = true;
+      lastRouteCheckNanos = loop.getMonotonicNanos();
+      onActive.accept(this);
     }
-    SendFailure stopFailure = record.producer.stopFailure;
-    if (stopFailure != null && record.sendIndex > record.producer.firstFailedSendIndex) {
-      return stopFailure;
+  }
+
+  private void attachQueues(HashInterval interval, Route route) {
+    if (isTerminated()) {
+      return;
     }
-    return record.followsFailedRecord() ? SendBatch.STOP_FAILURE : null;
+    activate();
+    LeaderQueue leaderQueue = route.usesConnection() ? getLeaderQueue(route) : null;
+    for (KeyQueue queue : queues.isolateQueues(interval)) {
+      boolean wasBound = queue.isBound();
+      queue.setLeaderQueue(leaderQueue, /* isProbing= */ route.phase() == Phase.PROBING);
+      PendingRecord first = queue.getFirstUnsentRecord();
+      if (first != null && leaderQueue == null) {
+        endProbe(first, /* acknowledged= */ false);
+      } else if (first != null && leaderQueue != null && queue.isBound() && !wasBound) {
+        leaderQueue.connection.onBacklogAdded(first.sendNanos);
+      }
+    }
+  }
+
+  /** Connects if necessary. The connection then reports its open and its close to this topic. */
+  private LeaderQueue getLeaderQueue(Route route) {
+    return connections.getOrConnect(route.address()).getOrCreateQueue(this);
   }
 
   /** Starts the next step toward a connection for a route that has waiting records. */
@@ -207,7 +256,7 @@ final class TopicSender {
         refreshBackoff.reset();
       }
       scheduleRefresh();
-    } else if (route.phase() == Phase.READY && connections.getOrConnect(route.address()).isOpen()) {
+    } else if (route.phase() == Phase.READY && getLeaderQueue(route).connection.isOpen()) {
       resumeTask.request();
     }
   }
@@ -219,33 +268,56 @@ final class TopicSender {
   /** Sends acknowledged spans, without records, to all connected brokers. */
   void sendReport(ProducerSummary summary) {
     if (terminalFailure == null) {
-      connections.listConnections().forEach(connection -> connection.sendReport(topicId, summary));
+      connections.listConnections().forEach(connection -> connection.sendReport(this, summary));
     }
   }
 
   void requestResume() {
-    if (!waitingRecords.isEmpty()) {
+    if (getWaitingBytes() > 0) {
       resumeTask.request();
     }
   }
 
   void onAnswer(PendingRecord record) {
+    Objects.requireNonNull(record.queue).removeRecord(record);
+    record.inFlight = false;
     routes.applyAnswer(record.keyHash);
   }
 
-  void onRejection(ClientProduceConnection connection, IntervalSet intervals, String leaderHint) {
-    List<PendingRecord> records = new ArrayList<>();
-    connection.removeRecords(
-        record -> record.producer.topic == this && intervals.contains(record.keyHash),
-        records::add);
+  /** A record that has failed in flight stays in its queue until it is answered or taken back. */
+  void onResolved(PendingRecord record, boolean acknowledged) {
+    unresolvedCount--;
+    if (record.queue != null && !record.inFlight) {
+      record.queue.removeRecord(record);
+    }
+    endProbe(record, acknowledged);
+  }
+
+  void onRejection(
+      ClientProduceConnection connection, IntervalSet intervals, ProduceRejection rejection) {
+    List<PendingRecord> records = takeBackRecords(connection, intervals, /* firstSerial= */ 0);
+    for (PendingRecord record : records) {
+      if (rejection.hasFirstDroppedSerial() && record.serial >= rejection.getFirstDroppedSerial()) {
+        record.undoSendTime();
+      }
+    }
     String address = connection.getAddress();
+    String leaderHint = rejection.getLeaderAddress();
     if (records.isEmpty() && !leaderHint.isEmpty()) {
       routes.applyHandoff(address, intervals, leaderHint, connections.isOpen(leaderHint));
-      requestResume();
     } else {
       routes.applyRejection(address, intervals, leaderHint, loop.getMonotonicNanos());
-      records.forEach(this::takeBackRecord);
     }
+    prepareResend(records);
+  }
+
+  /** The broker has dropped the latest requests, and the same connection resends their records. */
+  void onSendTimeCorrection(ClientProduceConnection connection, SendTimeCorrection correction) {
+    advanceClock(correction.getSendSeconds());
+    List<PendingRecord> records =
+        takeBackRecords(connection, IntervalSet.ALL, correction.getFirstDroppedSerial());
+    records.forEach(PendingRecord::undoTransmission);
+    prepareResend(records);
   }
 
   /**
@@ -258,34 +330,43 @@ final class TopicSender {
       lossEpoch = 0;
       scheduleRefresh();
     }
-    requestResume();
   }
 
-  void onConnectionClose(String address) {
-    routes.applyClose(address, loop.getMonotonicNanos());
-    requestResume();
+  void onConnectionClose(ClientProduceConnection connection) {
+    List<PendingRecord> records = takeBackRecords(connection, IntervalSet.ALL, 0);
+    routes.applyClose(connection.getAddress(), loop.getMonotonicNanos());
+    prepareResend(records);
   }
 
-  void onPathChange(String address) {
-    routes.applyPathChange(address);
-    requestResume();
+  void onPathChange(ClientProduceConnection connection) {
+    List<PendingRecord> records = takeBackRecords(connection, IntervalSet.ALL, 0);
+    routes.applyPathChange(connection.getAddress());
+    prepareResend(records);
   }
 
-  void takeBackRecord(PendingRecord record) {
-    record.inFlight = false;
-    if (record.resolved) {
-      return;
+  /** Returns the records of {@code intervals} that were in flight on {@code connection}. */
+  private List<PendingRecord> takeBackRecords(
+      ClientProduceConnection connection, IntervalSet intervals, long firstSerial) {
+    List<PendingRecord> records = new ArrayList<>();
+    for (HashInterval interval : intervals) {
+      for (IntervalMap.Entry<Route> entry : routes.listEntries(interval)) {
+        if (queues.getQueue(entry.interval().first()).usesConnection(connection)) {
+          queues
+              .isolateQueues(entry.interval())
+              .forEach(queue -> queue.takeBackRecords(firstSerial, records));
+        }
+      }
     }
-    if (record.followsFailedRecord()) {
-      unresolvedRecords.failRecord(record, SendBatch.STOP_FAILURE);
-    } else {
-      endProbe(record, /* acknowledged= */ false);
-      addWaitingRecord(record);
-      resumeTask.request();
-    }
+    return records;
   }
 
-  void endProbe(PendingRecord record, boolean acknowledged) {
+  private void prepareResend(List<PendingRecord> records) {
+    records.removeIf(record -> !record.followsFailedRecord());
+    unresolvedRecords.failRecords(records, SendBatch.STOP_FAILURE);
+    requestResume();
+  }
+
+  private void endProbe(PendingRecord record, boolean acknowledged) {
     if (record.probedInterval != null) {
       endedProbes.add(new EndedProbe(record.probedInterval, acknowledged));
       record.probedInterval = null;
@@ -294,14 +375,20 @@ final class TopicSender {
   }
 
   void onTick(long nowNanos) {
-    routes.expireFailures(nowNanos, waitingRecords.listIntervals());
+    List<HashInterval> waitingIntervals = listWaitingIntervals(route -> true);
+    routes.expireFailures(nowNanos, waitingIntervals);
     // Only a record can show that a route works again, so an idle route must get one.
     unavailableKeys =
-        waitingRecords.isEmpty()
+        waitingIntervals.isEmpty()
             ? IntervalSet.EMPTY
-            : findUnavailableIntervals(nowNanos)
-                .intersect(IntervalSet.copyOf(waitingRecords.listIntervals()));
-    if (waitingRecords.isEmpty()) {
+            : findUnavailableIntervals(nowNanos).intersect(IntervalSet.copyOf(waitingIntervals));
+    if (nowNanos - lastRouteCheckNanos >= ROUTE_CHECK_INTERVAL_NANOS) {
+      lastRouteCheckNanos = nowNanos;
+      checkRoutesOfLateRecords(nowNanos);
+      routes.listEntries(HashInterval.ALL).forEach(entry -> queues.mergeQueues(entry.interval()));
+      active = unresolvedCount > 0 || routes.hasFailures();
+    }
+    if (waitingIntervals.isEmpty()) {
       return;
     }
     if (!refreshing) {
@@ -318,6 +405,34 @@ final class TopicSender {
     }
   }
 
+  private void checkRoutesOfLateRecords(long nowNanos) {
+    for (KeyQueue queue : queues.listQueues(HashInterval.ALL)) {
+      PendingRecord oldest = queue.getOldestRecord();
+      while (oldest != null && oldest.resolved) {
+        oldest = oldest.nextInQueue;
+      }
+      if (oldest != null
+          && (queue.isBound() || oldest.inFlight)
+          && nowNanos - oldest.sendNanos >= ROUTE_CHECK_INTERVAL_NANOS) {
+        routeCheckDue = true;
+        scheduleRefresh();
+        return;
+      }
+    }
+  }
+
+  /** Returns the interval of each route that has waiting records and passes {@code filter}. */
+  private List<HashInterval> listWaitingIntervals(Predicate<Route> filter) {
+    if (getWaitingBytes() == 0) {
+      return List.of();
+    }
+    return routes.listEntries(HashInterval.ALL).stream()
+        .filter(entry -> entry.value().phase() != Phase.BOUND && filter.test(entry.value()))
+        .map(IntervalMap.Entry::interval)
+        .filter(queues::hasWaitingRecord)
+        .toList();
+  }
+
   IntervalSet findUnavailableIntervals(long nowNanos) {
     return routes.findUnavailableIntervals(nowNanos);
   }
@@ -329,7 +444,8 @@ final class TopicSender {
 
   /** Returns the addresses of the routes that are not known to be unavailable. */
   List<String> listAvailableLeaders(long nowNanos) {
-    return routes.listRoutes(HashInterval.ALL).stream()
+    return routes.listEntries(HashInterval.ALL).stream()
+        .map(IntervalMap.Entry::value)
         .filter(route -> !route.address().isEmpty() && !route.isUnavailable(nowNanos))
         .map(Route::address)
         .distinct()
@@ -340,7 +456,7 @@ final class TopicSender {
   Set<String> listLeaders(IntervalSet intervals) {
     Set<String> addresses = new LinkedHashSet<>();
     for (HashInterval interval : intervals) {
-      routes.listRoutes(interval).forEach(route -> addresses.add(route.address()));
+      routes.listEntries(interval).forEach(entry -> addresses.add(entry.value().address()));
     }
     addresses.remove("");
     return addresses;
@@ -362,67 +478,46 @@ final class TopicSender {
             "the key is unavailable in topic '"
                 + name
                 + "', and other keys need the memory of its waiting records");
-    return waitingRecords.shedRecords(
+    return queues.shedRecords(
+        listWaitingIntervals(
+            route ->
+                route.isUnavailable(nowNanos) && (!isThrottled || route.keepsFailing(nowNanos))),
         targetBytes,
         maxProbeBytes,
-        record -> {
-          Route route = routes.getRoute(record.keyHash);
-          return route.isUnavailable(nowNanos) && (!isThrottled || route.keepsFailing(nowNanos));
-        },
         record -> unresolvedRecords.failRecord(record, failure));
-  }
-
-  /** Must follow the failure of waiting records, before the next loop task. */
-  void removeFailedRecords() {
-    waitingRecords.removeFailedRecords();
   }
 
   /** Fails all present and later records. */
   void terminate(SendFailure failure) {
     terminalFailure = failure;
     unavailableKeys = IntervalSet.EMPTY;
-    unresolvedRecords.failRecords(record -> record.producer.topic == this, failure);
-    removeFailedRecords();
-    connections.listConnections().forEach(ClientProduceConnection::removeFailedRecords);
-  }
-
-  private void addWaitingRecord(PendingRecord record) {
-    waitingRecords.addRecord(routes.getIntervalAt(record.keyHash), record);
+    List<PendingRecord> records = new ArrayList<>();
+    for (KeyQueue queue : queues.listQueues(HashInterval.ALL)) {
+      queue.takeBackRecords(/* firstSerial= */ 0, new ArrayList<>());
+      queue.setLeaderQueue(null, /* isProbing= */ false);
+      records.addAll(queue.listRecords());
+    }
+    connections.listConnections().forEach(connection -> connection.removeQueue(this));
+    unresolvedRecords.failRecords(records, failure);
+    activate();
   }
 
   private void resumeWaitingRecords() {
+    if (isTerminated()) {
+      return;
+    }
     endedProbes.forEach(probe -> routes.endProbe(probe.interval(), probe.acknowledged()));
     endedProbes.clear();
     routes.bindReadyRoutes(connections::isOpen);
-    List<PendingRecord> records =
-        waitingRecords.takeRecords(
-            interval -> routes.listRoutes(interval).stream().anyMatch(this::acceptsRecord));
-    for (HashInterval interval : waitingRecords.listIntervals()) {
-      routes.listRoutes(interval).forEach(this::prepareRoute);
-    }
-    for (PendingRecord record : records) {
-      Route route = routes.getRoute(record.keyHash);
-      if (acceptsProbe(route) && findFailure(record) == null) {
-        record.probedInterval = routes.startProbe(record.keyHash);
-        connections.getOrConnect(route.address()).enqueueRecord(record);
+    for (HashInterval interval : listWaitingIntervals(route -> !route.usesConnection())) {
+      Route route = routes.getRoute(interval.first());
+      if (route.phase() == Phase.READY && connections.isOpen(route.address())) {
+        Objects.requireNonNull(queues.findOldestRecord(interval)).probedInterval = interval;
+        routes.startProbe(interval);
       } else {
-        dispatchRecord(record);
+        prepareRoute(route);
       }
     }
-  }
-
-  private boolean acceptsRecord(Route route) {
-    return route.phase() == Phase.BOUND || acceptsProbe(route);
-  }
-
-  private boolean acceptsProbe(Route route) {
-    return route.phase() == Phase.READY && connections.isOpen(route.address());
-  }
-
-  /** Compares the records on all connections with fresh routes. */
-  void requestRouteCheck() {
-    routeCheckDue = true;
-    scheduleRefresh();
   }
 
   /** Fetches the routes and the brokers' time. */
@@ -454,8 +549,9 @@ final class TopicSender {
     }
     if (routeCheckDue) {
       routeCheckDue = false;
-      outdatedRoutes.replaceOutdatedConnections(
-          this, freshRoutes, connections.listConnections(), loop.getMonotonicNanos());
+      outdatedRoutes
+          .findOutdatedAddresses(freshRoutes, routes, queues, loop.getMonotonicNanos())
+          .forEach(address -> connections.getOrConnect(address).changePath());
     }
     routes.applyRoutes(freshRoutes, loop.getMonotonicNanos());
     resumeTask.request();
@@ -479,9 +575,14 @@ final class TopicSender {
     } else if (isAccessRefusal(error.getCode())) {
       // Later records try again, because the brokers' files can change.
       SendFailure failure = SendFailure.create(error.getCode(), error.getDetail());
-      waitingRecords
-          .takeRecords(interval -> true)
-          .forEach(record -> unresolvedRecords.failRecord(record, failure));
+      List<PendingRecord> records = new ArrayList<>();
+      for (KeyQueue queue : queues.listQueues(HashInterval.ALL)) {
+        if (queue.getWaitingBytes() > 0) {
+          records.addAll(queue.listRecords());
+        }
+      }
+      records.removeIf(record -> record.inFlight);
+      unresolvedRecords.failRecords(records, failure);
     } else {
       routes.retryLastLeaders();
       resumeTask.request();

@@ -9,10 +9,11 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,18 @@ final class UnresolvedRecords {
 
   private final CoalescedTask releaseTask;
 
-  /** Per producer, the send index after which a failure may have stopped further records. */
-  private final Map<ProducerSendState, Long> stopIndexesByProducer = new LinkedHashMap<>();
+  /** A record that has outlasted its first timeout, because that was restarted. */
+  private record RestartedTimeout(PendingRecord record, long startNanos) {}
+
+  // The producers and batches in which a failure may have stopped further records.
+  private final Set<ProducerSendState> stoppedProducers = new LinkedHashSet<>();
+  private final Set<SendBatch> failedBatches = new LinkedHashSet<>();
+
+  private final PriorityQueue<RestartedTimeout> restartedTimeouts =
+      new PriorityQueue<>(Comparator.comparingLong(RestartedTimeout::startNanos));
+
+  /** The records before this one are in {@link #restartedTimeouts}. */
+  private @Nullable PendingRecord nextToExpire;
 
   private @Nullable PendingRecord oldest;
   private @Nullable PendingRecord newest;
@@ -61,6 +72,7 @@ final class UnresolvedRecords {
     record.sendIndex = nextSendIndex++;
     record.sendNanos = nowNanos;
     record.timeoutStartNanos = timeoutStartNanos;
+    record.firstTimeoutStartNanos = timeoutStartNanos;
     record.previousInClient = newest;
     if (newest == null) {
       oldest = record;
@@ -68,7 +80,11 @@ final class UnresolvedRecords {
       newest.nextInClient = record;
     }
     newest = record;
+    nextToExpire = nextToExpire == null ? record : nextToExpire;
     record.producer.addRecord(record);
+    if (record.batch != null) {
+      record.batch.records.add(record);
+    }
   }
 
   long getNextSendIndex() {
@@ -151,39 +167,62 @@ final class UnresolvedRecords {
     failRecord(record, record.transmissionCount == 0 ? failure.notStored() : failure.unknown());
   }
 
-  void failRecords(Predicate<PendingRecord> filter, SendFailure failure) {
-    PendingRecord record = oldest;
-    while (record != null) {
-      PendingRecord next = record.nextInClient;
-      if (filter.test(record)) {
+  /** Fails those of {@code records} that are unresolved, in send order. */
+  void failRecords(List<PendingRecord> records, SendFailure failure) {
+    records.sort(PendingRecord.SEND_ORDER);
+    for (PendingRecord record : records) {
+      if (!record.resolved) {
         failRecord(record, failure);
       }
-      record = next;
+    }
+    failRecordsOfStoppedProducers();
+  }
+
+  /** Returns the records whose timeouts started by {@code maxStartNanos}. They must be failed. */
+  List<PendingRecord> takeExpiredRecords(long maxStartNanos) {
+    List<PendingRecord> records = new ArrayList<>();
+    while (nextToExpire != null && nextToExpire.firstTimeoutStartNanos - maxStartNanos <= 0) {
+      checkExpiry(nextToExpire, maxStartNanos, records);
+      nextToExpire = nextToExpire.nextInClient;
+    }
+    while (!restartedTimeouts.isEmpty()
+        && restartedTimeouts.element().startNanos() - maxStartNanos <= 0) {
+      checkExpiry(restartedTimeouts.remove().record(), maxStartNanos, records);
+    }
+    return records;
+  }
+
+  private void checkExpiry(PendingRecord record, long maxStartNanos, List<PendingRecord> expired) {
+    if (record.resolved) {
+      return;
+    }
+    record.updateTimeoutStart();
+    if (record.timeoutStartNanos - maxStartNanos <= 0) {
+      expired.add(record);
+    } else {
+      restartedTimeouts.add(new RestartedTimeout(record, record.timeoutStartNanos));
     }
   }
 
   /**
    * Fails the records that follow a failed one of a producer that stops on failure, or of their key
-   * and {@link SendBatch}. It must run before any further request is sent. Returns whether there
-   * was such a failure since the last call.
+   * and {@link SendBatch}. It must run before any further request is sent.
    */
-  boolean failRecordsOfStoppedProducers() {
-    if (stopIndexesByProducer.isEmpty()) {
-      return false;
+  void failRecordsOfStoppedProducers() {
+    if (stoppedProducers.isEmpty() && failedBatches.isEmpty()) {
+      return;
     }
     List<PendingRecord> records = new ArrayList<>();
-    stopIndexesByProducer.forEach(
-        (producer, sendIndex) -> records.addAll(producer.listRecordsAfter(sendIndex)));
+    stoppedProducers.forEach(producer -> records.addAll(producer.listRecordsAfterFailure()));
+    failedBatches.forEach(batch -> records.addAll(batch.records));
     for (PendingRecord record : records) {
-      SendFailure stopFailure = record.producer.stopFailure;
-      if (stopFailure != null) {
-        failRecord(record, stopFailure);
-      } else if (!record.inFlight && record.followsFailedRecord()) {
-        failRecord(record, SendBatch.STOP_FAILURE);
+      SendFailure failure = record.resolved ? null : record.findStopFailure();
+      if (failure != null) {
+        failRecord(record, failure);
       }
     }
-    stopIndexesByProducer.clear();
-    return true;
+    stoppedProducers.clear();
+    failedBatches.clear();
   }
 
   private void completeRecord(PendingRecord record, SendResult result) {
@@ -194,10 +233,11 @@ final class UnresolvedRecords {
 
   private void failRecord(PendingRecord record, SendException failure) {
     removeRecord(record, /* result= */ null);
-    if (record.producer.stopsOnFailure || (record.batch != null && !record.followsFailedRecord())) {
-      stopIndexesByProducer.merge(record.producer, record.sendIndex, Math::min);
+    if (record.producer.stopsOnFailure) {
+      stoppedProducers.add(record.producer);
     }
-    if (record.batch != null) {
+    if (record.batch != null && !record.followsFailedRecord()) {
+      failedBatches.add(record.batch);
       record.batch.addFailedRecord(record);
     }
     record.producer.firstFailedSendIndex =
@@ -227,10 +267,11 @@ final class UnresolvedRecords {
     } else {
       next.previousInClient = previous;
     }
+    nextToExpire = nextToExpire == record ? next : nextToExpire;
     record.previousInClient = null;
     record.nextInClient = null;
     record.producer.removeRecord(record, result);
-    record.producer.topic.endProbe(record, /* acknowledged= */ result != null);
+    record.producer.topic.onResolved(record, /* acknowledged= */ result != null);
     resolvedBytes += record.getBufferBytes();
     releaseTask.request();
   }
