@@ -54,8 +54,8 @@ class ConsoleIT {
       assertPendingRateIsNotShownAsZero(browser);
       assertEmptyListNamesItsTopic(browser);
       assertEqualFindingsShareOneLine(browser);
-      assertExpiredGroupComesFirstWithoutLagBound(browser);
-      assertOtherConsolesAreLinkedOnlyOnDefaultPorts(browser);
+      assertExpiredGroupComesFirstAndUnmeasuredGroupLast(browser);
+      assertOnlyRunningConsolesAreLinked(browser);
       assertProxyErrorNamesItsStatus(browser);
       assertFailureIsNotShownAsAnEmptyList(browser);
       CLUSTER.runCommand("topic create parcels --ranges 1 --no-autoscale");
@@ -106,7 +106,7 @@ class ConsoleIT {
 
       browser.driver.navigate().refresh();
       CLUSTER.getBroker(2).kill();
-      browser.waitForText("#findings", "of topic parcels, because of broker 2");
+      browser.waitForText("#findings", "because of broker 2: .*of topic parcels");
 
       CLUSTER.getBroker(0).kill();
       browser.waitForText("#cluster-error", "open the console of another broker");
@@ -222,39 +222,45 @@ class ConsoleIT {
             """
             panels.createFindings({
               unavailable: [], lowResources: [], degraded: [],
-              underReplicated: [..."abcdefg"].map((topic) =>
-                ({ subject: "keys", topic, missingBrokers: [2], commandsIfLost: [], error: "cause" })),
+              underReplicated: [..."abcdefg"].flatMap((topic) => ["keys", "history"].map((subject) =>
+                ({ subject, topic, missingBrokers: [2], commandsIfLost: [], error: "cause" }))),
             }).map((item) => item.textContent)
             """);
     assertThat(lines)
         .isEqualTo(
             List.of(
-                "At risk: keys of 7 topics (a, b, c, d, e, …), because of broker 2. Detail: cause."));
+                "At risk because of broker 2 (cause): keys and history of 7 topics (a, b, c, d, e, f, g)."));
   }
 
-  private static void assertExpiredGroupComesFirstWithoutLagBound(Browser browser) {
+  private static void assertExpiredGroupComesFirstAndUnmeasuredGroupLast(Browser browser) {
     Object lags =
         evaluateWithPanels(
             browser,
             """
             panels.createGroupRows([
+              { state: "stable", lagSeconds: 604800, lagExact: false },
+              { state: "stable", lagSeconds: 2, lagExact: false },
               { state: "stable", lagSeconds: 9, lagExact: true },
               { state: "expired", lagSeconds: 5, lagExact: false },
             ].map((group) => ({ ...group, expiresInSeconds: 0 })), false).map((row) => row.cells[3].textContent)
             """);
-    assertThat(lags).isEqualTo(List.of("unknown", "9.0 s"));
+    assertThat(lags).isEqualTo(List.of("unknown", "9.0 s", "≤ 2.0 s", "unknown"));
   }
 
-  private static void assertOtherConsolesAreLinkedOnlyOnDefaultPorts(Browser browser) {
+  private static void assertOnlyRunningConsolesAreLinked(Browser browser) {
     Object links =
         evaluateWithPanels(
             browser,
             """
-            ["https://a.test:8400/#topic=t", "https://proxy.test/"].map((url) =>
-              panels.createConsoleLinks({ brokers: [{ address: "a.test:7400" }, { address: "b.test:7401" }] }, url)
-                .map((link) => link.href))
+            ["https://127.0.0.1:8400/#topic=t", "https://localhost:8400/#topic=t", "https://proxy.test/"].map((url) =>
+              panels.createConsoleLinks({ brokers: [
+                { address: "127.0.0.1:7400", httpPort: 8400, alive: true },
+                { address: "b.test:7401", httpPort: 8401, alive: true },
+                { address: "c.test:7402", httpPort: 8402, alive: false },
+              ] }, url).map((link) => link.href))
             """);
-    assertThat(links).isEqualTo(List.of(List.of("https://b.test:8401/#topic=t"), List.of()));
+    List<String> expectedLinks = List.of("https://b.test:8401/#topic=t");
+    assertThat(links).isEqualTo(List.of(expectedLinks, expectedLinks, List.of()));
   }
 
   private static void assertProxyErrorNamesItsStatus(Browser browser) throws Exception {

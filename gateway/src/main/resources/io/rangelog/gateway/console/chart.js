@@ -7,6 +7,9 @@ import { formatCount, getBrokerColor } from "./format.js";
 /** @typedef {{left: number, top: number, width: number, height: number}} Box */
 
 const MARGIN = { left: 72, top: 92, right: 132, bottom: 30 };
+/** A narrower canvas leaves out the labels of the rates, which would take most of its width. */
+const MIN_LABELED_WIDTH = 560;
+const NARROW_RIGHT_MARGIN = 36;
 const COUNT_CHART = { top: 22, height: 58 };
 const RATE_CHART_GAP = 12;
 const TIME_TICK_SECONDS = [10, 30, 60, 300, 900, 3600, 10_800, 86_400, 172_800];
@@ -21,6 +24,7 @@ export class KeySpaceChart {
   #canvas;
   #context;
   #data;
+  #rightMargin;
 
   /** @type {Box} */
   #plot;
@@ -33,10 +37,12 @@ export class KeySpaceChart {
     this.#canvas = canvas;
     this.#context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
     this.#data = data;
+    const isNarrow = canvas.clientWidth < MIN_LABELED_WIDTH;
+    this.#rightMargin = isNarrow ? NARROW_RIGHT_MARGIN : MARGIN.right;
     this.#plot = {
       left: MARGIN.left,
       top: MARGIN.top,
-      width: canvas.clientWidth - MARGIN.left - MARGIN.right,
+      width: canvas.clientWidth - MARGIN.left - this.#rightMargin,
       height: canvas.clientHeight - MARGIN.top - MARGIN.bottom,
     };
   }
@@ -174,7 +180,7 @@ export class KeySpaceChart {
     const rates = this.#data.recordsPerSecond;
     const maxRate = Math.max(1, ...rates);
     const left = this.#plot.left + this.#plot.width + RATE_CHART_GAP;
-    const width = MARGIN.right - RATE_CHART_GAP;
+    const width = this.#rightMargin - RATE_CHART_GAP;
     this.#context.fillStyle = "#f3f5f9";
     this.#context.fillRect(left, this.#plot.top, width, this.#plot.height);
     this.#context.fillStyle = "#8493ab";
@@ -185,6 +191,9 @@ export class KeySpaceChart {
         (width * rate) / maxRate,
         this.#getY(row + 1) - this.#getY(row),
       );
+    }
+    if (this.#rightMargin === NARROW_RIGHT_MARGIN) {
+      return;
     }
     const axisY = this.#plot.top + this.#plot.height + 14;
     this.#drawLabel("Estimated records/s,", left, this.#plot.top - 28, "left");

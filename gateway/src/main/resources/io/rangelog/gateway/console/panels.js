@@ -10,8 +10,9 @@ const MIN_FULL_METER_SECONDS = 10;
 /** Groups with less lag stay in name order, so that their rows do not change places. */
 const MIN_RANKED_LAG_SECONDS = 3;
 
-const MAX_NAMED_TOPIC_COUNT = 5;
-const HTTP_PORT_OFFSET = 1000;
+/** The commands can give up records, and most waits end by themselves within seconds. */
+const LOST_DISK_NOTE =
+  " If this lasts and a disk will not return, 'rangelog cluster status' names the next step.";
 
 const CAUSE_NAMES = {
   pause: "Process paused",
@@ -72,7 +73,7 @@ export function formatHealth({ health, unacknowledgedLoss, restorePointAgeSecond
 }
 
 /**
- * Returns one list item per problem, with the topics that have it.
+ * Returns one list item per state and cause, with all that it affects.
  * @param {Health} health
  */
 export function createFindings(health) {
@@ -83,12 +84,25 @@ export function createFindings(health) {
     Degraded: health.degraded,
   };
   return Object.entries(findingsByState).flatMap(([state, findings]) =>
-    [...Map.groupBy(findings, (finding) => finding.subject)].flatMap(([subject, subjectFindings]) =>
-      [...Map.groupBy(subjectFindings, formatCause)].map(([cause, causeFindings]) =>
-        createElement("li", `${state}: ${subject}${formatTopics(causeFindings)}${cause}`),
+    [...Map.groupBy(findings, formatCause)].map(([cause, causeFindings]) =>
+      createElement(
+        "li",
+        `${state}${cause}: ${formatSubjects(causeFindings)}.`,
+        causeFindings.some((finding) => finding.commandsIfLost.length > 0) ? LOST_DISK_NOTE : "",
       ),
     ),
   );
+}
+
+/**
+ * Subjects with the same topics share one list of them.
+ * @param {Finding[]} findings
+ */
+function formatSubjects(findings) {
+  const subjects = Map.groupBy(findings, (finding) => finding.subject);
+  return [...Map.groupBy(subjects, ([, subjectFindings]) => formatTopics(subjectFindings))]
+    .map(([topics, entries]) => entries.map(([subject]) => subject).join(" and ") + topics)
+    .join("; ");
 }
 
 /** @param {Finding[]} findings */
@@ -97,35 +111,32 @@ function formatTopics(findings) {
   if (topics.length < 2) {
     return topics.length === 0 ? "" : ` of topic ${topics[0]}`;
   }
-  const ellipsis = topics.length > MAX_NAMED_TOPIC_COUNT ? ", …" : "";
-  return ` of ${topics.length} topics (${topics.slice(0, MAX_NAMED_TOPIC_COUNT).join(", ")}${ellipsis})`;
+  return ` of ${topics.length} topics (${topics.join(", ")})`;
 }
 
 /** @param {Finding} finding */
-function formatCause({ missingBrokers, commandsIfLost, error }) {
-  return [
-    missingBrokers.length > 0 ? `, because of broker ${missingBrokers.join(", ")}.` : ".",
-    error ? ` Detail: ${error}.` : "",
-    commandsIfLost.length > 0 ? ` If a disk will not return: ${commandsIfLost.join("; ")}` : "",
-  ].join("");
+function formatCause({ missingBrokers, error }) {
+  const brokers =
+    missingBrokers.length > 0 ? ` because of broker ${missingBrokers.join(", ")}` : "";
+  return error ? `${brokers} (${error})` : brokers;
 }
 
 /**
- * A broker of release 0.3 publishes no HTTP port, and is assumed to have the default one. There are
- * no links unless this page has its broker's own address, which it lacks behind a proxy.
+ * Returns links to the other running brokers. There are none unless this page has its broker's own
+ * address, which it lacks behind a proxy.
  * @param {Cluster} cluster
  * @param {string} pageUrl
  */
 export function createConsoleLinks({ brokers }, pageUrl) {
   const { protocol, origin, hash } = new URL(pageUrl);
-  const links = brokers.map(({ id, address, httpPort }) => {
-    const host = address.replace(/\d+$/, (port) =>
-      String(httpPort ?? Number(port) + HTTP_PORT_OFFSET),
-    );
-    const href = `${protocol}//${host}/${hash}`;
-    return Object.assign(createElement("a", `Broker ${id}`), { href });
-  });
-  const otherLinks = links.filter((link) => link.origin !== origin);
+  const links = brokers
+    .filter(({ alive, httpPort }) => alive && httpPort)
+    .map(({ id, address, httpPort }) => {
+      const href = `${protocol}//${address.replace(/\d+$/, String(httpPort))}/${hash}`;
+      return Object.assign(createElement("a", `Broker ${id}`), { href });
+    });
+  const ownOrigins = [origin, origin.replace("//localhost:", "//127.0.0.1:")];
+  const otherLinks = links.filter((link) => !ownOrigins.includes(link.origin));
   return otherLinks.length < links.length ? otherLinks : [];
 }
 
@@ -196,19 +207,15 @@ export function createRacks(cluster) {
 }
 
 /**
- * Returns the table rows, with the highest lag first.
+ * Returns the table rows, with the highest lag first, and the unmeasured ones last.
  * @param {Group[]} groups
  * @param {boolean} includeTopic
  */
 export function createGroupRows(groups, includeTopic) {
   const maxLagSeconds = Math.max(
     MIN_FULL_METER_SECONDS,
-    ...groups.map((group) => group.lagSeconds),
+    ...groups.filter(isMeasured).map((group) => group.lagSeconds),
   );
-  const getRank = (/** @type {Group} */ group) =>
-    group.state === "expired"
-      ? Number.MAX_VALUE
-      : Math.max(MIN_RANKED_LAG_SECONDS, group.lagSeconds);
   return groups
     .toSorted((left, right) => getRank(right) - getRank(left))
     .map((group) =>
@@ -223,6 +230,7 @@ export function createGroupRows(groups, includeTopic) {
         createElement(
           "td",
           Object.assign(createElement("meter"), {
+            hidden: group.state !== "expired" && !isMeasured(group),
             max: maxLagSeconds,
             low: MIN_RANKED_LAG_SECONDS,
             optimum: 0,
@@ -236,11 +244,26 @@ export function createGroupRows(groups, includeTopic) {
 }
 
 /**
- * The oldest unread record of an expired group is deleted, so nothing bounds its age.
+ * The oldest unread record of an expired group is deleted, so nothing bounds its age. If some keys
+ * do not answer, the bound can be the whole retention of a group that has no lag.
  * @param {Group} group
  */
-function formatLag({ state, lagExact, lagSeconds }) {
-  return state === "expired" ? "unknown" : `${lagExact ? "" : "≤ "}${formatSeconds(lagSeconds)}`;
+function isMeasured({ state, lagExact, lagSeconds }) {
+  return state !== "expired" && (lagExact || lagSeconds <= MIN_RANKED_LAG_SECONDS);
+}
+
+/** @param {Group} group */
+function getRank(group) {
+  if (group.state === "expired") {
+    return Number.MAX_VALUE;
+  }
+  return isMeasured(group) ? Math.max(MIN_RANKED_LAG_SECONDS, group.lagSeconds) : 0;
+}
+
+/** @param {Group} group */
+function formatLag(group) {
+  const prefix = group.lagExact ? "" : "≤ ";
+  return isMeasured(group) ? prefix + formatSeconds(group.lagSeconds) : "unknown";
 }
 
 /** @param {Group} group */

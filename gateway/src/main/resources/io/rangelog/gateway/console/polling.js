@@ -78,7 +78,7 @@ export function startPolling(
         );
         lastResponseMillis = responseMillis;
         nextRequestMillis = Date.now() + Math.max(minDelayMillis, delayMillis);
-        // The style sheet fades the figures that a long delay keeps on the page, and shows their age.
+        // The style sheet shows the age of figures that a long delay keeps on the page.
         errorElement.dataset.note =
           delayMillis > minDelayMillis + STALE_TIMEOUT_MILLIS ? `As of ${updateTime}` : "";
       }

@@ -286,8 +286,10 @@ final class HealthScan {
           .addIntervals(stream.getOwnedIntervals());
     } else if (stream.getReplicas().size() - incompleteIds.size()
         < cluster.getReplicationFactor()) {
+      // Until its leader's first status, all replicas are incomplete, and none is to blame for it.
+      boolean hasStatus = assignments.getStatus(stream).getStreamId() == stream.getStreamId();
       scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
-          .addStream(incompleteIds)
+          .addStream(hasStatus ? incompleteIds : missingIds)
           .addIntervals(stream.getOwnedIntervals());
     } else if (hasUnusedRack(stream.getReplicas())) {
       FindingBuilder finding = scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED);
