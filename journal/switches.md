@@ -15,7 +15,7 @@ environment variables, the Helm values and the Python and TypeScript clients. No
 | `consume --compression` | [Fewer network bytes](compression.md) | CPU time | Was missing |
 | `compression` of the three clients | The same, also [over HTTP](http-record-encoding.md) | CPU time | Complete |
 | `--kafka-listen` | Kafka producers | Another open port | Complete |
-| `followerChoiceCount=0` | A failed broker's load [spreads wider](replica-sets.md). | More replica sets and connections | Complete |
+| The Helm value `shareNodes` | [One broker per disk](stored-replica-sets.md) of a node | A node's failure takes more brokers. | Complete |
 | Flink's watermarks and `setContinueAfterDataLoss` | [Event time; reading past a loss](flink-source.md) | Only the job's owner can decide. | Complete |
 
 These are not counted as switches: options that select what one command reads or prints (`stopAtEnd`, `--json`, `appendTime`), confirmations (`--accept-data-loss`), the rights of a token,

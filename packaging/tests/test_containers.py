@@ -46,6 +46,18 @@ class ChartTest(unittest.TestCase):
         strategy = render_stateful_set(SECURE_VALUES)["spec"].get("updateStrategy", {})
         self.assertEqual("OnDelete", strategy.get("type"))
 
+    def test_names_the_machine_if_brokers_share_nodes(self):
+        default_pod = render_stateful_set(SECURE_VALUES)["spec"]["template"]["spec"]
+        self.assertIn("podAntiAffinity", default_pod["affinity"])
+        stateful_set = render_stateful_set(SECURE_VALUES, "--set=shareNodes=true")
+        pod = stateful_set["spec"]["template"]["spec"]
+        self.assertNotIn("affinity", pod)
+        self.assertIn("--machine-id=$(NODE_NAME)", pod["containers"][0]["args"])
+        self.assertIn(
+            {"name": "NODE_NAME", "valueFrom": {"fieldRef": {"fieldPath": "spec.nodeName"}}},
+            pod["containers"][0]["env"],
+        )
+
     def test_refuses_unsafe_or_unknown_values(self):
         for options, message in [
             ([], "set security.tlsSecret"),

@@ -9,6 +9,12 @@ image:
 # If you raise it again, run "broker activate" for those IDs.
 brokers: 3
 
+# Lets several brokers run on one node, such as one per local disk. No stream then has two replicas
+# on one node. It is off because a node's failure then takes more brokers, and because the brokers
+# of release 0.4.0 ignore nodes: turn it on only once the upgrade is finalized
+# (journal/stored-replica-sets.md).
+shareNodes: false
+
 # Set this to the ID that "cluster init" prints. The brokers then join no other cluster.
 clusterId: ""
 

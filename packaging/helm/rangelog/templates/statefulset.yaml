@@ -48,12 +48,20 @@ spec:
           whenUnsatisfiable: DoNotSchedule
           labelSelector:
             matchLabels: {{- include "rangelog.labels" . | nindent 14 }}
+        {{- if .Values.shareNodes }}
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{- include "rangelog.labels" . | nindent 14 }}
+        {{- else }}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- include "rangelog.labels" . | nindent 18 }}
+        {{- end }}
       securityContext:
         runAsNonRoot: true
         runAsUser: 10001
@@ -69,6 +77,9 @@ spec:
             - run
             - --id=$(BROKER_ID)
             - --rack=$(ZONE)
+            {{- if .Values.shareNodes }}
+            - --machine-id=$(NODE_NAME)
+            {{- end }}
             - --listen=0.0.0.0:7400
             - --http-listen=0.0.0.0:8400
             - --advertise={{ .Release.Name }}-$(BROKER_ID).{{ $domain }}:7400
@@ -99,6 +110,12 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.labels['topology.kubernetes.io/zone']
+            {{- if .Values.shareNodes }}
+            - name: NODE_NAME
+              valueFrom:
+                fieldRef:
+                  fieldPath: spec.nodeName
+            {{- end }}
             # For commands that an operator runs in this container.
             - name: RANGELOG_BOOTSTRAP
               value: {{ .Release.Name }}-$(BROKER_ID).{{ $domain }}:7400

@@ -71,6 +71,14 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithSharedMachinesAreClean() {
+    LongStream.iterate(SimulationScenario.FIRST_SHARED_MACHINE_SEED, seed -> seed + 1)
+        .filter(seed -> !SimulationScenario.draw(seed).getMachineId(0).isEmpty())
+        .limit(3)
+        .forEach(seed -> runCleanSeeds(seed, 1));
+  }
+
+  @Test
   void seedsWithSmallLimitsAreClean() {
     runCleanSeeds(SimulationScenario.FIRST_SMALL_LIMIT_SEED, 20);
   }

@@ -65,6 +65,32 @@ class SliceLayoutTest {
   }
 
   @Test
+  void workerWithHalfTheKeysReadsHalfTheReplicaSets() {
+    Routes.Builder routes = Routes.newBuilder();
+    long width = Long.divideUnsigned(-1, 90) + 1;
+    for (int index = 0; index < 90; index++) {
+      routes
+          .addRunsBuilder()
+          .setInterval(
+              new HashInterval(index * width, index == 89 ? -1 : (index + 1) * width - 1).toProto())
+          .setLeaderAddress("rack%d-broker%d".formatted(index % 3, index / 3))
+          .setReplicaSetId(1 + index / 3 * 7 % 30);
+    }
+    SliceLayout layout = new SliceLayout(routes.build());
+    routes.getRunsBuilderList().forEach(Routes.Run.Builder::clearReplicaSetId);
+    List<IntervalSet> empty = Collections.nCopies(2, IntervalSet.EMPTY);
+    List<IntervalSet> byLeader =
+        new SliceLayout(routes.build()).rebalanceSlices(empty, IntervalSet.ALL);
+    assertThat(layout.countConnections(byLeader)).isGreaterThan(45);
+
+    for (List<IntervalSet> slices :
+        List.of(layout.rebalanceSlices(empty, IntervalSet.ALL), layout.alignSlices(byLeader))) {
+      assertPartition(slices, MAX_IMBALANCE);
+      assertThat(slices).allMatch(slice -> layout.countConnections(List.of(slice)) <= 16);
+    }
+  }
+
+  @Test
   void slicesFollowBrokersWhoseRunsAreInterleaved() {
     SliceLayout layout = createLayout(8, 64);
     List<IntervalSet> contiguous =

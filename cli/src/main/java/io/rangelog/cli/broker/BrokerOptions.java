@@ -54,6 +54,13 @@ final class BrokerOptions {
   private String rack = "rack-0";
 
   @Option(
+      names = "--machine-id",
+      paramLabel = "NAME",
+      description =
+          "Equal for the brokers of one machine, which then hold no two replicas of a stream (default: the advertised host).")
+  private String machineId = "";
+
+  @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
       description = "Address to bind (default: 127.0.0.1:7400).")
@@ -219,6 +226,7 @@ final class BrokerOptions {
                 .toList();
     ClusterConfig cluster =
         ClusterConfig.createDefault(brokerId, rack, advertised.toString(), seedAddresses)
+            .withMachineId(machineId)
             .withListenAddress(listen.toString())
             .withOfflineUpgrade(offlineUpgrade)
             .withClusterId(clusterId == null ? ClusterIds.NONE : ClusterIds.parseId(clusterId));

@@ -7,6 +7,8 @@ import java.util.List;
 /**
  * The identity of a broker and the settings of its control plane.
  *
+ * @param machineId equal for the brokers of one machine, or empty if the host of {@code
+ *     advertisedAddress} identifies it
  * @param advertisedAddress the {@code HOST:PORT} that peers and clients connect to
  * @param seeds the addresses of the founders, equal on all founders; a broker that joins a running
  *     cluster needs only one of them
@@ -19,6 +21,7 @@ import java.util.List;
 public record ClusterConfig(
     int brokerId,
     String rack,
+    String machineId,
     String listenAddress,
     String advertisedAddress,
     List<String> seeds,
@@ -32,12 +35,20 @@ public record ClusterConfig(
   /** Topic IDs carry their shard in one byte. */
   public static final int MAX_SHARD_COUNT = 256;
 
+  /** The longest DNS name. */
+  private static final int MAX_MACHINE_ID_LENGTH = 253;
+
   public ClusterConfig {
     if (brokerId < 0) {
       throw new IllegalArgumentException("brokerId must be at least 0, but is " + brokerId);
     }
     if (rack.isBlank()) {
       throw new IllegalArgumentException("rack must not be blank");
+    }
+    if (machineId.length() > MAX_MACHINE_ID_LENGTH) {
+      throw new IllegalArgumentException(
+          "machine-id must have at most %d characters, but has %d"
+              .formatted(MAX_MACHINE_ID_LENGTH, machineId.length()));
     }
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("seeds must contain at least one address");
@@ -55,6 +66,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         brokerId,
         rack,
+        /* machineId= */ "",
         address,
         address,
         seeds,
@@ -69,10 +81,26 @@ public record ClusterConfig(
     return clusterId == ClusterIds.NONE || clusterId == id;
   }
 
+  public ClusterConfig withMachineId(String id) {
+    return new ClusterConfig(
+        brokerId,
+        rack,
+        id,
+        listenAddress,
+        advertisedAddress,
+        seeds,
+        clusterId,
+        shardCount,
+        timeouts,
+        raft,
+        offlineUpgrade);
+  }
+
   public ClusterConfig withListenAddress(String address) {
     return new ClusterConfig(
         brokerId,
         rack,
+        machineId,
         address,
         advertisedAddress,
         seeds,
@@ -87,6 +115,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         brokerId,
         rack,
+        machineId,
         listenAddress,
         advertisedAddress,
         addresses,
@@ -101,6 +130,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         brokerId,
         rack,
+        machineId,
         listenAddress,
         advertisedAddress,
         seeds,
@@ -115,6 +145,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         brokerId,
         rack,
+        machineId,
         listenAddress,
         advertisedAddress,
         seeds,
@@ -129,6 +160,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         brokerId,
         rack,
+        machineId,
         listenAddress,
         advertisedAddress,
         seeds,
@@ -143,6 +175,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         brokerId,
         rack,
+        machineId,
         listenAddress,
         advertisedAddress,
         seeds,
@@ -157,6 +190,7 @@ public record ClusterConfig(
     return new ClusterConfig(
         brokerId,
         rack,
+        machineId,
         listenAddress,
         advertisedAddress,
         seeds,

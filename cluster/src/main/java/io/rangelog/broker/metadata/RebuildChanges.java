@@ -102,7 +102,7 @@ final class RebuildChanges {
         }
       }
     }
-    topic.openStreams.clear();
+    List.copyOf(topic.getOpenStreams()).forEach(topic::removeOpenStream);
     topic.pendingIntervals.put(HashInterval.ALL, null);
     topic.lossEpoch++;
     topic.rebuildUnacknowledged = metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_3);

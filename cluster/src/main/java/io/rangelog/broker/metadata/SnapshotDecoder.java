@@ -193,7 +193,7 @@ public final class SnapshotDecoder {
     for (IntervalPosition start : encoded.getOwnershipStartsList()) {
       topic.setOwner(HashInterval.fromProto(start.getInterval()), stream, start.getPosition());
     }
-    topic.openStreams.put(stream.getStreamId(), stream);
+    topic.addOpenStream(stream);
     metadata.topicsByStreamId.put(stream.getStreamId(), topic);
   }
 

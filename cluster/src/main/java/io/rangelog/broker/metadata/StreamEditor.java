@@ -38,7 +38,7 @@ final class StreamEditor {
             topic,
             members,
             metadata.elapsedNanos);
-    topic.openStreams.put(stream.getStreamId(), stream);
+    topic.addOpenStream(stream);
     metadata.topicsByStreamId.put(stream.getStreamId(), topic);
     return stream;
   }
@@ -197,7 +197,7 @@ final class StreamEditor {
             "stream %x closes while it owns %s"
                 .formatted(stream.getStreamId(), stream.getOwnedIntervals()));
     Topic topic = stream.getTopic();
-    topic.openStreams.remove(stream.getStreamId());
+    topic.removeOpenStream(stream);
     topic.putClosedStream(
         new ClosedStream(
             stream.getStreamId(),

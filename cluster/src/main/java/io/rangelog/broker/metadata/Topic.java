@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,7 @@ public final class Topic {
   final IntervalMap<Boolean> pendingIntervals = new IntervalMap<>();
   final RunIndex runIndex = new RunIndex();
   long changeCount;
+  private final Map<Integer, List<OpenStream>> openStreamsByBrokerId = HashMap.newHashMap(3);
   private final List<Run> lostRuns = new ArrayList<>();
   private long closedSizeBytes;
   private long archivedSizeBytes;
@@ -251,6 +253,26 @@ public final class Topic {
 
   public Collection<OpenStream> getOpenStreams() {
     return Collections.unmodifiableCollection(openStreams.values());
+  }
+
+  /** Returns the open streams of which {@code brokerId} is a replica. */
+  public List<OpenStream> getOpenStreamsOfBroker(int brokerId) {
+    return Collections.unmodifiableList(openStreamsByBrokerId.getOrDefault(brokerId, List.of()));
+  }
+
+  void addOpenStream(OpenStream stream) {
+    openStreams.put(stream.getStreamId(), stream);
+    for (int brokerId : stream.getBrokerIds()) {
+      openStreamsByBrokerId.computeIfAbsent(brokerId, _ -> new ArrayList<>(1)).add(stream);
+    }
+  }
+
+  void removeOpenStream(OpenStream stream) {
+    openStreams.remove(stream.getStreamId());
+    for (int brokerId : stream.getBrokerIds()) {
+      openStreamsByBrokerId.computeIfPresent(
+          brokerId, (_, streams) -> streams.remove(stream) && streams.isEmpty() ? null : streams);
+    }
   }
 
   /** Returns the retained closed streams in the order of closing. */

@@ -1,5 +1,6 @@
 package io.rangelog.broker.consumergroup;
 
+import io.rangelog.broker.cluster.replicaset.ReplicaSet;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -9,11 +10,14 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Divides the key hash space among workers, so that each reads from few brokers. Slices consist of
- * 2^16 equal units, which keeps their boundaries short in cursors. Immutable.
+ * Divides the key hash space among workers, so that each reads from few replica sets, and within
+ * those from few leaders. Slices consist of 2^16 equal units, which keeps their boundaries short in
+ * cursors. Immutable.
  */
 final class SliceLayout {
   private static final int UNIT_SHIFT = 48;
@@ -27,17 +31,35 @@ final class SliceLayout {
 
   static final SliceLayout WITHOUT_ROUTES = new SliceLayout(Routes.getDefaultInstance());
 
-  private final IntervalMap<String> leaderAddresses = new IntervalMap<>();
+  /** A worker reads all streams of a replica set from one member, unless it reads from leaders. */
+  private record Source(int replicaSetId, String leaderAddress) implements Comparable<Source> {
+    private static final Comparator<Source> ORDER =
+        Comparator.comparingInt(Source::replicaSetId).thenComparing(Source::leaderAddress);
+
+    /** Returns a value that the leaders of one replica set share. */
+    Source getSet() {
+      return replicaSetId == ReplicaSet.NO_ID ? this : new Source(replicaSetId, "");
+    }
+
+    @Override
+    public int compareTo(Source other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private final IntervalMap<Source> leaders = new IntervalMap<>();
+  private final IntervalMap<Source> sets = new IntervalMap<>();
 
   SliceLayout(Routes routes) {
-    leaderAddresses.put(HashInterval.ALL, "");
+    leaders.put(HashInterval.ALL, new Source(ReplicaSet.NO_ID, ""));
     for (Routes.Run run : routes.getRunsList()) {
       long firstUnit = run.getInterval().getFirst() >>> UNIT_SHIFT;
       long lastUnit = run.getInterval().getLast() >>> UNIT_SHIFT;
-      leaderAddresses.put(
+      leaders.put(
           new HashInterval(firstUnit << UNIT_SHIFT, ((lastUnit + 1) << UNIT_SHIFT) - 1),
-          run.getLeaderAddress());
+          new Source(run.getReplicaSetId(), run.getLeaderAddress()));
     }
+    leaders.getEntries().forEach(entry -> sets.put(entry.interval(), entry.value().getSet()));
   }
 
   static double computeKeyShare(IntervalSet keys) {
@@ -57,14 +79,14 @@ final class SliceLayout {
     int[] quotas = computeQuotas(slices, countUnits(keys));
     List<IntervalSet> balanced = new ArrayList<>();
     for (IntervalSet slice : slices) {
-      // A worker keeps the brokers of which it has most, and so drops whole connections.
-      balanced.add(takeUnits(sortBySize(groupByBroker(slice)), quotas[balanced.size()]));
+      // A worker keeps the sources of which it has most, and so drops whole connections.
+      balanced.add(takeUnits(rankKeys(slice, IntervalSet.EMPTY), quotas[balanced.size()]));
     }
     IntervalSet freeKeys = keys.subtract(uniteSlices(balanced));
     for (int i = 0; i < balanced.size(); i++) {
       int missingCount = quotas[i] - countUnits(balanced.get(i));
       if (missingCount > 0) {
-        IntervalSet added = takeUnits(rankFreeKeys(freeKeys, balanced.get(i)), missingCount);
+        IntervalSet added = takeUnits(rankKeys(freeKeys, balanced.get(i)), missingCount);
         freeKeys = freeKeys.subtract(added);
         balanced.set(i, balanced.get(i).union(added));
       }
@@ -79,7 +101,7 @@ final class SliceLayout {
    * @param toleratedIntervalCount a count of intervals up to which nothing moves in any case
    */
   List<IntervalSet> defragmentSlices(List<IntervalSet> slices, int toleratedIntervalCount) {
-    int maxIntervalCount = 4 * (leaderAddresses.getStepCount() + slices.size());
+    int maxIntervalCount = 4 * (leaders.getStepCount() + slices.size());
     return countIntervals(slices) > Math.max(maxIntervalCount, toleratedIntervalCount)
         ? matchSlices(createAlignedSlices(slices.size()), slices)
         : slices;
@@ -90,18 +112,25 @@ final class SliceLayout {
     List<IntervalSet> aligned = createAlignedSlices(slices.size());
     boolean isWorthMoving =
         4 * countConnections(slices) > 5 * countConnections(aligned)
+            || 4 * countSources(leaders, slices) > 5 * countSources(leaders, aligned)
             || countIntervals(slices) > 2 * countIntervals(aligned);
     return isWorthMoving ? matchSlices(aligned, slices) : slices;
   }
 
-  /** Returns the count of (slice, broker) pairs. */
+  /** Returns the count of (slice, replica set) pairs. */
   int countConnections(List<IntervalSet> slices) {
-    return slices.stream().mapToInt(slice -> groupByBroker(slice).size()).sum();
+    return countSources(sets, slices);
   }
 
-  /** Lines up the keys broker by broker, and cuts that line into nearly equal parts. */
+  private static int countSources(IntervalMap<Source> sources, List<IntervalSet> slices) {
+    return slices.stream().mapToInt(slice -> groupByValue(sources, slice).size()).sum();
+  }
+
+  /**
+   * Lines up the keys set by set and leader by leader, and cuts that line into nearly equal parts.
+   */
   private List<IntervalSet> createAlignedSlices(int sliceCount) {
-    List<IntervalSet> brokerKeys = List.copyOf(groupByBroker(IntervalSet.ALL).values());
+    List<IntervalSet> brokerKeys = List.copyOf(groupByValue(leaders, IntervalSet.ALL).values());
     List<Integer> brokerEnds = new ArrayList<>(List.of(0));
     brokerKeys.forEach(keys -> brokerEnds.add(brokerEnds.getLast() + countUnits(keys)));
     int tolerance = UNIT_COUNT / sliceCount / ALIGNMENT_DIVISOR;
@@ -150,19 +179,22 @@ final class SliceLayout {
     return List.copyOf(matched.values());
   }
 
-  /** Returns the free keys per broker, first those of the brokers that {@code slice} reads. */
-  private List<IntervalSet> rankFreeKeys(IntervalSet freeKeys, IntervalSet slice) {
-    Map<String, IntervalSet> otherKeys = groupByBroker(freeKeys);
-    Map<String, IntervalSet> connectedKeys = new TreeMap<>(otherKeys);
-    connectedKeys.keySet().retainAll(groupByBroker(slice).keySet());
-    otherKeys.keySet().removeAll(connectedKeys.keySet());
-    List<IntervalSet> ranked = new ArrayList<>(sortBySize(connectedKeys));
-    ranked.addAll(sortBySize(otherKeys));
-    return ranked;
+  /** Returns {@code keys} per leader, set by set, first those of the sources of {@code slice}. */
+  private List<IntervalSet> rankKeys(IntervalSet keys, IntervalSet slice) {
+    Set<Source> connectedLeaders = groupByValue(leaders, slice).keySet();
+    return rankGroups(groupByValue(sets, keys), groupByValue(sets, slice).keySet())
+        .flatMap(setKeys -> rankGroups(groupByValue(leaders, setKeys), connectedLeaders))
+        .toList();
   }
 
-  private Map<String, IntervalSet> groupByBroker(IntervalSet keys) {
-    return groupByValue(leaderAddresses, keys);
+  private static Stream<IntervalSet> rankGroups(
+      Map<Source, IntervalSet> keysBySource, Set<Source> connectedSources) {
+    return keysBySource.entrySet().stream()
+        .sorted(
+            Comparator.<Map.Entry<Source, IntervalSet>, Boolean>comparing(
+                    entry -> !connectedSources.contains(entry.getKey()))
+                .thenComparingInt(entry -> -countUnits(entry.getValue())))
+        .map(Map.Entry::getValue);
   }
 
   private static <V extends Comparable<V>> Map<V, IntervalSet> groupByValue(
@@ -178,12 +210,6 @@ final class SliceLayout {
     TreeMap<V, IntervalSet> groups = new TreeMap<>();
     intervalsByValue.forEach((value, list) -> groups.put(value, IntervalSet.copyOf(list)));
     return groups;
-  }
-
-  private static List<IntervalSet> sortBySize(Map<String, IntervalSet> keysByBroker) {
-    return keysByBroker.values().stream()
-        .sorted(Comparator.<IntervalSet>comparingInt(SliceLayout::countUnits).reversed())
-        .toList();
   }
 
   private static IntervalSet takeUnits(List<IntervalSet> sequence, int unitCount) {

@@ -55,6 +55,7 @@ public final class BrokerTracker {
   private final CoordinatorConfig config;
   private final TreeMap<Integer, Entry> entries = new TreeMap<>();
   private @Nullable PlacementView view;
+  private List<Integer> drainedIds = List.of();
   private ReplicaSets replicaSets = ReplicaSets.NONE;
   private long endpointChangeCount;
 
@@ -141,8 +142,15 @@ public final class BrokerTracker {
                 getDownNanos(entry)));
       }
       view = new PlacementView(states, replicaSets, config.placement());
+      drainedIds = entries.keySet().stream().filter(view::requiresDrain).toList();
     }
     return view;
+  }
+
+  /** Returns the brokers whose streams move to others without delay. */
+  public List<Integer> getDrainedIds() {
+    getView();
+    return drainedIds;
   }
 
   /**
@@ -258,16 +266,17 @@ public final class BrokerTracker {
 
   /** Returns a selector that knows where the topic's open streams are. */
   public ReplicaSelector createSelector(Topic topic) {
-    ReplicaSelector selector = createSelector(topic.getTopicId());
-    topic.getOpenStreams().forEach(stream -> selector.addMemberships(stream.getBrokerIds(), 1));
-    return selector;
+    return new ReplicaSelector(
+        getView(),
+        config.placement(),
+        loop.getRandom(),
+        topic.getTopicId(),
+        brokerId -> topic.getOpenStreamsOfBroker(brokerId).size());
   }
 
   /** Returns a selector for a topic without streams. */
   public ReplicaSelector createSelector(long topicId) {
-    ReplicaSelector selector = new ReplicaSelector(getView(), config.placement(), loop.getRandom());
-    selector.preferFollowersOfTopic(topicId);
-    return selector;
+    return new ReplicaSelector(getView(), config.placement(), loop.getRandom(), topicId, _ -> 0);
   }
 
   /**

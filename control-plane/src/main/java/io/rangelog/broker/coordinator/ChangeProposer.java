@@ -5,6 +5,7 @@ import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.Command;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -41,6 +42,11 @@ public final class ChangeProposer {
 
   public long getElapsedNanos() {
     return loop.getMonotonicNanos() + elapsedOffsetNanos;
+  }
+
+  /** Returns the version whose changes may be proposed. */
+  public FeatureVersion getFeatureVersion() {
+    return context.getFeatureVersion();
   }
 
   public void propose(Change.Builder change) {

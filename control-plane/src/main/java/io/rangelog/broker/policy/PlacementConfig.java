@@ -13,9 +13,8 @@ import io.rangelog.broker.cluster.BrokerLoad;
  * @param layoutIntervalNanos the least time between two load-driven layouts of one topic
  * @param balanceIntervalNanos the time between a topic's comparisons of broker loads, which must
  *     exceed the time that gossip takes to reflect a move
- * @param followerChoiceCount the number of brokers per rack from which one leader draws followers.
- *     More spread the load of a failed broker wider, but add connections and replica sets
- *     (journal/replica-sets.md)
+ * @param followerChoiceCount the number of random brokers of which the least used one becomes a
+ *     temporary follower
  * @param slowWriteDelayNanos the write delay below which no disk counts as slow
  */
 public record PlacementConfig(
@@ -26,14 +25,6 @@ public record PlacementConfig(
     long balanceIntervalNanos,
     int followerChoiceCount,
     long slowWriteDelayNanos) {
-  /**
-   * The {@code followerChoiceCount} that draws each stream's followers at random. It halves the
-   * largest share of a failed broker's load that one broker takes. It is off because it has four
-   * times the replica sets and more connections; use it where brokers have little spare capacity
-   * (journal/replica-sets.md).
-   */
-  public static final int INDEPENDENT_CHOICE = 0;
-
   public static PlacementConfig createDefault() {
     return new PlacementConfig(
         5_000,
@@ -41,7 +32,7 @@ public record PlacementConfig(
         0.25,
         SECONDS.toNanos(3),
         SECONDS.toNanos(10),
-        2,
+        4,
         BrokerLoad.MIN_SLOW_WRITE_DELAY_NANOS);
   }
 }

@@ -14,7 +14,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -257,28 +256,7 @@ public final class PlacementView {
         .toList();
   }
 
-  /**
-   * Returns up to {@code count} leaders for a new topic: those that lead the fewest streams of the
-   * shard. Ties go to the least loaded of the next {@code 2 * count} candidates after an index that
-   * differs between shards.
-   */
-  public List<Integer> selectInitialLeaders(
-      int count, Map<Integer, Integer> shardStreamCounts, int shard) {
-    List<Integer> candidates = new ArrayList<>(leaderCandidateIds);
-    // Reversed bits spread any count of shards evenly over the candidates.
-    long startIndex = (Integer.toUnsignedLong(Integer.reverse(shard)) * candidates.size()) >>> 32;
-    Collections.rotate(candidates, (int) -startIndex);
-    Comparator<Integer> byStreamCount =
-        Comparator.comparingInt(id -> shardStreamCounts.getOrDefault(id, 0));
-    return candidates.stream()
-        .sorted(byStreamCount)
-        .limit(2L * count)
-        .sorted(byStreamCount.thenComparingDouble(this::getWeightedCost))
-        .limit(count)
-        .toList();
-  }
-
-  private double getWeightedCost(int brokerId) {
+  public double getWeightedCost(int brokerId) {
     return getCost(brokerId) / getLeaderWeight(brokerId);
   }
 

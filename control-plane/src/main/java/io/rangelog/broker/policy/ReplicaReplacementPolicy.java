@@ -5,13 +5,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
-/** Decides whether an open stream should move to a better replica set. */
+/** Decides whether an open stream should move to better replicas. */
 public final class ReplicaReplacementPolicy {
-  private record Quality(boolean leaderUsable, int workingCount, int rackCount, int replicaCount) {}
+  private record Quality(
+      boolean leaderUsable,
+      int workingCount,
+      boolean machinesDistinct,
+      int rackCount,
+      int replicaCount) {}
 
   private static final Comparator<Quality> QUALITY_ORDER =
       Comparator.comparing(Quality::leaderUsable)
           .thenComparingInt(Quality::workingCount)
+          .thenComparing(Quality::machinesDistinct)
           .thenComparingInt(Quality::rackCount)
           .thenComparingInt(Quality::replicaCount);
 
@@ -27,7 +33,7 @@ public final class ReplicaReplacementPolicy {
   }
 
   /**
-   * Returns a strictly better replica set, the leader first, that keeps as many members as it can.
+   * Returns strictly better replicas, the leader first, with as many present ones as possible.
    *
    * @param failedIds followers that do not take part in the stream
    * @param mayRetryFailed whether those count as working in a new stream, if their broker is usable
@@ -38,6 +44,7 @@ public final class ReplicaReplacementPolicy {
     int replicationFactor = cluster.getReplicationFactor();
     if (current.leaderUsable
         && current.workingCount >= replicationFactor
+        && current.machinesDistinct
         && current.rackCount >= Math.min(replicationFactor, cluster.getUsableRacks().size())) {
       return Optional.empty();
     }
@@ -47,7 +54,7 @@ public final class ReplicaReplacementPolicy {
     return QUALITY_ORDER.compare(improved, current) > 0 ? Optional.of(candidate) : Optional.empty();
   }
 
-  /** A follower is the best new leader, since it has the producer state. */
+  /** A follower is the best new leader, since it has the producer state. A temporary one is not. */
   private int selectLeader(List<Integer> brokerIds, List<Integer> failedIds) {
     int leaderId = brokerIds.getFirst();
     if (cluster.mayLead(leaderId)) {
@@ -57,6 +64,11 @@ public final class ReplicaReplacementPolicy {
         brokerIds.stream()
             .filter(id -> cluster.isLeaderCandidate(id) && !failedIds.contains(id))
             .toList();
+    List<Integer> memberIds =
+        followerIds.stream()
+            .filter(id -> cluster.getReplicaSets().areInOneSet(leaderId, id))
+            .toList();
+    followerIds = memberIds.isEmpty() ? followerIds : memberIds;
     if (!followerIds.isEmpty()) {
       return followerIds.get(random.nextInt(followerIds.size()));
     }
@@ -69,6 +81,9 @@ public final class ReplicaReplacementPolicy {
     return new Quality(
         cluster.mayLead(brokerIds.getFirst()),
         workingIds.size(),
+        cluster
+            .getSpreadLimits()
+            .permitsMachines(brokerIds.stream().map(cluster::getLocation).toList()),
         cluster.countRacks(workingIds),
         brokerIds.size());
   }

@@ -3,6 +3,8 @@ package io.rangelog.broker.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,36 +27,61 @@ class ReplicaSelectorTest {
       brokerIds.forEach(id -> membershipCounts.merge(id, 1, Integer::sum));
     }
 
-    assertThat(membershipCounts.values()).allMatch(count -> count >= 2 && count <= 4);
+    assertThat(membershipCounts.values()).containsOnly(3);
   }
 
   @Test
-  void leaderUsesFewReplicaSets() {
+  void leaderUsesItsReplicaSet() {
     ReplicaSelector selector = createSelector(90, id -> true);
-    Set<List<Integer>> replicaSets = new HashSet<>();
 
     for (int i = 0; i < 100; i++) {
-      replicaSets.add(selectAndCount(selector, 7));
+      assertThat(selectAndCount(selector, 7)).containsExactly(7, 8, 6);
     }
-
-    assertThat(replicaSets).hasSizeBetween(2, 4);
   }
 
   @Test
-  void independentChoiceUsesManyReplicaSetsInDistinctRacks() {
-    PlacementConfig config =
-        new PlacementConfig(1, 1, 1, 1, 1, PlacementConfig.INDEPENDENT_CHOICE, 1);
-    ReplicaSelector selector = createSelector(90, id -> true, config);
-    Set<List<Integer>> replicaSets = new HashSet<>();
+  void leaderInSeveralSetsUsesThemEvenly() {
+    ReplicaSelector selector = createSelector(4, id -> true);
 
-    for (int i = 0; i < 100; i++) {
-      replicaSets.add(selectAndCount(selector, 7));
+    assertThat(List.of(selectAndCount(selector, 1), selectAndCount(selector, 1)))
+        .containsExactlyInAnyOrder(List.of(1, 2, 0), List.of(1, 2, 3));
+  }
+
+  @Test
+  void temporaryFollowersAreSpreadOverTheRackOfTheMissingMember() {
+    ReplicaSelector selector = createSelector(90, id -> id != 6);
+    Set<Integer> temporaryIds = new HashSet<>();
+
+    for (int i = 0; i < 6; i++) {
+      List<Integer> brokerIds = selectAndCount(selector, 7);
+      assertThat(brokerIds).startsWith(7, 8);
+      temporaryIds.add(brokerIds.getLast());
     }
 
-    assertThat(replicaSets)
-        .hasSizeGreaterThan(80)
-        .allSatisfy(
-            ids -> assertThat(ids).extracting(id -> id % 3).containsExactlyInAnyOrder(0, 1, 2));
+    assertThat(temporaryIds).hasSize(6).allMatch(id -> id % 3 == 0 && id != 6);
+  }
+
+  @Test
+  void downBrokerIsTakenBeforeSecondBrokerOfMachine() {
+    PlacementConfig config = PlacementConfig.createDefault();
+    List<BrokerState> brokers =
+        IntStream.range(0, 12)
+            .mapToObj(id -> new BrokerLocation(id, "rack-" + id % 3, "machine-" + id % 3))
+            .map(
+                each ->
+                    new BrokerState(
+                        each,
+                        each.brokerId() % 3 != 0,
+                        false,
+                        BrokerLoad.NONE,
+                        BrokerMode.ACTIVE,
+                        0))
+            .toList();
+    ReplicaSelector selector =
+        new ReplicaSelector(new PlacementView(brokers, config), config, new SplittableRandom(1));
+
+    assertThat(selectAndCount(selector, 4)).containsExactly(4, 5, 3);
+    assertThat(selector.selectUsableBroker(List.of(4, 5), List.of(), List.of())).isEmpty();
   }
 
   @Test
@@ -103,11 +130,7 @@ class ReplicaSelectorTest {
   }
 
   private static ReplicaSelector createSelector(int brokerCount, IntPredicate isAlive) {
-    return createSelector(brokerCount, isAlive, PlacementConfig.createDefault());
-  }
-
-  private static ReplicaSelector createSelector(
-      int brokerCount, IntPredicate isAlive, PlacementConfig config) {
+    PlacementConfig config = PlacementConfig.createDefault();
     List<BrokerState> brokers =
         IntStream.range(0, brokerCount)
             .mapToObj(

@@ -44,6 +44,11 @@ public final class BrokerHost {
     return Hosts.formatBrokerHost(getBrokerId());
   }
 
+  /** Returns a name that the brokers of one machine share. */
+  public String getMachineId() {
+    return config.cluster().machineId().isEmpty() ? getHost() : config.cluster().machineId();
+  }
+
   public String getRack() {
     return config.cluster().rack();
   }
@@ -180,6 +185,7 @@ public final class BrokerHost {
         new ClusterConfig(
             previous.brokerId(),
             previous.rack(),
+            previous.machineId(),
             address,
             address,
             previous.seeds(),

@@ -81,7 +81,10 @@ public final class Redundancy {
     return deficits;
   }
 
-  /** Describes each stream or group with two copies in one rack while another rack has none. */
+  /**
+   * Describes each stream or group with two copies in one rack while another rack has none, and
+   * each open stream with two on one machine.
+   */
   public List<String> findRackDeficits() {
     List<String> deficits = new ArrayList<>();
     Map<ReplicaId, MemberStatus> members = findServingMembers(deficits);
@@ -97,6 +100,9 @@ public final class Redundancy {
       if (countRacks(stream.getMetadata().replicas()) < Math.min(REPLICATION_FACTOR, rackCount)) {
         deficits.add(
             stream + (stream.isClosed() ? " (closed)" : " (open)") + " leaves a rack unused");
+      }
+      if (!stream.isClosed() && hasReplicasOnOneMachine(stream)) {
+        deficits.add(stream + " has two replicas on one machine");
       }
     }
     return deficits;
@@ -167,6 +173,12 @@ public final class Redundancy {
     RunningBroker running = cluster.getBroker(voter.brokerId()).getRunningBroker();
     return running != null
         && running.storage().getDiskGeneration().getId() != voter.diskGenerationId();
+  }
+
+  private boolean hasReplicasOnOneMachine(StreamModel stream) {
+    List<Integer> brokerIds = stream.getMetadata().brokerIds();
+    return brokerIds.stream().map(id -> cluster.getBroker(id).getMachineId()).distinct().count()
+        < brokerIds.size();
   }
 
   private long countRacks(Collection<ReplicaId> replicas) {

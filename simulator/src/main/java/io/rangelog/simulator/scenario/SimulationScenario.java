@@ -65,6 +65,9 @@ public record SimulationScenario(
   /** Lower seeds draw no tokens. */
   public static final long FIRST_TOKEN_SEED = 26_000_000;
 
+  /** In the million seeds from this one on, a large cluster has two brokers on most machines. */
+  public static final long FIRST_SHARED_MACHINE_SEED = 27_000_000;
+
   /** From this seed on, a run loses records or restores the cluster, and has no small limits. */
   public static final long FIRST_LOSS_SEED = 30_000_000;
 
@@ -193,6 +196,15 @@ public record SimulationScenario(
     return "rack" + brokerId % rackCount;
   }
 
+  /** Returns the configured machine ID, which is empty if the broker has a machine to itself. */
+  public String getMachineId(int brokerId) {
+    boolean sharesMachines =
+        seed >= FIRST_SHARED_MACHINE_SEED
+            && seed < FIRST_SHARED_MACHINE_SEED + 1_000_000
+            && founderCount >= 6;
+    return sharesMachines ? getRack(brokerId) + "-machine" + brokerId / rackCount / 2 : "";
+  }
+
   public BrokerConfig createBrokerConfig(int brokerId) {
     ClusterConfig cluster =
         ClusterConfig.createDefault(
@@ -200,6 +212,7 @@ public record SimulationScenario(
                 getRack(brokerId),
                 Hosts.formatBrokerAddress(brokerId),
                 getSeedAddresses())
+            .withMachineId(getMachineId(brokerId))
             .withShardCount(shardCount)
             .withTimeouts(timeouts)
             .withRaft(raft);

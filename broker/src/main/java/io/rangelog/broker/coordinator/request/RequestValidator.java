@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator.request;
 
 import static io.rangelog.protocol.Limits.MAX_RETENTION_MILLIS;
 
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
 import io.rangelog.broker.metadata.Location;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.ForcedRequest;
@@ -93,7 +94,20 @@ public final class RequestValidator {
         .map(
             id ->
                 "target broker %d is %s"
-                    .formatted(id, cluster.isLeaving(id) ? cluster.getMode(id) : "not registered"));
+                    .formatted(id, cluster.isLeaving(id) ? cluster.getMode(id) : "not registered"))
+        .or(() -> findMachineError(operations.getTargetBrokerIdsList(), cluster));
+  }
+
+  private static Optional<String> findMachineError(List<Integer> targetIds, PlacementView cluster) {
+    List<BrokerLocation> targets = targetIds.stream().map(cluster::getLocation).toList();
+    return cluster.getSpreadLimits().permitsMachines(targets)
+        ? Optional.empty()
+        : Optional.of(
+            "target brokers %s are on the machines %s, but a machine may hold at most %d of a stream's replicas"
+                .formatted(
+                    targetIds,
+                    targets.stream().map(BrokerLocation::machineId).toList(),
+                    cluster.getSpreadLimits().maxCountPerMachine()));
   }
 
   private static long getRangeCountChange(ForceOperations operations, int count) {

@@ -121,9 +121,9 @@ final class TopicCoordinator implements ShardCoordinator {
 
   void start() {
     closures.start();
-    deletions.startDeletions();
     // Every broker is new to this term, so each open stream is either probed or recovered.
     onBrokersChanged();
+    deletions.startDeletions();
     loop.scheduleRepeating(services.config().maintenance().intervalNanos(), this::onInterval);
   }
 
@@ -304,7 +304,6 @@ final class TopicCoordinator implements ShardCoordinator {
     List<Topic> plannableTopics =
         metadata.getTopics().stream().filter(topic -> !planner.hasUnappliedPlan(topic)).toList();
     plannableTopics.forEach(forcedRequests::abandonStalledRequests);
-    replacer.recountReplicas();
     plannableTopics.forEach(replacer::proposeReplacements);
     scheduler.admitUrgentHandoffs();
     if (!loadReports.isDeferring()) {

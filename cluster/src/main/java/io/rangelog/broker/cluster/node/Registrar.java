@@ -10,10 +10,13 @@ import io.rangelog.broker.cluster.proto.RegistrationRequest;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.MembershipStore;
 import io.rangelog.broker.cluster.routing.LeaderTable;
+import io.rangelog.protocol.version.FeatureVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps this broker's disk, address and rack in the registry, and confirms finalizations. */
+/**
+ * Keeps this broker's disk, address, rack and machine in the registry, and confirms finalizations.
+ */
 final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
   private static final long RETRY_INTERVAL_NANOS = 200_000_000;
@@ -41,7 +44,17 @@ final class Registrar {
 
   private boolean isRegistered() {
     Registration entry = store.getView().findBroker(local.getBrokerId());
-    return entry != null && isDiskRegistered() && entry.getEndpoint().equals(local.getEndpoint());
+    return entry != null
+        && isDiskRegistered()
+        && entry.getEndpoint().equals(local.getEndpoint())
+        && entry.getMachineId().equals(getMachineId());
+  }
+
+  /** The previous release would drop the ID from the registry. */
+  private String getMachineId() {
+    return store.getView().getFeatureVersion().isAtLeast(FeatureVersion.V0_5)
+        ? local.getConfig().machineId()
+        : "";
   }
 
   /** Asks the root group's leader for whatever the cached registry lacks. */
@@ -61,6 +74,7 @@ final class Registrar {
       RegistrationRequest.Builder request =
           RegistrationRequest.newBuilder()
               .setEndpoint(local.getEndpoint())
+              .setMachineId(getMachineId())
               .setDiskId(local.getDiskId())
               .setReplacedDiskId(view.getDiskId(local.getBrokerId()));
       leaders.send(

@@ -271,7 +271,10 @@ final class RegistryLeader implements RaftGroupService.Role {
                   .toList())
           .addRetiredDiskIds(previous.getDiskId());
     }
-    next.setEndpoint(request.getEndpoint()).setDiskId(request.getDiskId()).setAbsent(false);
+    next.setEndpoint(request.getEndpoint())
+        .setMachineId(request.getMachineId())
+        .setDiskId(request.getDiskId())
+        .setAbsent(false);
     if (previous == null || !next.build().equals(previous)) {
       LOG.info(
           "Registering broker {} at {} with disk {}",

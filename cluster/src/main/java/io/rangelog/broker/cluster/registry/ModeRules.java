@@ -1,8 +1,8 @@
 package io.rangelog.broker.cluster.registry;
 
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
 import io.rangelog.protocol.BrokerModes;
-import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.SetBrokerMode;
@@ -59,18 +59,21 @@ public final class ModeRules {
     if (broker == null) {
       return refuse(StatusCode.INVALID_ARGUMENT, "broker %d is not registered".formatted(brokerId));
     }
-    List<BrokerEndpoint> others =
+    List<Registration> others =
         brokersById.values().stream()
             .filter(other -> other.getMode() == BrokerMode.ACTIVE)
-            .map(Registration::getEndpoint)
-            .filter(other -> other.getBrokerId() != brokerId && isAlive.test(other.getBrokerId()))
+            .filter(other -> getBrokerId(other) != brokerId && isAlive.test(getBrokerId(other)))
             .toList();
     boolean isLeaving = BrokerModes.isLeaving(broker.getMode());
     return switch (request.getMode()) {
       case ACTIVE -> Optional.empty();
       case DRAINED -> findDrainRefusal(broker, others);
       case DECOMMISSIONING ->
-          isLeaving ? Optional.empty() : findDecommissionRefusal(broker.getEndpoint(), others);
+          isLeaving
+              ? Optional.empty()
+              : findDecommissionRefusal(
+                  BrokerLocation.fromRegistration(broker),
+                  others.stream().map(BrokerLocation::fromRegistration).toList());
       case DECOMMISSIONED ->
           isLeaving ? Optional.empty() : refuseTransition(broker, request.getMode());
       case UNRECOGNIZED ->
@@ -81,7 +84,7 @@ public final class ModeRules {
   }
 
   private static Optional<Failure> findDrainRefusal(
-      Registration broker, List<BrokerEndpoint> others) {
+      Registration broker, List<Registration> others) {
     if (BrokerModes.isLeaving(broker.getMode())) {
       return refuseTransition(broker, BrokerMode.DRAINED);
     }
@@ -95,26 +98,37 @@ public final class ModeRules {
   }
 
   private static Optional<Failure> findDecommissionRefusal(
-      BrokerEndpoint broker, List<BrokerEndpoint> others) {
+      BrokerLocation broker, List<BrokerLocation> others) {
     if (others.size() < REPLICA_COUNT) {
       return refuse(
           StatusCode.INSUFFICIENT_REDUNDANCY,
           "cannot decommission broker %d: %d replicas need %d other brokers that are alive and active, but these are %s; add or activate a broker first"
               .formatted(
-                  broker.getBrokerId(),
+                  broker.brokerId(),
                   REPLICA_COUNT,
                   REPLICA_COUNT,
-                  others.stream().map(BrokerEndpoint::getBrokerId).toList()));
+                  others.stream().map(BrokerLocation::brokerId).toList()));
     }
-    List<String> racks = others.stream().map(BrokerEndpoint::getRack).distinct().toList();
+    List<String> racks = others.stream().map(BrokerLocation::rack).distinct().toList();
     // A dead broker counts too: its removal would end the health's report of the missing rack.
-    if (racks.size() < REPLICA_COUNT && !racks.contains(broker.getRack())) {
+    if (racks.size() < REPLICA_COUNT && !racks.contains(broker.rack())) {
       return refuse(
           StatusCode.INSUFFICIENT_REDUNDANCY,
           "cannot decommission broker %d: rack '%s' has no other broker that is alive and active, so replicas would span only the racks %s; add a broker to that rack or to a new one first"
-              .formatted(broker.getBrokerId(), broker.getRack(), racks));
+              .formatted(broker.brokerId(), broker.rack(), racks));
+    }
+    List<String> machineIds = others.stream().map(BrokerLocation::machineId).distinct().toList();
+    if (machineIds.size() < REPLICA_COUNT && !machineIds.contains(broker.machineId())) {
+      return refuse(
+          StatusCode.INSUFFICIENT_REDUNDANCY,
+          "cannot decommission broker %d: machine '%s' has no other broker that is alive and active, so replicas would span only the machines %s; add a broker on that machine or on a new one first"
+              .formatted(broker.brokerId(), broker.machineId(), machineIds));
     }
     return Optional.empty();
+  }
+
+  private static int getBrokerId(Registration broker) {
+    return broker.getEndpoint().getBrokerId();
   }
 
   private static Optional<Failure> refuseTransition(Registration broker, BrokerMode mode) {

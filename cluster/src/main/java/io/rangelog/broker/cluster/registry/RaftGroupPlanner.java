@@ -3,6 +3,7 @@ package io.rangelog.broker.cluster.registry;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.GroupPlacement;
 import io.rangelog.broker.cluster.proto.Registration;
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
 import io.rangelog.protocol.BrokerModes;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +36,7 @@ public final class RaftGroupPlanner {
   private final List<List<Integer>> movableGroups = new ArrayList<>();
 
   private final Map<Integer, String> racks = new HashMap<>();
+  private final Map<Integer, String> machineIds = new HashMap<>();
   private final Map<Integer, Integer> membershipCounts = new HashMap<>();
 
   private RaftGroupPlanner(
@@ -45,6 +47,8 @@ public final class RaftGroupPlanner {
     this.failedBrokerIds = failedIds;
     for (Registration broker : state.getBrokersList()) {
       racks.put(broker.getEndpoint().getBrokerId(), broker.getEndpoint().getRack());
+      machineIds.put(
+          broker.getEndpoint().getBrokerId(), BrokerLocation.fromRegistration(broker).machineId());
       if (BrokerModes.isLeaving(broker.getMode())) {
         leavingBrokerIds.add(broker.getEndpoint().getBrokerId());
       }
@@ -148,7 +152,7 @@ public final class RaftGroupPlanner {
               members.reversed(),
               Comparator.comparing((Integer id) -> !leavingBrokerIds.contains(id))
                   .thenComparing(aliveBrokerIds::contains)
-                  .thenComparingInt(id -> -countInRack(id, members))
+                  .thenComparingInt(id -> -computeCrowding(id, members))
                   .thenComparingInt(id -> -getMembershipCount(id)));
       members.remove(/* element */ surplusId);
       membershipCounts.merge(surplusId, -1, Integer::sum);
@@ -173,7 +177,9 @@ public final class RaftGroupPlanner {
     }
   }
 
-  /** Terminates because each move lowers (failed members, rack skew, membership skew). */
+  /**
+   * Terminates because each move lowers (failed members, rack and machine skew, membership skew).
+   */
   private void balanceMembers() {
     boolean changed = true;
     while (changed) {
@@ -202,28 +208,31 @@ public final class RaftGroupPlanner {
   }
 
   private boolean isGain(int member, int candidate, List<Integer> others) {
-    int rackGain = countInRack(member, others) - countInRack(candidate, others);
+    int spreadGain = computeCrowding(member, others) - computeCrowding(candidate, others);
     return failedBrokerIds.contains(member)
         || leavingBrokerIds.contains(member)
-        || rackGain > 0
-        || (rackGain == 0 && getMembershipCount(member) > getMembershipCount(candidate) + 1);
+        || spreadGain > 0
+        || (spreadGain == 0 && getMembershipCount(member) > getMembershipCount(candidate) + 1);
   }
 
   private Optional<Integer> findCandidate(List<Integer> excluded, List<Integer> others) {
     return aliveBrokerIds.stream()
         .filter(id -> !excluded.contains(id))
         .min(
-            Comparator.<Integer>comparingInt(id -> countInRack(id, others))
+            Comparator.<Integer>comparingInt(id -> computeCrowding(id, others))
                 .thenComparingInt(this::getMembershipCount));
   }
 
-  private int countInRack(int brokerId, List<Integer> members) {
+  /** Grows with the {@code members} in the broker's rack, and then with those on its machine. */
+  private int computeCrowding(int brokerId, List<Integer> members) {
     String rack = racks.getOrDefault(brokerId, "");
-    int count = 0;
+    String machineId = machineIds.getOrDefault(brokerId, "");
+    int crowding = 0;
     for (int member : members) {
-      count += rack.equals(racks.get(member)) ? 1 : 0;
+      crowding += rack.equals(racks.get(member)) ? LARGE_GROUP_SIZE + 1 : 0;
+      crowding += machineId.equals(machineIds.get(member)) ? 1 : 0;
     }
-    return count;
+    return crowding;
   }
 
   private int getMembershipCount(int brokerId) {

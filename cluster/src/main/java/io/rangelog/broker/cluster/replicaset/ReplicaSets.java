@@ -63,6 +63,10 @@ public final class ReplicaSets {
     return Collections.unmodifiableList(setsByBrokerId.getOrDefault(brokerId, List.of()));
   }
 
+  public boolean areInOneSet(int brokerId, int otherId) {
+    return getSetsOfBroker(brokerId).stream().anyMatch(set -> set.containsBroker(otherId));
+  }
+
   /**
    * Returns the set of a stream on {@code replicaIds}, the leader first: the leader's set that has
    * most of them. A temporary follower therefore does not change it.

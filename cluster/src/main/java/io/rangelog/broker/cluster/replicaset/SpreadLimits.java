@@ -1,6 +1,8 @@
 package io.rangelog.broker.cluster.replicaset;
 
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -26,10 +28,25 @@ public record SpreadLimits(int replicaCount, int maxCountPerRack, int maxCountPe
     return Math.ceilDiv(MAX_REPLICA_COUNT, (int) Math.max(1, domainCount));
   }
 
+  /** Returns the last of those {@code members} whose machine, and then rack, has most of them. */
+  public static BrokerLocation findMostCrowded(List<BrokerLocation> members) {
+    return Collections.max(
+        members.reversed(),
+        Comparator.<BrokerLocation>comparingInt(
+                each -> countInDomain(members, each, BrokerLocation::machineId))
+            .thenComparingInt(each -> countInDomain(members, each, BrokerLocation::rack)));
+  }
+
   boolean permitsSet(List<BrokerLocation> members) {
     return members.size() == replicaCount
         && IntStream.range(0, replicaCount)
             .allMatch(index -> permitsBroker(members.subList(0, index), members.get(index)));
+  }
+
+  /** Returns whether no machine has more of {@code members} than it may. */
+  public boolean permitsMachines(List<BrokerLocation> members) {
+    return IntStream.range(0, members.size())
+        .allMatch(index -> permitsMachine(members.subList(0, index), members.get(index)));
   }
 
   boolean permitsBroker(Collection<BrokerLocation> members, BrokerLocation added) {
@@ -41,7 +58,8 @@ public record SpreadLimits(int replicaCount, int maxCountPerRack, int maxCountPe
   }
 
   public boolean permitsMachine(Collection<BrokerLocation> members, BrokerLocation added) {
-    return countInDomain(members, added, BrokerLocation::machineId) < maxCountPerMachine;
+    return maxCountPerMachine == MAX_REPLICA_COUNT
+        || countInDomain(members, added, BrokerLocation::machineId) < maxCountPerMachine;
   }
 
   private static int countInDomain(

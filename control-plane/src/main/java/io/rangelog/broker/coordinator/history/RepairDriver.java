@@ -1,5 +1,7 @@
 package io.rangelog.broker.coordinator.history;
 
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
+import io.rangelog.broker.cluster.replicaset.SpreadLimits;
 import io.rangelog.broker.coordinator.BrokerTracker;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
@@ -13,7 +15,6 @@ import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -287,10 +288,7 @@ public final class RepairDriver {
     if (retainedIds.size() < expectedCount) {
       brokers
           .createSelector()
-          .selectUsableBroker(
-              retainedIds.isEmpty() ? listedIds : retainedIds,
-              List.of(),
-              addBrokersWithoutSpace(listedIds))
+          .selectUsableBroker(retainedIds, List.of(), addBrokersWithoutSpace(listedIds))
           .ifPresent(brokerId -> replicas.add(brokers.getReplicaId(brokerId)));
     }
     return replicas;
@@ -302,13 +300,9 @@ public final class RepairDriver {
     PlacementView cluster = services.brokers().getView();
     List<ReplicaId> replicas = new ArrayList<>(survivors);
     while (replicas.size() > expectedCount) {
-      List<String> racks =
-          replicas.stream().map(replica -> cluster.getRack(replica.brokerId())).toList();
-      String crowdedRack =
-          Collections.max(
-              racks.reversed(),
-              Comparator.comparingInt(rack -> Collections.frequency(racks, rack)));
-      replicas.remove(racks.lastIndexOf(crowdedRack));
+      List<BrokerLocation> locations =
+          replicas.stream().map(replica -> cluster.getLocation(replica.brokerId())).toList();
+      replicas.remove(locations.indexOf(SpreadLimits.findMostCrowded(locations)));
     }
     if (!hasUnusedRack(replicas)) {
       return replicas;

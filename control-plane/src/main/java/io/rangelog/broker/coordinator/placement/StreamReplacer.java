@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.placement;
 
+import io.rangelog.broker.cluster.replicaset.ReplicaSets;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
@@ -17,7 +18,9 @@ import io.rangelog.broker.policy.ReplicaReplacementPolicy;
 import io.rangelog.broker.policy.ReplicaSelector;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +28,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Proposes to replace whole streams: to improve a replica set, or at the size or age limit. */
+/**
+ * Proposes to replace whole streams: to heal them, to return them to their set, or at the size or
+ * age limit.
+ */
 public final class StreamReplacer {
   private static final int ROLLS_PER_RETENTION = 4;
 
@@ -41,8 +47,11 @@ public final class StreamReplacer {
   /** A follower that failed on a live broker is tried again after this many replacement delays. */
   private static final int RETRY_DELAY_FACTOR = 3;
 
-  /** Rack spread waits this many replacement delays for the rest of a returning rack. */
+  /** Rack spread waits this many replacement delays for the set's member in a returning rack. */
   private static final int RACK_RETURN_DELAY_FACTOR = 6;
+
+  /** Streams return to a running broker that they left after this many replacement delays. */
+  private static final int RETURN_DELAY_FACTOR = 2;
 
   private final CoordinatorContext services;
   private final MaintenanceConfig config;
@@ -52,14 +61,14 @@ public final class StreamReplacer {
   private final PlanSubmitter planner;
   private final HandoffScheduler scheduler;
 
-  /** Since when each stream has had a better replica set. */
+  /** Since when each stream has had better replicas available. */
   private final Map<Long, Long> improvableNanosByStreamId = new HashMap<>();
 
   /** Since when each stream's leader has been draining. */
   private final Map<Long, Long> drainNanosByStreamId = new HashMap<>();
 
   private final Set<Long> preemptedStreamIds = new HashSet<>();
-  private FollowerBalance balance;
+  private final ReturnBackoff returnBackoff;
 
   public StreamReplacer(
       CoordinatorContext services,
@@ -75,11 +84,7 @@ public final class StreamReplacer {
     this.detector = detector;
     this.planner = planner;
     this.scheduler = scheduler;
-    this.balance = new FollowerBalance(services.brokers().getView(), List.of());
-  }
-
-  public void recountReplicas() {
-    balance = new FollowerBalance(services.brokers().getView(), services.metadata().getTopics());
+    this.returnBackoff = new ReturnBackoff(RETURN_DELAY_FACTOR * config.replacementDelayNanos());
   }
 
   public void onStreamEnded(long streamId) {
@@ -91,10 +96,7 @@ public final class StreamReplacer {
   /** Moves the topic's streams off draining and saturated brokers, without delay or pacing. */
   public void drainStreams(Topic topic) {
     PlacementView cluster = services.brokers().getView();
-    for (OpenStream stream : topic.getOpenStreams()) {
-      if (stream.getBrokerIds().stream().noneMatch(cluster::requiresDrain)) {
-        continue;
-      }
+    for (OpenStream stream : listStreamsToDrain(topic)) {
       if (cluster.requiresDrain(stream.getLeaderId())
           && preemptedStreamIds.add(stream.getStreamId())) {
         dropPreparingHandoffs(stream);
@@ -107,6 +109,22 @@ public final class StreamReplacer {
             .ifPresent(moves -> planner.submitPlan(topic, Plan.ofMoves(moves), 0));
       }
     }
+  }
+
+  /** Visits the topic's streams or the drained brokers, whichever are fewer. */
+  private List<OpenStream> listStreamsToDrain(Topic topic) {
+    List<Integer> drainedIds = services.brokers().getDrainedIds();
+    if (topic.getOpenStreams().size() < drainedIds.size()) {
+      PlacementView cluster = services.brokers().getView();
+      return topic.getOpenStreams().stream()
+          .filter(stream -> stream.getBrokerIds().stream().anyMatch(cluster::requiresDrain))
+          .toList();
+    }
+    return drainedIds.stream()
+        .flatMap(brokerId -> topic.getOpenStreamsOfBroker(brokerId).stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(OpenStream::getStreamId))
+        .toList();
   }
 
   /** A copy of producer state can take seconds, for which the stream could not be replaced. */
@@ -125,21 +143,19 @@ public final class StreamReplacer {
     ReplicaSelector selector = services.brokers().createSelector(topic);
     List<StreamReplacement> healings = new ArrayList<>();
     List<StreamReplacement> rolls = new ArrayList<>();
-    List<StreamReplacement> followerMoves = new ArrayList<>();
+    List<StreamReplacement> returns = new ArrayList<>();
     for (OpenStream stream : topic.getOpenStreams()) {
       selector.addMemberships(stream.getBrokerIds(), -1);
       List<Integer> brokerIds =
           addReplacement(healings, stream, planReplacement(stream, selector))
               .or(() -> addReplacement(rolls, stream, planRoll(stream, selector)))
-              .or(() -> addReplacement(followerMoves, stream, planFollowerMove(stream, selector)))
+              .or(() -> addReplacement(returns, stream, planReturn(stream, selector)))
               .orElse(stream.getBrokerIds());
       selector.addMemberships(brokerIds, 1);
-      balance.addReplicas(stream.getBrokerIds(), -1);
-      balance.addReplicas(brokerIds, 1);
     }
     scheduler.proposeHandoffs(topic, Priority.HEALING, healings);
     scheduler.proposeHandoffs(topic, Priority.ROLL, rolls);
-    scheduler.proposeHandoffs(topic, Priority.FOLLOWER_BALANCE, followerMoves);
+    scheduler.proposeHandoffs(topic, Priority.FOLLOWER_BALANCE, returns);
   }
 
   private static Optional<List<Integer>> addReplacement(
@@ -162,21 +178,70 @@ public final class StreamReplacer {
         || isAwaitingRack(stream, better.get(), nowNanos - sinceNanos)) {
       return Optional.empty();
     }
+    recordEvictions(stream, better.get());
     return better;
   }
 
+  private void recordEvictions(OpenStream stream, List<Integer> brokerIds) {
+    PlacementView cluster = services.brokers().getView();
+    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
+    stream.getBrokerIds().stream()
+        .filter(id -> !brokerIds.contains(id) && cluster.isAlive(id) && !cluster.isDraining(id))
+        .filter(id -> failedIds.contains(id) || !cluster.isUsable(id))
+        .forEach(id -> returnBackoff.recordEviction(id, services.getElapsedNanos()));
+  }
+
+  /** The first brokers of a returning rack would otherwise get the streams of all the others. */
   private boolean isAwaitingRack(OpenStream stream, List<Integer> brokerIds, long waitedNanos) {
+    ReplicaSets sets = services.brokers().getView().getReplicaSets();
     return waitedNanos < RACK_RETURN_DELAY_FACTOR * config.replacementDelayNanos()
         && areAllReplicasWorking(stream)
         && brokerIds.stream()
-            .anyMatch(id -> !stream.getBrokerIds().contains(id) && balance.isAheadOfItsRack(id));
+            .filter(id -> !stream.getBrokerIds().contains(id))
+            .anyMatch(
+                id ->
+                    !sets.areInOneSet(brokerIds.getFirst(), id)
+                        && hasDownMember(brokerIds.getFirst()));
   }
 
-  private Optional<List<Integer>> planFollowerMove(OpenStream stream, ReplicaSelector selector) {
-    return balance
-        .findLessLoadedReplicas(stream.getBrokerIds(), selector)
-        .filter(_ -> !keepsFollowers(stream.getTopic()))
-        .filter(_ -> areAllReplicasWorking(stream));
+  private boolean hasDownMember(int leaderId) {
+    PlacementView cluster = services.brokers().getView();
+    return cluster.getReplicaSets().getSetsOfBroker(leaderId).stream()
+        .anyMatch(set -> cluster.countAlive(set.brokerIds()) < set.brokerIds().size());
+  }
+
+  /** Replaces temporary followers, and those of an earlier release or of a set that has changed. */
+  private Optional<List<Integer>> planReturn(OpenStream stream, ReplicaSelector selector) {
+    PlacementView cluster = services.brokers().getView();
+    List<Integer> currentIds = stream.getBrokerIds();
+    int memberCount = countSetMembers(currentIds);
+    if (memberCount == currentIds.size()
+        || !services.proposer().getFeatureVersion().isAtLeast(FeatureVersion.V0_5)
+        || keepsFollowers(stream.getTopic())
+        || !areAllReplicasWorking(stream)) {
+      return Optional.empty();
+    }
+    return Optional.of(selector.restoreSet(currentIds, this::mayReturnTo))
+        .filter(ids -> countSetMembers(ids) > memberCount)
+        .filter(ids -> ids.stream().allMatch(id -> currentIds.contains(id) || mayReturnTo(id)))
+        .filter(ids -> cluster.countRacks(ids) >= cluster.countRacks(currentIds));
+  }
+
+  private int countSetMembers(List<Integer> brokerIds) {
+    return services
+        .brokers()
+        .getView()
+        .getReplicaSets()
+        .findSetOfStream(brokerIds)
+        .map(set -> set.countMembers(brokerIds))
+        .orElse(0);
+  }
+
+  private boolean mayReturnTo(int brokerId) {
+    PlacementView cluster = services.brokers().getView();
+    return cluster.isUsable(brokerId)
+        && !cluster.isSuspected(brokerId)
+        && returnBackoff.mayReturn(brokerId, services.getElapsedNanos());
   }
 
   private boolean areAllReplicasWorking(OpenStream stream) {
@@ -230,12 +295,12 @@ public final class StreamReplacer {
       assignments.refreshStatus(stream, maxAgeNanos);
       return Optional.empty();
     }
-    // Choosing the followers anew lets brokers that have joined take their share.
+    List<Integer> currentIds = stream.getBrokerIds();
+    List<Integer> failedIds = detector.getFailedFollowerIds(stream);
     return Optional.of(
-        selector.selectReplicas(
-            List.of(stream.getLeaderId()),
-            keepsFollowers(stream.getTopic()) ? stream.getBrokerIds() : List.of(),
-            detector.getFailedFollowerIds(stream)));
+        keepsFollowers(stream.getTopic())
+            ? selector.selectReplicas(currentIds.subList(0, 1), currentIds, failedIds)
+            : selector.reselectSet(currentIds, failedIds));
   }
 
   /** Only closed streams are deleted, so the open ones hold a fraction of the retention size. */

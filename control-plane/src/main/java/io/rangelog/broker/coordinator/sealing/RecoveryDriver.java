@@ -455,15 +455,10 @@ public final class RecoveryDriver {
           .selectMembers(services.loop().getRandom())
           .map(Change.RecoverStream.newBuilder()::setSuccessor);
     }
-    List<Integer> otherLeaderIds =
-        stream.getTopic().getOpenStreams().stream()
-            .filter(other -> !isRecovering(other))
-            .map(OpenStream::getLeaderId)
-            .toList();
     boolean timedOut =
         services.getElapsedNanos() - recovery.startNanos >= config.responseTimeoutNanos();
     return Optional.of(
-        new SuccessorSelector(services, stream, endPosition, otherLeaderIds)
+        new SuccessorSelector(services, stream, endPosition, this::isRecovering)
             .selectSuccessors(recovery.repliesByBrokerId.values(), timedOut));
   }
 

@@ -11,18 +11,19 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Chooses the brokers that continue a recovered stream. A majority of them has just replied to the
  * fence, whatever the gossip says about it.
  *
- * @param otherLeaderIds the leader of each stream of the topic that is not being recovered
+ * @param isRecovering tells the streams that are about to lose their leader
  */
 record SuccessorSelector(
     CoordinatorContext services,
     OpenStream stream,
     long endPosition,
-    List<Integer> otherLeaderIds) {
+    Predicate<OpenStream> isRecovering) {
 
   /**
    * Returns a change that has only its successors.
@@ -92,7 +93,22 @@ record SuccessorSelector(
             .thenComparing(reply -> reply.getLastPosition() < endPosition)
             .thenComparing(reply -> services.brokers().isStarting(reply.getBrokerId()))
             .thenComparing(reply -> reply.getBrokerId() != stream.getLeaderId())
-            .thenComparingInt(reply -> Collections.frequency(otherLeaderIds, reply.getBrokerId())));
+            .thenComparing(reply -> !isInLeadersSet(reply))
+            .thenComparingLong(reply -> countLedStreams(reply.getBrokerId())));
     return survivors;
+  }
+
+  private boolean isInLeadersSet(Reply reply) {
+    return services
+        .brokers()
+        .getView()
+        .getReplicaSets()
+        .areInOneSet(stream.getLeaderId(), reply.getBrokerId());
+  }
+
+  private long countLedStreams(int brokerId) {
+    return stream.getTopic().getOpenStreamsOfBroker(brokerId).stream()
+        .filter(other -> other.getLeaderId() == brokerId && !isRecovering.test(other))
+        .count();
   }
 }

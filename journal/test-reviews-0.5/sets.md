@@ -1,0 +1,7 @@
+# Tests changed with the replica sets
+
+| Test | Change |
+|---|---|
+| `ReplicaSelectorTest#followerLoadIsEvenAndRacksAreDistinct` | Stricter: each broker has exactly 3 replicas, instead of 2 to 4. |
+| `ReplicaSelectorTest#leaderUsesFewReplicaSets` | Replaced by `leaderUsesItsReplicaSet`, which expects one set instead of 2 to 4. |
+| `ReplicaSelectorTest#independentChoiceUsesManyReplicaSetsInDistinctRacks` | Deleted with its switch. `temporaryFollowersAreSpreadOverTheRackOfTheMissingMember` checks the spread of a failed broker's replicas. |
