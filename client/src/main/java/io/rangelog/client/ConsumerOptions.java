@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     Consumer#getEnd} of an earlier consumer of the topic
  * @param filter return only the records whose headers match. Cursors also advance over the others,
  *     and are valid with any filter or none.
+ * @param keys return only the records of these keys. The consumer's cursors cover them alone, and a
+ *     start cursor must cover all of them.
  */
 public record ConsumerOptions(
     boolean stopAtEnd,
@@ -33,12 +35,16 @@ public record ConsumerOptions(
     @Nullable Instant until,
     @Nullable ByteString key,
     @Nullable Cursor end,
-    HeaderFilter filter) {
+    HeaderFilter filter,
+    @Nullable KeySet keys) {
   public ConsumerOptions {
     Objects.requireNonNull(filter, "filter");
     if (key != null && key.size() > Limits.MAX_KEY_BYTES) {
       throw new IllegalArgumentException(
           "key has " + key.size() + " bytes; the limit is " + Limits.MAX_KEY_BYTES);
+    }
+    if (key != null && keys != null) {
+      throw new IllegalArgumentException("key and keys must not both be set");
     }
     if (prefetchBytes < 1) {
       throw new IllegalArgumentException("prefetchBytes must be positive, but is " + prefetchBytes);
@@ -52,7 +58,7 @@ public record ConsumerOptions(
       @Nullable Instant until,
       @Nullable ByteString key,
       @Nullable Cursor end) {
-    this(stopAtEnd, prefetchBytes, compression, until, key, end, HeaderFilter.MATCH_ALL);
+    this(stopAtEnd, prefetchBytes, compression, until, key, end, HeaderFilter.MATCH_ALL, null);
   }
 
   public ConsumerOptions(boolean stopAtEnd, long prefetchBytes, boolean compression) {
@@ -65,19 +71,23 @@ public record ConsumerOptions(
   }
 
   public ConsumerOptions withStopAtEnd(boolean newStopAtEnd) {
-    return new ConsumerOptions(newStopAtEnd, prefetchBytes, compression, until, key, end, filter);
+    return new ConsumerOptions(
+        newStopAtEnd, prefetchBytes, compression, until, key, end, filter, keys);
   }
 
   public ConsumerOptions withPrefetchBytes(long newPrefetchBytes) {
-    return new ConsumerOptions(stopAtEnd, newPrefetchBytes, compression, until, key, end, filter);
+    return new ConsumerOptions(
+        stopAtEnd, newPrefetchBytes, compression, until, key, end, filter, keys);
   }
 
   public ConsumerOptions withCompression(boolean newCompression) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, newCompression, until, key, end, filter);
+    return new ConsumerOptions(
+        stopAtEnd, prefetchBytes, newCompression, until, key, end, filter, keys);
   }
 
   public ConsumerOptions withUntil(@Nullable Instant newUntil) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, newUntil, key, end, filter);
+    return new ConsumerOptions(
+        stopAtEnd, prefetchBytes, compression, newUntil, key, end, filter, keys);
   }
 
   public ConsumerOptions withKey(byte @Nullable [] newKey) {
@@ -88,15 +98,23 @@ public record ConsumerOptions(
         until,
         newKey == null ? null : ByteString.copyFrom(newKey),
         end,
-        filter);
+        filter,
+        keys);
+  }
+
+  public ConsumerOptions withKeys(@Nullable KeySet newKeys) {
+    return new ConsumerOptions(
+        stopAtEnd, prefetchBytes, compression, until, key, end, filter, newKeys);
   }
 
   public ConsumerOptions withEnd(@Nullable Cursor newEnd) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, until, key, newEnd, filter);
+    return new ConsumerOptions(
+        stopAtEnd, prefetchBytes, compression, until, key, newEnd, filter, keys);
   }
 
   public ConsumerOptions withFilter(HeaderFilter newFilter) {
-    return new ConsumerOptions(stopAtEnd, prefetchBytes, compression, until, key, end, newFilter);
+    return new ConsumerOptions(
+        stopAtEnd, prefetchBytes, compression, until, key, end, newFilter, keys);
   }
 
   /** Returns whether {@code stopAtEnd}, {@code until} or {@code end} is set. */

@@ -36,7 +36,10 @@ public interface GroupConsumer extends AutoCloseable {
     return pollNow(Integer.MAX_VALUE);
   }
 
-  /** Returns prefetched records, or none. It blocks only in a {@link CheckpointStore}. */
+  /**
+   * Returns prefetched records, or none. It blocks only in a {@link CheckpointStore} or an {@link
+   * AssignmentListener}.
+   */
   GroupBatch pollNow(int maxRecordCount);
 
   /**

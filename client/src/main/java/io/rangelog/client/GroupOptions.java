@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param consumerOptions its filter must be the one with which the group was created
  * @param checkpointStore holds the group's cursor instead of the cluster; all workers of a group
  *     must use the same store, or none
+ * @param assignmentListener learns which keys this worker has
  */
 public record GroupOptions(
     StartPosition start,
@@ -25,16 +26,18 @@ public record GroupOptions(
     Duration sessionTimeout,
     Duration processingTimeout,
     ConsumerOptions consumerOptions,
-    @Nullable CheckpointStore checkpointStore) {
+    @Nullable CheckpointStore checkpointStore,
+    @Nullable AssignmentListener assignmentListener) {
   public GroupOptions {
     Objects.requireNonNull(start, "start");
     Objects.requireNonNull(workerName, "workerName");
     Objects.requireNonNull(consumerOptions, "consumerOptions");
     if (consumerOptions.key() != null
+        || consumerOptions.keys() != null
         || consumerOptions.until() != null
         || consumerOptions.end() != null) {
       throw new IllegalArgumentException(
-          "a group reads all keys and has no end time or end cursor, so end, key and until must be absent");
+          "a group reads all keys and has no end time or end cursor, so end, key, keys and until must be absent");
     }
     if (sessionTimeout.compareTo(GroupLimits.MIN_SESSION_TIMEOUT) < 0
         || sessionTimeout.compareTo(GroupLimits.MAX_SESSION_TIMEOUT) > 0) {
@@ -57,36 +60,84 @@ public record GroupOptions(
         Duration.ofSeconds(3),
         Duration.ofSeconds(60),
         ConsumerOptions.createDefault(),
-        null);
+        /* checkpointStore= */ null,
+        /* assignmentListener= */ null);
   }
 
   public GroupOptions withStart(StartPosition newStart) {
     return new GroupOptions(
-        newStart, workerName, sessionTimeout, processingTimeout, consumerOptions, checkpointStore);
+        newStart,
+        workerName,
+        sessionTimeout,
+        processingTimeout,
+        consumerOptions,
+        checkpointStore,
+        assignmentListener);
   }
 
   public GroupOptions withWorkerName(String newName) {
     return new GroupOptions(
-        start, newName, sessionTimeout, processingTimeout, consumerOptions, checkpointStore);
+        start,
+        newName,
+        sessionTimeout,
+        processingTimeout,
+        consumerOptions,
+        checkpointStore,
+        assignmentListener);
   }
 
   public GroupOptions withSessionTimeout(Duration newTimeout) {
     return new GroupOptions(
-        start, workerName, newTimeout, processingTimeout, consumerOptions, checkpointStore);
+        start,
+        workerName,
+        newTimeout,
+        processingTimeout,
+        consumerOptions,
+        checkpointStore,
+        assignmentListener);
   }
 
   public GroupOptions withProcessingTimeout(Duration newTimeout) {
     return new GroupOptions(
-        start, workerName, sessionTimeout, newTimeout, consumerOptions, checkpointStore);
+        start,
+        workerName,
+        sessionTimeout,
+        newTimeout,
+        consumerOptions,
+        checkpointStore,
+        assignmentListener);
   }
 
   public GroupOptions withConsumerOptions(ConsumerOptions newOptions) {
     return new GroupOptions(
-        start, workerName, sessionTimeout, processingTimeout, newOptions, checkpointStore);
+        start,
+        workerName,
+        sessionTimeout,
+        processingTimeout,
+        newOptions,
+        checkpointStore,
+        assignmentListener);
   }
 
   public GroupOptions withCheckpointStore(CheckpointStore newStore) {
     return new GroupOptions(
-        start, workerName, sessionTimeout, processingTimeout, consumerOptions, newStore);
+        start,
+        workerName,
+        sessionTimeout,
+        processingTimeout,
+        consumerOptions,
+        newStore,
+        assignmentListener);
+  }
+
+  public GroupOptions withAssignmentListener(AssignmentListener newListener) {
+    return new GroupOptions(
+        start,
+        workerName,
+        sessionTimeout,
+        processingTimeout,
+        consumerOptions,
+        checkpointStore,
+        newListener);
   }
 }

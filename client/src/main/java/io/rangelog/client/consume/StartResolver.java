@@ -6,6 +6,7 @@ import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
+import io.rangelog.client.common.HashKeySet;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.produce.BarrierRequester;
@@ -27,7 +28,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Resolves one {@link StartPosition} to a cursor and, if requested, an end position map. */
 public final class StartResolver {
@@ -45,7 +45,7 @@ public final class StartResolver {
   private final String topicName;
   private final StartPosition start;
   private final ConsumerOptions options;
-  private final HashInterval keyInterval;
+  private final IntervalSet keys;
   private final Consumer<ResolvedStart> onResolved;
   private final Consumer<RangelogException> onFailure;
   private final long startNanos;
@@ -66,7 +66,7 @@ public final class StartResolver {
     this.topicName = topicName;
     this.start = start;
     this.options = options;
-    this.keyInterval = getKeyInterval(options.key());
+    this.keys = selectKeys(options);
     this.onResolved = onResolved;
     this.onFailure = onFailure;
   }
@@ -130,7 +130,7 @@ public final class StartResolver {
     } else if (start instanceof StartPosition.Latest) {
       barriers.resolveEndPositions(
           routes,
-          IntervalSet.of(keyInterval),
+          keys,
           positionMap ->
               onResolved.accept(
                   new ResolvedStart(
@@ -174,15 +174,15 @@ public final class StartResolver {
   }
 
   private void restrictCursor(Routes routes, TopicCursor cursor) {
-    IntervalMap<Long> positionMap = new IntervalMap<>();
-    cursor
-        .positions()
-        .getEntries(keyInterval)
-        .forEach(entry -> positionMap.put(entry.interval(), entry.value()));
+    IntervalMap<Long> positionMap = PositionMaps.restrictPositions(cursor.positions(), keys);
     if (positionMap.isEmpty() && options.key() != null) {
       onFailure.accept(
           new RangelogException(
               ErrorCode.INVALID_ARGUMENT, "the key is outside the cursor's key slice"));
+    } else if (options.keys() != null && !cursor.getIntervals().containsAll(keys)) {
+      onFailure.accept(
+          new RangelogException(
+              ErrorCode.INVALID_ARGUMENT, "some of the keys are outside the cursor's key slice"));
     } else {
       resolveEnd(routes, cursor.withPositions(positionMap));
     }
@@ -365,12 +365,13 @@ public final class StartResolver {
         Timeline.fromBytes(routes.getTimeline()));
   }
 
-  private static HashInterval getKeyInterval(@Nullable ByteString key) {
+  private static IntervalSet selectKeys(ConsumerOptions options) {
+    ByteString key = options.key();
     if (key == null) {
-      return HashInterval.ALL;
+      return options.keys() == null ? IntervalSet.ALL : HashKeySet.getIntervals(options.keys());
     }
     long hash = Hashes.hashKey(key.toByteArray());
-    return new HashInterval(hash, hash);
+    return IntervalSet.of(new HashInterval(hash, hash));
   }
 
   private static long getPositionBefore(Instant time) {
@@ -379,7 +380,7 @@ public final class StartResolver {
 
   private IntervalMap<Long> createFlatPositions(long position) {
     IntervalMap<Long> positionMap = new IntervalMap<>();
-    positionMap.put(keyInterval, position);
+    positionMap.put(keys, position);
     return positionMap;
   }
 

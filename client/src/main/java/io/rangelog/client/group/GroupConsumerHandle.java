@@ -1,5 +1,6 @@
 package io.rangelog.client.group;
 
+import io.rangelog.client.AssignmentListener;
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.CheckpointStore;
 import io.rangelog.client.CheckpointTransaction;
@@ -7,7 +8,9 @@ import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Futures;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.common.HashKeySet;
 import io.rangelog.client.common.PendingCalls;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
@@ -25,6 +28,7 @@ final class GroupConsumerHandle implements GroupConsumer {
   private final Worker worker;
   private final GroupSession session;
   private final @Nullable CheckpointStore store;
+  private final @Nullable AssignmentListener listener;
 
   /** Orders this worker's claims, polls and transactions. The session never takes it. */
   private final Object storeLock = new Object();
@@ -36,13 +40,14 @@ final class GroupConsumerHandle implements GroupConsumer {
       GroupId group,
       Worker worker,
       GroupSession session,
-      @Nullable CheckpointStore store) {
+      GroupOptions options) {
     this.loop = context.getLoop();
     this.calls = context.calls();
     this.group = group;
     this.worker = worker;
     this.session = session;
-    this.store = store;
+    this.store = options.checkpointStore();
+    this.listener = options.assignmentListener();
   }
 
   @Override
@@ -82,6 +87,9 @@ final class GroupConsumerHandle implements GroupConsumer {
         worker.completeClaim(unclaimed, claim);
         loop.execute(session::sendNextRequest);
       }
+      if (listener != null) {
+        callListener(listener);
+      }
       return worker.readBatch(maxRecordCount);
     }
   }
@@ -111,8 +119,8 @@ final class GroupConsumerHandle implements GroupConsumer {
     }
     return calls.submitCall(
         future -> {
-          worker.startCommitWait();
-          var unused = future.whenComplete((isStored, error) -> worker.finishCommitWait());
+          worker.suspendProcessingTimeout();
+          var unused = future.whenComplete((isStored, error) -> worker.resumeProcessingTimeout());
           session.commitProgress(workerBatch.getOrigin().workerId(), future);
         });
   }
@@ -184,6 +192,24 @@ final class GroupConsumerHandle implements GroupConsumer {
       loop.execute(() -> session.close(reason));
     }
     return stopFuture;
+  }
+
+  private void callListener(AssignmentListener target) {
+    AnnouncedKeys.ListenerCall call;
+    while ((call = worker.startListenerCall()) != null) {
+      boolean hasReturned = false;
+      try {
+        if (call.isAssignment()) {
+          target.onAssigned(new HashKeySet(call.keys()));
+        } else {
+          target.onRevoked(new HashKeySet(call.keys()));
+        }
+        hasReturned = true;
+      } finally {
+        worker.finishListenerCall(call, hasReturned);
+      }
+      loop.execute(session::sendNextRequest);
+    }
   }
 
   private void runReadinessCallback() {

@@ -133,7 +133,7 @@ public final class GroupJoiner {
           sessions.add(session);
           var unused = session.getStopFuture().thenRun(() -> sessions.remove(session));
           GroupConsumer consumer =
-              new GroupConsumerHandle(context, group, worker, session, options.checkpointStore());
+              new GroupConsumerHandle(context, group, worker, session, options);
           if (!call.onJoined()
               .test(
                   new JoinedWorker(

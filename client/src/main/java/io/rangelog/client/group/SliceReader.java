@@ -26,6 +26,7 @@ final class SliceReader {
 
   private final BiFunction<IntervalMap<Long>, Timeline, MovableConsumer> consumerFactory;
   private final boolean usesStore;
+  private final AnnouncedKeys announcedKeys = new AnnouncedKeys();
   private Assignment assignment = Assignment.NONE;
   private Object epoch = new Object();
   private @Nullable MovableConsumer consumer;
@@ -66,6 +67,20 @@ final class SliceReader {
     return assignment;
   }
 
+  AnnouncedKeys getAnnouncedKeys() {
+    return announcedKeys;
+  }
+
+  /** Returns the call of a listener that must precede the next read, if any. */
+  AnnouncedKeys.@Nullable ListenerCall findListenerCall() {
+    // Only a claim fences the previous owner's transactions.
+    IntervalSet readableKeys =
+        awaitsCheckpoint()
+            ? IntervalSet.EMPTY
+            : PositionMaps.getKeys(committedPositions).subtract(stoppedKeys);
+    return announcedKeys.findCall(canRelease() ? stoppedKeys : IntervalSet.EMPTY, readableKeys);
+  }
+
   IntervalMap<Long> getCommittedPositions() {
     return committedPositions;
   }
@@ -91,7 +106,12 @@ final class SliceReader {
       committedPositions = reported.rebasePositions(committedPositions, timeline);
       assignment = assignment.rebaseOnto(reported);
       timeline = reported;
-      restartAt(polledPositions);
+      if (announcedKeys.getKeys().isEmpty()) {
+        restartAt(polledPositions);
+      } else {
+        // The listener's state may include records that the topic has lost.
+        rewind();
+      }
     }
   }
 
@@ -101,8 +121,10 @@ final class SliceReader {
     if (newAssignment.workerId() != assignment.workerId()) {
       epoch = new Object();
       lastBatch = null;
+      announcedKeys.invalidateKeys(IntervalSet.ALL);
     }
     assignment = newAssignment.rebaseOnto(timeline);
+    announcedKeys.invalidateKeys(PositionMaps.getKeys(assignment.positionMap()).getComplement());
     committedPositions = PositionMaps.raisePositions(assignment.positionMap(), committedPositions);
     checkpoint = null;
     stoppedKeys = stoppedKeys.intersect(assignment.revokedKeys());
@@ -128,6 +150,7 @@ final class SliceReader {
   void rewind() {
     epoch = new Object();
     lastBatch = null;
+    announcedKeys.invalidateKeys(IntervalSet.ALL);
     restartAt(committedPositions);
   }
 
@@ -164,6 +187,7 @@ final class SliceReader {
             ? IntervalSet.EMPTY
             : PositionMaps.findEqualKeys(claimedPositions, storedPositions);
     storedPositions = claimedPositions;
+    announcedKeys.invalidateKeys(unchangedKeys.getComplement());
     continueAt(
         PositionMaps.raisePositions(
             claimedPositions,

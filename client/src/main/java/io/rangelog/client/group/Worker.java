@@ -59,6 +59,7 @@ final class Worker {
 
   private final EventLoop loop;
   private final SliceReader reader;
+  private final boolean hasListener;
   private final long leaseNanos;
   private final long processingTimeoutNanos;
   private final BatchSizeLimit batchSizeLimit;
@@ -78,8 +79,8 @@ final class Worker {
   private @Nullable ClockReading leaseStart;
   private long lastPollNanos;
   private long revocationStartNanos;
-  private long commitWaitStartNanos;
-  private int pendingCommitCount;
+  private long suspensionStartNanos;
+  private int suspensionCount;
   private long maxSeenGeneration;
   private boolean claimRefused;
 
@@ -108,6 +109,7 @@ final class Worker {
   Worker(EventLoop loop, SliceReader reader, GroupOptions options) {
     this.loop = loop;
     this.reader = reader;
+    this.hasListener = options.assignmentListener() != null;
     // The margin allows for a coordinator whose clock runs faster.
     this.leaseNanos = options.sessionTimeout().toNanos() / 20 * 19;
     this.processingTimeoutNanos = TimeUnit.NANOSECONDS.convert(options.processingTimeout());
@@ -152,9 +154,25 @@ final class Worker {
     }
   }
 
+  /** Returns the listener's next call, if any, which {@link #finishListenerCall} must follow. */
+  synchronized AnnouncedKeys.@Nullable ListenerCall startListenerCall() {
+    checkFailure();
+    AnnouncedKeys.ListenerCall call = findListenerCall();
+    if (call != null) {
+      reader.getAnnouncedKeys().startCall(call);
+      suspendProcessingTimeout();
+    }
+    return call;
+  }
+
+  synchronized void finishListenerCall(AnnouncedKeys.ListenerCall call, boolean hasReturned) {
+    resumeProcessingTimeout();
+    reader.getAnnouncedKeys().finishCall(call, hasReturned);
+  }
+
   synchronized WorkerBatch readBatch(int maxRecordCount) {
     checkFailure();
-    if (!hasLease() || hasUnreportedCorrection()) {
+    if (!hasLease() || hasUnreportedCorrection() || findListenerCall() != null) {
       return reader.createEmptyBatch();
     }
     int limit = Math.min(maxRecordCount, batchSizeLimit.getMaxRecordCount());
@@ -277,7 +295,7 @@ final class Worker {
         reader.getAssignment(),
         reader.getCommittedPositions(),
         reader.getTimeline(),
-        reader.canRelease(),
+        canRelease(),
         maxSeenGeneration,
         claimRefused,
         resetApplied,
@@ -289,7 +307,7 @@ final class Worker {
 
   /** Returns whether the worker waits for the answer to a heartbeat that is not yet due. */
   synchronized boolean needsHeartbeat() {
-    return reader.canRelease()
+    return canRelease()
         || resetApplied
         || hasUnreportedCorrection()
         || !unknownTimelines.isEmpty()
@@ -303,18 +321,18 @@ final class Worker {
         || (blocksMove && readProcessingClock() - revocationStartNanos > processingTimeoutNanos);
   }
 
-  /** Suspends the processing timeout until {@link #finishCommitWait}. */
-  synchronized void startCommitWait() {
-    if (pendingCommitCount++ == 0) {
-      commitWaitStartNanos = loop.getMonotonicNanos();
+  /** Suspends the processing timeout until {@link #resumeProcessingTimeout}. */
+  synchronized void suspendProcessingTimeout() {
+    if (suspensionCount++ == 0) {
+      suspensionStartNanos = loop.getMonotonicNanos();
     }
   }
 
-  synchronized void finishCommitWait() {
+  synchronized void resumeProcessingTimeout() {
     long nowNanos = loop.getMonotonicNanos();
-    long startNanos = commitWaitStartNanos;
-    commitWaitStartNanos = nowNanos;
-    pendingCommitCount--;
+    long startNanos = suspensionStartNanos;
+    suspensionStartNanos = nowNanos;
+    suspensionCount--;
     lastPollNanos += Math.min(nowNanos - startNanos, nowNanos - lastPollNanos);
     revocationStartNanos += Math.min(nowNanos - startNanos, nowNanos - revocationStartNanos);
   }
@@ -355,6 +373,7 @@ final class Worker {
     resetApplied = false;
     storeId = 0;
     reader.setAssignment(Assignment.NONE);
+    watchReadiness();
   }
 
   /** Stops reading, and makes later calls throw {@code reason}. Earlier commits are kept. */
@@ -368,12 +387,28 @@ final class Worker {
     signalReadiness();
   }
 
+  private AnnouncedKeys.@Nullable ListenerCall findListenerCall() {
+    return hasListener ? reader.findListenerCall() : null;
+  }
+
+  /**
+   * The keys may return unnoticed once a release is sent, so the listener must have dropped them.
+   */
+  private boolean canRelease() {
+    return reader.canRelease()
+        && reader
+            .getAnnouncedKeys()
+            .getKeys()
+            .intersect(reader.getAssignment().revokedKeys())
+            .isEmpty();
+  }
+
   private boolean isPollOverdue() {
     return readiness == null && readProcessingClock() - lastPollNanos > processingTimeoutNanos;
   }
 
   private long readProcessingClock() {
-    return pendingCommitCount > 0 ? commitWaitStartNanos : loop.getMonotonicNanos();
+    return suspensionCount > 0 ? suspensionStartNanos : loop.getMonotonicNanos();
   }
 
   private boolean hasUnreportedCorrection() {
@@ -397,7 +432,7 @@ final class Worker {
       return;
     }
     Consumer consumer = hasUnreportedCorrection() ? null : reader.getReadableConsumer();
-    if (canClaim() || reader.needsRewind()) {
+    if (canClaim() || reader.needsRewind() || findListenerCall() != null) {
       loop.execute(this::signalReadiness);
     } else if (consumer != null && hasLease() && (isAtEnd() || !consumer.isAtEnd())) {
       // A consumer at its end is always ready, which would make a waiting application spin.

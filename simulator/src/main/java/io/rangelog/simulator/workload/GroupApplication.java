@@ -149,7 +149,13 @@ final class GroupApplication {
 
   private void joinGroup(ClientSession session) {
     String workerName = "worker" + joinCount++;
-    joinGroup(session, drawOptions().withWorkerName(workerName), workerName);
+    GroupOptions options = drawOptions().withWorkerName(workerName);
+    joinGroup(
+        session,
+        joinCount % 2 == 0
+            ? options.withAssignmentListener(new CheckingListener(workerName))
+            : options,
+        workerName);
   }
 
   private void joinGroup(ClientSession session, GroupOptions options, String workerName) {
@@ -158,7 +164,13 @@ final class GroupApplication {
         session.client().joinGroupAsync(getTopicName(), group.getName(), options),
         consumer -> {
           group.getRead().markResolved(session.getNowNanos());
-          GroupWorker worker = new GroupWorker(this, session, consumer, workerName);
+          GroupWorker worker =
+              new GroupWorker(
+                  this,
+                  session,
+                  consumer,
+                  workerName,
+                  (CheckingListener) options.assignmentListener());
           worker.awaitRecords();
           session
               .loop()

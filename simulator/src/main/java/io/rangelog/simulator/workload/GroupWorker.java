@@ -14,6 +14,7 @@ import io.rangelog.simulator.scenario.Draws;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One join of a {@link GroupApplication}. It lags, commits late, commits prefixes, rewinds and
@@ -34,18 +35,24 @@ final class GroupWorker {
   private final RandomGenerator random;
   private final GroupConsumer consumer;
   private final String name;
+  private final @Nullable CheckingListener listener;
   private int rewindCount;
   private boolean closed;
   private boolean refused;
 
   GroupWorker(
-      GroupApplication application, ClientSession session, GroupConsumer consumer, String name) {
+      GroupApplication application,
+      ClientSession session,
+      GroupConsumer consumer,
+      String name,
+      @Nullable CheckingListener listener) {
     this.application = application;
     this.group = application.getHistory();
     this.session = session;
     this.random = application.getRandom();
     this.consumer = consumer;
     this.name = name;
+    this.listener = listener;
   }
 
   void awaitRecords() {
@@ -89,6 +96,9 @@ final class GroupWorker {
       group.getRead().markExpired(session.getNowNanos());
       close();
       return;
+    }
+    if (listener != null) {
+      listener.checkBatch(batch);
     }
     List<Delivery> deliveries = new ArrayList<>();
     for (ConsumerRecord received : batch) {
