@@ -54,7 +54,7 @@ public final class CheckingListener implements AssignmentListener {
             workerName,
             record.getAppendTimeNanos(),
             hash,
-            lastPosition);
+            String.valueOf(lastPosition));
       }
       positions.put(new HashInterval(hash, hash), record.getAppendTimeNanos());
     }
