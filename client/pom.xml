@@ -49,6 +49,7 @@
                   <exclude>org.slf4j:*</exclude>
                   <exclude>org.jspecify:*</exclude>
                   <exclude>at.yawk.lz4:*</exclude>
+                  <exclude>com.github.luben:*</exclude>
                 </excludes>
               </artifactSet>
               <filters>

@@ -63,7 +63,7 @@ from the brokers' listening ports.
 - Random values cost the broker one failed attempt per frame, 0.2 to 0.4 µs per record and not per
   delivery. The frame goes out plain, so consumers pay nothing. The runs show no difference.
 
-## Choice
+## The first choice: LZ4 on request
 
 LZ4 on the shared frame, behind `ConsumerOptions.compression` and `consume --compression`. It is off
 by default, because it only costs CPU wherever the network is not the limit.
@@ -80,10 +80,32 @@ codec" removes it. "Compress deliveries with LZ4 for consumers that ask" is the 
 - Credit counts uncompressed bytes, so `prefetchBytes` still bounds the consumer's memory.
 - A declared size above 255 times the block, or above the frame limit, is refused before allocation.
 
-## Not done
+## zstd by default
 
-No run had a limited network, so the gain there is inferred from the byte counts. Subscribers to
-small slices get small frames, and so the ratios at the top of the first table. A consumer that
-replays alone has every frame compressed for itself, on a loop that live consumers share; its effect
-on their latency was not measured. The simulator's random campaign leaves compression off, and
-`CompressionTest` covers it through a split and a power loss.
+On 90 brokers the network became the limit: no modelled topology carried 3 M records/s without a third of the bytes. A filtered worker gets about four records per stream and flush, where LZ4 gives 1.9.
+From wire version 6, the small deliveries of one session and task are therefore compressed together with zstd, as a `DELIVERY_BATCH`. Clients of 0.4.0 still get LZ4 if they ask.
+
+The table has the workload of the [header index](header-filters.md#an-index-by-header-value): 197 sessions with distinct filters on three streams, so that no frame is shared. Each cell is the range of three runs.
+
+| Records per stream and flush | Records per batch | Bytes per delivery: plain; zstd | Broker CPU in ns per delivery: plain; zstd |
+|---|---|---|---|
+| 33 | 1.7 | 271; 153 | 1,223 to 1,330; 3,885 to 4,219 |
+| 330 | 16 | 255; 60 | 352 to 435; 1,642 to 1,845 |
+| 1,320 | 66 | 251; 47 | 279 to 299; 1,046 to 1,158 |
+
+At the fleet's peak, a broker thus spends 0.43 cores on compression with a flush every 10 ms, and 0.26 with one every 40 ms. The first row was measured with a minimum of 512 B per batch. It saves no packet, so the minimum is now 1 KiB.
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| Should one frame carry all streams of a session? | Only when it is compressed | Plain frames of one flush already leave in one write. Joining them would add a copy, and save 5 bytes each. |
+| What about large deliveries? | From 16 KiB, each is a batch of its own, which its chunk keeps for all readers. | The ratio barely grows beyond that size, and readers of different sets of streams could no longer share the result. |
+| How are small batches shared? | By the identity of their frames, within one task of one delivery loop | Comparing the bytes would cost a copy per session. |
+| How does a broker learn the topic's setting? | Each delivery loop asks the coordinator every 5 s, while the topic delivers at least 4 KiB in that time. Until the first answer, nothing is compressed. | An assignment reaches neither followers nor closed or archived streams. A client's word would not bind a careless client. |
+| What if the coordinator is down? | The last answer stays. | Tripling the bytes during a rack's failure would add an overload to it. |
+| What about incompressible topics? | Each failed byte must be followed by 256 that are not tried, unless earlier successes cover it. | A fixed pause costs a mixed topic its gain. |
+| What bounds the expansion at the client? | 1 MiB, 1,024 times the frame, and the session's credit | Without the last, one read of small frames could fill the prefetch queue with gigabytes. |
+| What if the native library does not load? | That process logs a warning, and does without compression. | A default must not stop a consumer whose temporary directory forbids execution. |
+
+Quotas counted compressed bytes, so the new default would have loosened them. They now count the full size.
+
+A consumer that replays alone has every frame compressed for itself, on a loop that live consumers share. Its effect on their latency was not measured.

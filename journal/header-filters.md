@@ -22,3 +22,18 @@ No command changes a group's filter. A new group can start after the old one's c
 
 Each distinct filter parsed every record of a chunk. With 200 groups of 60 filters at 30,000 records/s, that was 35% of a broker's delivery threads. From a chunk's second filter on, each record now has a Bloom filter of
 64 bits over its headers, and a filter parses only the records that pass it. The share fell to 8%, or from 191 to 49 samples, in one profile each on a busy machine. Prefixes, and conditions with over 16 values, still parse every record.
+
+## An index by header value
+
+A broker of the fleet evaluates up to 197 distinct filters, and with signatures each still visited every record. `HeaderIndex` replaces them. It reads a chunk once per header name, and keeps the distinct values in sorted order with
+their records. A value or a prefix is then a binary search. A chunk's first filter still scans, because a lone replay of a header with unique values would otherwise pay for a sort that nobody reuses.
+
+The table shows one thread's CPU time to encode a flush of three streams for 197 distinct filters, each of which passes one JSON record in 60. It includes building the chunks, and no socket. Old and new ran alternately three times on a busy machine.
+
+| Records per stream and flush | Signatures, µs | Index, µs |
+|---|---|---|
+| 33 | 442, 458, 499 | 400, 432, 397 |
+| 330, which is 10 ms of the fleet's peak | 2,397, 2,215, 2,057 | 1,415, 1,146, 1,211 |
+| 1,320, which is 40 ms | 7,467, 7,372, 7,491 | 3,896, 3,723, 3,629 |
+
+What remains is about 0.7 µs per subscription and flush, and the copy of the matches. A hash table would build faster, but serves no prefix, and producers could choose values that collide.

@@ -8,7 +8,7 @@ from flink_job import create_records, find_java_home  # noqa: F401
 FLINK_CLASS_PATH = f"{TOOL_DIRECTORY}/flink/lib/*"
 JOB_JAR = Path(os.environ.get("FLINK_JOB_JAR", TOOL_DIRECTORY / "standalone-job.jar"))
 BUNDLED_JAR_PATTERN = (
-    r"(rangelog-(client|runtime|protocol)|protobuf-java|hash4j|lz4-java"
+    r"(rangelog-(client|runtime|protocol)|protobuf-java|hash4j|lz4-java|zstd-jni"
     r"|netty-(buffer|codec-base|common|handler|resolver|transport))-"
 )
 JAVA_OPTIONS = [

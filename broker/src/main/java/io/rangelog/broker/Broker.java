@@ -28,9 +28,11 @@ import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.DescribeTopic;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.protocol.version.VersionFailures;
@@ -43,6 +45,7 @@ import io.rangelog.storage.Storage;
 import io.rangelog.storage.engine.LogStorage;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -93,7 +96,12 @@ public final class Broker {
     MachineWatermarks.includeStoredPositions(storage);
     delivery =
         new DeliveryService(
-            config.dataPlane(), flushPolicy, runtime.dataLoop(), runtime.deliveryLoops(), storage);
+            config.dataPlane(),
+            flushPolicy,
+            runtime.dataLoop(),
+            runtime.deliveryLoops(),
+            storage,
+            this::loadTopicSettings);
     clusterNode =
         new ClusterNode(
             config.cluster(),
@@ -287,6 +295,21 @@ public final class Broker {
 
   private void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     clusterNode.routeRequest(request, responder);
+  }
+
+  private void loadTopicSettings(long topicId, Consumer<Optional<TopicSettings>> callback) {
+    ControlRequest request =
+        ControlRequest.newBuilder()
+            .setTopicId(topicId)
+            .setDescribeTopic(DescribeTopic.getDefaultInstance())
+            .build();
+    Consumer<ControlResponse> responder =
+        response ->
+            callback.accept(
+                response.hasTopicState()
+                    ? Optional.of(response.getTopicState().getSettings())
+                    : Optional.empty());
+    runtime.controlLoop().execute(() -> routeRequest(request, responder));
   }
 
   /** The cluster is checked before the token, which another cluster would call unknown. */

@@ -18,6 +18,7 @@ import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
@@ -32,6 +33,7 @@ import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.engine.LogStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Assertions;
 
 /** One production data plane on a simulated host. It records the reports for the coordinator. */
@@ -81,7 +83,12 @@ final class TestDataNode implements ControlPlane {
     FlushPolicy flushPolicy = new FlushPolicy();
     delivery =
         new DeliveryService(
-            config, flushPolicy, loop, List.of(process.createLoop("delivery")), storage);
+            config,
+            flushPolicy,
+            loop,
+            List.of(process.createLoop("delivery")),
+            storage,
+            (_, callback) -> callback.accept(Optional.of(TopicSettings.getDefaultInstance())));
     node =
         new DataNode(
             new DataContext(

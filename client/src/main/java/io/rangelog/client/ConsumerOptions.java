@@ -12,10 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param stopAtEnd return every record that was acknowledged before the consumer was created, no
  *     record that was sent after that, and then report {@link Consumer#isAtEnd}
  * @param prefetchBytes the approximate limit of fetched records that were not polled yet
- * @param compression ask brokers for LZ4-compressed deliveries. JSON events then take half to a
- *     third of the network bytes. It is off by default because each consumer pays 0.1 to 0.3
- *     microseconds of CPU per record, and small or incompressible deliveries gain nothing. Turn it
- *     on when the brokers' network is the limit. See journal/compression.md.
+ * @param compression accept deliveries that are compressed with zstd. JSON events then take a third
+ *     of the network bytes or less, for about 0.3 microseconds of CPU per record. Turn it off if
+ *     the consumer's CPU is the limit. See journal/compression.md.
  * @param until stop as with {@code stopAtEnd}, and return only records whose append time is
  *     earlier. A future time is not waited for. The cursor never passes it, so a consumer from that
  *     cursor continues exactly.
@@ -65,9 +64,9 @@ public record ConsumerOptions(
     this(stopAtEnd, prefetchBytes, compression, null, null, null);
   }
 
-  /** Returns options that read forever and prefetch 16 MiB. */
+  /** Returns options that read forever, prefetch 16 MiB and accept compression. */
   public static ConsumerOptions createDefault() {
-    return new ConsumerOptions(false, 16 << 20, false);
+    return new ConsumerOptions(false, 16 << 20, true);
   }
 
   public ConsumerOptions withStopAtEnd(boolean newStopAtEnd) {

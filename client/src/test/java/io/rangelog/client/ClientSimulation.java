@@ -43,6 +43,7 @@ final class ClientSimulation {
   final SimulatedProcess clientProcess;
   final RangelogClient client;
   final List<Frame> sentFrames = new ArrayList<>();
+  final List<String> malformedFrameErrors = new ArrayList<>();
   boolean expectsMalformedFrames;
 
   ClientSimulation() {
@@ -63,6 +64,7 @@ final class ClientSimulation {
           @Override
           public void onMalformedFrame(Frame frame, MalformedDataException exception) {
             assertThat(expectsMalformedFrames).as("%s", exception).isTrue();
+            malformedFrameErrors.add(exception.getMessage());
           }
         });
     for (int index = 0; index < brokers.length; index++) {

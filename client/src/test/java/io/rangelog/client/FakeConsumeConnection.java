@@ -21,6 +21,7 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Pushes committed records within the credit, and redirects at the end of a stream's ownership. */
 final class FakeConsumeConnection implements ConnectionHandler {
@@ -111,7 +112,12 @@ final class FakeConsumeConnection implements ConnectionHandler {
     Delivery.write(
         writer, IntervalSet.of(interval), subscription.position(), throughPosition, blocks);
     creditBytes -= writer.getSize();
-    connection.send(FrameType.DELIVERY, writer);
+    BiConsumer<Connection, byte[]> sender = topic.deliverySenders.poll();
+    if (sender == null) {
+      connection.send(FrameType.DELIVERY, writer);
+    } else {
+      sender.accept(connection, writer.toByteArray());
+    }
     subscriptions.put(interval, new Subscription(subscription.streamId(), throughPosition));
   }
 

@@ -10,10 +10,14 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.runtime.Connection;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.function.BiConsumer;
 
 /** The committed state of a topic, which all fake brokers see at once. */
 final class FakeTopic {
@@ -40,6 +44,9 @@ final class FakeTopic {
 
   /** Records at or below this position are deleted. */
   long floorPosition;
+
+  /** Each replaces the sending of one DELIVERY payload. */
+  final Queue<BiConsumer<Connection, byte[]>> deliverySenders = new ArrayDeque<>();
 
   private long nextStreamId = 1;
 

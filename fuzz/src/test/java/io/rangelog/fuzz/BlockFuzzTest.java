@@ -3,6 +3,7 @@ package io.rangelog.fuzz;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.WireReader;
@@ -45,7 +46,7 @@ class BlockFuzzTest {
       byte[] payload = DeliveryFuzzTest.encodeDelivery(block, IntervalSet.ALL);
       block.readMarkers();
       block.readProducerSummaries();
-      DeliveryFuzzTest.countRecords(payload);
+      DeliveryFuzzTest.countRecords(new Delivery(payload));
     }
   }
 }

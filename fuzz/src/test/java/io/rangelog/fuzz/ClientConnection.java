@@ -1,7 +1,7 @@
 package io.rangelog.fuzz;
 
 import io.rangelog.protocol.ChannelBatch;
-import io.rangelog.protocol.CompressedDelivery;
+import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
@@ -82,9 +82,11 @@ final class ClientConnection implements ConnectionHandler {
   private void parseFrame(FrameType type, byte[] payload) {
     switch (type) {
       case CONTROL_RESPONSE -> handleResponse(Messages.parse(ControlResponse.parser(), payload));
-      case DELIVERY -> deliveredRecordCount += DeliveryFuzzTest.countRecords(payload);
-      case COMPRESSED_DELIVERY ->
-          parseFrame(FrameType.DELIVERY, CompressedDelivery.decompressPayload(payload));
+      case DELIVERY, COMPRESSED_DELIVERY, DELIVERY_BATCH ->
+          deliveredRecordCount +=
+              Delivery.readFrame(type, payload).stream()
+                  .mapToInt(DeliveryFuzzTest::countRecords)
+                  .sum();
       case PRODUCE_ACKNOWLEDGEMENT -> {
         WireReader reader = new WireReader(payload);
         ProduceOutcome.read(reader);

@@ -5,11 +5,14 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.DeliveryBatch;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.protocol.ZstdCodec;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +49,36 @@ class DeliveryFuzzTest {
     ParserCheck.checkParser(input, () -> CompressedDelivery.decompressPayload(input));
   }
 
+  static Stream<byte[]> createBatchSeeds() {
+    DeliveryBatch batch = new DeliveryBatch();
+    createSeeds().forEach(payload -> batch.addDelivery(payload, ByteBuffer.allocate(0)));
+    return Stream.of(batch.buildPayload().toByteArray());
+  }
+
+  @MethodSource("createBatchSeeds")
+  @FuzzTest
+  void decompressBatch(byte[] input) {
+    ParserCheck.checkParser(input, () -> DeliveryBatch.readDeliveries(input));
+  }
+
+  static Stream<byte[]> createBatchContentSeeds() {
+    return createSeeds()
+        .map(each -> new WireWriter().writeVarint(each.length).writeBytes(each).toByteArray());
+  }
+
+  /** The checksum keeps {@link #decompressBatch} from reaching the content. */
+  @MethodSource("createBatchContentSeeds")
+  @FuzzTest
+  void readBatchContent(byte[] input) {
+    WireWriter payload = new WireWriter().writeVarint(input.length);
+    ZstdCodec.compress(input, input.length, payload);
+    ParserCheck.checkParser(
+        input,
+        () ->
+            DeliveryBatch.readDeliveries(payload.toByteArray())
+                .forEach(DeliveryFuzzTest::checkDelivery));
+  }
+
   static byte[] encodeDelivery(Block block, IntervalSet intervals) {
     WireWriter writer = new WireWriter();
     Delivery.write(
@@ -53,8 +86,7 @@ class DeliveryFuzzTest {
     return writer.toByteArray();
   }
 
-  static int countRecords(byte[] payload) {
-    Delivery delivery = new Delivery(payload);
+  static int countRecords(Delivery delivery) {
     int recordCount = 0;
     while (delivery.readRecord()) {
       recordCount++;

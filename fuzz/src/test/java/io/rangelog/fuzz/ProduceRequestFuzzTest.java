@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerId;
@@ -70,7 +71,7 @@ class ProduceRequestFuzzTest {
             Block block = Block.read(new WireReader(bytes));
             assertThat(block.readProducerSummaries()).isEqualTo(summaries);
             byte[] payload = DeliveryFuzzTest.encodeDelivery(block, IntervalSet.ALL);
-            assertThat(DeliveryFuzzTest.countRecords(payload)).isEqualTo(recordCount);
+            assertThat(DeliveryFuzzTest.countRecords(new Delivery(payload))).isEqualTo(recordCount);
           });
     }
   }

@@ -7,13 +7,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The COMPRESSED_DELIVERY payload: the varint size of a {@link Delivery} payload, then that payload
  * as one LZ4 block. Frames do not depend on each other, so any subscribers can share one.
+ * Connections from wire version 6 use {@link DeliveryBatch} instead.
  */
 public final class CompressedDelivery {
   /** A smaller payload holds too few records to gain much. */
-  private static final int MIN_PAYLOAD_BYTES = 512;
+  public static final int MIN_PAYLOAD_BYTES = 512;
 
   /** Every subscriber pays for decompression, so a smaller gain is not worth sending. */
-  private static final double MAX_COMPRESSED_FRACTION = 0.8;
+  public static final double MAX_COMPRESSED_FRACTION = 0.8;
 
   /** The limit of the LZ4 format. It bounds what a malformed size can allocate. */
   private static final int MAX_COMPRESSION_RATIO = 255;

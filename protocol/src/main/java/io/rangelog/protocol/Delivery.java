@@ -23,6 +23,7 @@ public final class Delivery {
   private final IntervalSet intervals;
   private final long throughPosition;
   private final int recordCount;
+  private final int sizeBytes;
   private final RecordView record = new RecordView();
   private int remainingInSlice;
   private long position;
@@ -34,7 +35,12 @@ public final class Delivery {
   }
 
   public Delivery(byte[] payload) {
-    reader = new WireReader(payload);
+    this(payload, 0, payload.length);
+  }
+
+  Delivery(byte[] array, int offset, int length) {
+    reader = new WireReader(array, offset, length);
+    sizeBytes = length;
     intervals = IntervalSet.read(reader);
     throughPosition = reader.readLong();
     recordCount = reader.readInt();
@@ -42,6 +48,17 @@ public final class Delivery {
       throw new MalformedDataException(
           "invalid delivery of " + recordCount + " records through position " + throughPosition);
     }
+  }
+
+  /** Returns the deliveries in a frame, which are none unless its type carries deliveries. */
+  public static List<Delivery> readFrame(FrameType type, byte[] payload) {
+    return switch (type) {
+      case DELIVERY -> List.of(new Delivery(payload));
+      case COMPRESSED_DELIVERY ->
+          List.of(new Delivery(CompressedDelivery.decompressPayload(payload)));
+      case DELIVERY_BATCH -> DeliveryBatch.readDeliveries(payload);
+      default -> List.of();
+    };
   }
 
   /**
@@ -117,6 +134,11 @@ public final class Delivery {
 
   public int getRecordCount() {
     return recordCount;
+  }
+
+  /** Returns the uncompressed size of the payload, which is what it takes of the credit. */
+  public int getSizeBytes() {
+    return sizeBytes;
   }
 
   /** Advances to the next record, or returns false at the end of the payload. */

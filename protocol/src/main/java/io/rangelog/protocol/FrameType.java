@@ -38,6 +38,8 @@ public enum FrameType {
   SESSION_SELECT(35),
   /** Empty payload. A client ends the selected session of a consume connection. */
   SESSION_CLOSE(36),
+  /** See {@link DeliveryBatch}. From wire version 6. */
+  DELIVERY_BATCH(37),
   PEER_CONTROL(40),
   STREAM_START(50),
   /** One {@link Block}. */

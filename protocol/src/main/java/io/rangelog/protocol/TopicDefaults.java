@@ -13,6 +13,14 @@ public final class TopicDefaults {
     return settings.hasKafkaPartitionCount() ? settings.getKafkaPartitionCount() : 1;
   }
 
+  public static TopicSettings.Compression getCompression(TopicSettings settings) {
+    return settings.hasCompression() ? settings.getCompression() : TopicSettings.Compression.ZSTD;
+  }
+
+  public static boolean isCompressed(TopicSettings settings) {
+    return getCompression(settings) == TopicSettings.Compression.ZSTD;
+  }
+
   public static long getLocalRetentionMillis(TopicSettings settings) {
     return settings.hasLocalRetentionMillis()
         ? settings.getLocalRetentionMillis()

@@ -2,6 +2,7 @@ package io.rangelog.protocol;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -66,6 +67,15 @@ public final class WireWriter {
     return this;
   }
 
+  /** Writes the remaining bytes of {@code source}. */
+  public WireWriter writeBytes(ByteBuffer source) {
+    int length = source.remaining();
+    ensureCapacity(length);
+    source.get(array, size, length);
+    size += length;
+    return this;
+  }
+
   /** Overwrites four bytes that were written before. */
   public void setInt(int offset, int value) {
     INT.set(array, offset, value);
@@ -86,6 +96,11 @@ public final class WireWriter {
 
   public void clear() {
     size = 0;
+  }
+
+  /** Adds bytes that the caller has written into the backing array. */
+  void advance(int length) {
+    size += length;
   }
 
   void ensureCapacity(int additionalBytes) {

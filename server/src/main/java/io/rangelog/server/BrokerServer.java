@@ -118,9 +118,9 @@ public final class BrokerServer {
     NamespaceFile namespaces = new NamespaceFile(config.dataDirectory());
     TokenTable tokens = namespaces.selectStartTokens(fileTokens);
     LogStorage storage = openStorage(config.broker(), brokerRuntime);
-    if (config.archive().isPresent()) {
-      ZstdLibrary.loadLibrary(List.of(StateDirectory.getStateHome(), config.dataDirectory()));
-    }
+    ZstdLibrary.loadLibrary(
+        List.of(StateDirectory.getStateHome(), config.dataDirectory()),
+        /* isRequired= */ config.archive().isPresent());
     warmUp.join();
     Broker broker =
         Broker.startWithStorage(config.broker(), brokerRuntime, storage, memory, tokens);

@@ -162,6 +162,7 @@ final class ServedStreams {
     } else {
       StreamView view =
           new StreamView(
+              stream.getTopicId(),
               Ownership.fromSealedRuns(closure.getRunsList()),
               closure.getEndPosition(),
               /* complete= */ true,

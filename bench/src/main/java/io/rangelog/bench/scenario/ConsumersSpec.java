@@ -11,7 +11,7 @@ public record ConsumersSpec(
   static final class Json {
     int threads = 1;
     @Nullable Integer clients;
-    boolean compression;
+    boolean compression = true;
     List<ConsumerClass.Json> classes = List.of();
 
     ConsumersSpec createSpec(FieldChecker fields, List<TopicSpec> topics, Duration runDuration) {

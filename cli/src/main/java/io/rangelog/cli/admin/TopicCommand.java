@@ -8,6 +8,7 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import io.rangelog.gateway.json.HotKeyReport;
 import io.rangelog.gateway.json.Reports;
+import io.rangelog.protocol.CompressionNames;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -97,7 +98,7 @@ public final class TopicCommand {
       @Mixin ClientOptions client) {
     if (settings.toSettings().equals(TopicSettings.getDefaultInstance())) {
       throw new IllegalArgumentException(
-          "pass --retention, --retention-bytes, --local-retention, --split-rate or --[no-]autoscale");
+          "pass --retention, --retention-bytes, --local-retention, --compression, --split-rate or --[no-]autoscale");
     }
     changeTopic(client, "Altered", admin -> admin.alterTopic(name, settings.toSettings()));
   }
@@ -239,8 +240,17 @@ public final class TopicCommand {
         description = "The partition count that Kafka producers see (initially 1).")
     private @Nullable Integer kafkaPartitionCount;
 
+    @Option(
+        names = "--compression",
+        paramLabel = "zstd|none",
+        description = "How deliveries are compressed (initially zstd).")
+    private @Nullable String compression;
+
     TopicSettings toSettings() {
       TopicSettings.Builder settings = TopicSettings.newBuilder();
+      if (compression != null) {
+        settings.setCompression(CompressionNames.parseName(compression));
+      }
       if (kafkaPartitionCount != null) {
         settings.setKafkaPartitionCount(kafkaPartitionCount);
       }

@@ -64,12 +64,12 @@ public final class ConsumeCommand implements Callable<Integer> {
   @Option(names = "--rack", paramLabel = "NAME", description = "Prefer replicas in this rack.")
   private String rack = "";
 
-  // It saves half to two thirds of the bytes of JSON events. It is off because it costs CPU time,
-  // so
-  // turn it on only when the network is the limit (journal/compression.md).
   @Option(
       names = "--compression",
-      description = "Ask for compressed deliveries, which saves network bytes and costs CPU.")
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
+      description = "Whether to accept compressed deliveries (default: on).")
   private boolean compression;
 
   @Mixin private ClientOptions clientOptions = new ClientOptions();

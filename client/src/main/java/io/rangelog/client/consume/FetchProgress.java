@@ -73,7 +73,7 @@ final class FetchProgress {
     return PositionMaps.restrictPositions(positions, intervals);
   }
 
-  void addDelivery(Delivery delivery, int payloadBytes) {
+  void addDelivery(Delivery delivery) {
     IntervalSet intervals = delivery.getIntervals();
     if (delivery.getRecordCount() == 0) {
       advanceIntervals(intervals, delivery.getThroughPosition());
@@ -81,7 +81,7 @@ final class FetchProgress {
         || !unfinishedIntervals.intersect(intervals).isEmpty()) {
       CursorHistory.raisePositions(positions, intervals, delivery.getThroughPosition());
       boolean reachesEnd = removeFinishedIntervals(intervals, delivery.getThroughPosition());
-      queue.addRecords(delivery, payloadBytes, reachesEnd);
+      queue.addRecords(delivery, delivery.getSizeBytes(), reachesEnd);
     }
   }
 

@@ -182,12 +182,12 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   @Override
-  public void onDelivery(ReplicaConnection connection, Delivery delivery, int payloadBytes) {
+  public void onDelivery(ReplicaConnection connection, Delivery delivery) {
     for (HashInterval interval : delivery.getIntervals()) {
       sources.checkSubscribed(connection, interval);
     }
     lagMeter.addDelivery(delivery);
-    progress.addDelivery(delivery, payloadBytes);
+    progress.addDelivery(delivery);
     grantCredit(connection);
     stopIfFinished();
   }

@@ -6,7 +6,6 @@ import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
 import io.rangelog.client.common.SharedConnectionPool;
 import io.rangelog.client.common.Ticker;
-import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HeaderFilter;
@@ -23,6 +22,7 @@ import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.SharedConnection;
+import io.rangelog.runtime.ZstdSupport;
 
 /** One consumer's session with one broker: its credit and its liveness. */
 final class ReplicaConnection implements ConnectionHandler {
@@ -35,7 +35,7 @@ final class ReplicaConnection implements ConnectionHandler {
   interface Listener {
     void onOpen(ReplicaConnection connection);
 
-    void onDelivery(ReplicaConnection connection, Delivery delivery, int payloadBytes);
+    void onDelivery(ReplicaConnection connection, Delivery delivery);
 
     void onRedirect(ReplicaConnection connection, Redirect redirect);
 
@@ -60,6 +60,7 @@ final class ReplicaConnection implements ConnectionHandler {
   private final Connection connection;
   private final ReceiptMonitor receipts;
   private final long startNanos;
+  private final boolean acceptsCompression;
 
   /** What the broker may still send. Negative after a frame that exceeded it. */
   private long creditBytes;
@@ -85,10 +86,11 @@ final class ReplicaConnection implements ConnectionHandler {
     this.listener = listener;
     this.startNanos = context.loop().getMonotonicNanos();
     this.receipts = new ReceiptMonitor(this::computeReceiptTimeoutNanos);
+    this.acceptsCompression = options.compression() && ZstdSupport.isAvailable();
     Hello hello =
         Hello.newBuilder()
             .setKind(ConnectionKind.CLIENT_CONSUME)
-            .setAcceptsCompression(options.compression())
+            .setAcceptsCompression(acceptsCompression)
             .build();
     this.poolEntry =
         context.consumeConnections().getOrConnect(address, hello, lagMeter.isLagging());
@@ -209,8 +211,7 @@ final class ReplicaConnection implements ConnectionHandler {
   public void onFrame(FrameType type, byte[] payload) {
     switch (type) {
       case HEARTBEAT -> receipts.onHeartbeat(payload, context.loop().getMonotonicNanos());
-      case DELIVERY -> onDelivery(payload);
-      case COMPRESSED_DELIVERY -> onDelivery(CompressedDelivery.decompressPayload(payload));
+      case DELIVERY, COMPRESSED_DELIVERY, DELIVERY_BATCH -> onDeliveryFrame(type, payload);
       case REDIRECT -> listener.onRedirect(this, Messages.parse(Redirect.parser(), payload));
       default ->
           throw new MalformedDataException("unexpected " + type + " on a consume connection");
@@ -232,13 +233,22 @@ final class ReplicaConnection implements ConnectionHandler {
     connection.send(type, request);
   }
 
-  private void onDelivery(byte[] payload) {
-    hasDelivery = true;
-    creditBytes -= payload.length;
-    Delivery delivery = new Delivery(payload);
-    if (lagMeter.addDelivery(delivery)) {
-      poolEntry.addBacklogBytes(payload.length);
+  private void onDeliveryFrame(FrameType type, byte[] payload) {
+    if (type == FrameType.DELIVERY_BATCH && (!acceptsCompression || creditBytes <= 0)) {
+      throw new MalformedDataException(
+          "unexpected DELIVERY_BATCH with acceptsCompression %b and a credit of %d bytes"
+              .formatted(acceptsCompression, creditBytes));
     }
-    listener.onDelivery(this, delivery, payload.length);
+    hasDelivery = true;
+    for (Delivery delivery : Delivery.readFrame(type, payload)) {
+      // An earlier delivery of the frame may have finished the consumer.
+      if (open) {
+        creditBytes -= delivery.getSizeBytes();
+        if (lagMeter.addDelivery(delivery)) {
+          poolEntry.addBacklogBytes(delivery.getSizeBytes());
+        }
+        listener.onDelivery(this, delivery);
+      }
+    }
   }
 }

@@ -82,7 +82,7 @@ final class ReplicaProbe implements ReplicaConnection.Listener {
   }
 
   @Override
-  public void onDelivery(ReplicaConnection source, Delivery delivery, int payloadBytes) {
+  public void onDelivery(ReplicaConnection source, Delivery delivery) {
     hashesByStreamId.forEach(
         (streamId, hash) -> {
           if (delivery.getIntervals().contains(hash)) {

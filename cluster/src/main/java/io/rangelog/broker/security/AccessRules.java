@@ -131,6 +131,7 @@ final class AccessRules {
           DELIVERY,
           REDIRECT,
           COMPRESSED_DELIVERY,
+          DELIVERY_BATCH,
           SESSION_SELECT,
           SESSION_CLOSE,
           PEER_CONTROL,

@@ -11,6 +11,7 @@ import io.rangelog.gateway.http.Route;
 import io.rangelog.gateway.json.HealthReports;
 import io.rangelog.gateway.json.HotKeyReport;
 import io.rangelog.gateway.json.Reports;
+import io.rangelog.protocol.CompressionNames;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.SealList.Seal;
@@ -42,9 +43,11 @@ final class TopicEndpoints {
       @Nullable String localRetention,
       @Nullable Long retentionBytes,
       @Nullable Double splitRate,
-      @Nullable Boolean autoscale) {
+      @Nullable Boolean autoscale,
+      @Nullable String compression) {
     SettingsBody toSettingsBody() {
-      return new SettingsBody(retention, localRetention, retentionBytes, splitRate, autoscale);
+      return new SettingsBody(
+          retention, localRetention, retentionBytes, splitRate, autoscale, compression);
     }
   }
 
@@ -53,7 +56,8 @@ final class TopicEndpoints {
       @Nullable String localRetention,
       @Nullable Long retentionBytes,
       @Nullable Double splitRate,
-      @Nullable Boolean autoscale) {}
+      @Nullable Boolean autoscale,
+      @Nullable String compression) {}
 
   private record ForceBody(@Nullable Integer count) {}
 
@@ -169,7 +173,7 @@ final class TopicEndpoints {
     TopicSettings settings = readSettings(body);
     if (settings.equals(TopicSettings.getDefaultInstance())) {
       throw new IllegalArgumentException(
-          "the body must have retention, retentionBytes, localRetention, splitRate or autoscale");
+          "the body must have retention, retentionBytes, localRetention, compression, splitRate or autoscale");
     }
     return createSummary(
         changeTopic(
@@ -240,6 +244,9 @@ final class TopicEndpoints {
         throw new IllegalArgumentException("field \"splitRate\" must be a finite number");
       }
       settings.setSplitRecordsPerSecond(body.splitRate());
+    }
+    if (body.compression() != null) {
+      settings.setCompression(CompressionNames.parseName(body.compression()));
     }
     if (body.autoscale() != null) {
       settings.setAutoscale(body.autoscale());

@@ -1,5 +1,6 @@
 package io.rangelog.gateway.json;
 
+import io.rangelog.protocol.CompressionNames;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.proto.BrokerDelays;
@@ -113,6 +114,7 @@ public final class Reports {
                     Duration.ofMillis(TopicDefaults.getLocalRetentionMillis(settings))))
             .put("splitRate", settings.getSplitRecordsPerSecond())
             .put("autoscale", settings.getAutoscale())
+            .put("compression", CompressionNames.formatName(TopicDefaults.getCompression(settings)))
             .put("sizeBytes", topic.getSizeBytes())
             .put("archivedBytes", topic.getArchivedSizeBytes())
             .put("localBytes", topic.getSizeBytes() - topic.getReleasedSizeBytes())

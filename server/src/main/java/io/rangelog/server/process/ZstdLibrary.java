@@ -5,19 +5,22 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The native library of the archive's compression, which must be extracted from its jar. */
+/** The native library of zstd, which must be extracted from its jar. */
 public final class ZstdLibrary {
   private ZstdLibrary() {}
 
   /**
    * Extracts the library to the temporary directory or, if that is full, read-only or mounted with
    * {@code noexec}, to the first usable one of {@code otherDirectories}. No file remains.
+   *
+   * @param isRequired false accepts a failure, after which deliveries are not compressed
    */
-  public static void loadLibrary(List<Path> otherDirectories) throws IOException {
+  public static void loadLibrary(List<Path> otherDirectories, boolean isRequired)
+      throws IOException {
     try {
       Native.load();
     } catch (LinkageError firstFailure) {
-      if (otherDirectories.stream().noneMatch(ZstdLibrary::tryLoadFrom)) {
+      if (otherDirectories.stream().noneMatch(ZstdLibrary::tryLoadFrom) && isRequired) {
         throw new IOException(
             ("the archive needs the zstd library, which cannot be loaded from %s or from %s; set"
                     + " -Djava.io.tmpdir to a writable directory that allows execution (%s)")

@@ -1,7 +1,6 @@
 package io.rangelog.simulator.observation;
 
 import io.rangelog.protocol.ChannelBatch;
-import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
@@ -106,9 +105,9 @@ public final class ClientFrameObserver implements FrameObserver {
           getState(frame).responseSessionId = SharedConnection.readSessionId(frame.payload());
         }
       }
-      case DELIVERY -> publishDelivery(frame, frame.payload());
-      case COMPRESSED_DELIVERY ->
-          publishDelivery(frame, CompressedDelivery.decompressPayload(frame.payload()));
+      case DELIVERY, COMPRESSED_DELIVERY, DELIVERY_BATCH ->
+          Delivery.readFrame(frame.type(), frame.payload())
+              .forEach(delivery -> publishDelivery(frame, delivery));
       case BARRIER_RESPONSE -> publishBarrier(frame);
       case REDIRECT -> {
         Redirect redirect = Messages.parse(Redirect.parser(), frame.payload());
@@ -219,10 +218,9 @@ public final class ClientFrameObserver implements FrameObserver {
     }
   }
 
-  private void publishDelivery(Frame frame, byte[] payload) {
+  private void publishDelivery(Frame frame, Delivery delivery) {
     int brokerId = Hosts.parseBrokerId(frame.getSourceHost());
     IntervalMap<StreamPosition> state = getSubscriptions(frame);
-    Delivery delivery = new Delivery(payload);
     long throughPosition = delivery.getThroughPosition();
     if (!state.findIntervals(_ -> true).containsAll(delivery.getIntervals())) {
       throw new Violation(

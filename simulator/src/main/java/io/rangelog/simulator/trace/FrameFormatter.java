@@ -12,7 +12,6 @@ import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.consensus.proto.SwimMessage;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.ChannelBatch;
-import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
@@ -37,6 +36,7 @@ import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.history.SentRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Decodes frame payloads into single lines. */
 final class FrameFormatter {
@@ -71,9 +71,10 @@ final class FrameFormatter {
       case CHANNEL_CLOSE -> parseAndFormat(Failure.parser(), payload);
       case SUBSCRIBE -> parseAndFormat(Subscribe.parser(), payload);
       case CREDIT -> parseAndFormat(Credit.parser(), payload);
-      case DELIVERY -> formatDelivery(new Delivery(payload));
-      case COMPRESSED_DELIVERY ->
-          formatDelivery(new Delivery(CompressedDelivery.decompressPayload(payload)));
+      case DELIVERY, COMPRESSED_DELIVERY, DELIVERY_BATCH ->
+          Delivery.readFrame(type, payload).stream()
+              .map(FrameFormatter::formatDelivery)
+              .collect(Collectors.joining("; "));
       case REDIRECT -> parseAndFormat(Redirect.parser(), payload);
       case PEER_CONTROL -> formatPeerFrame(Messages.parse(PeerFrame.parser(), payload));
       case STREAM_START -> parseAndFormat(StreamStart.parser(), payload);

@@ -26,7 +26,7 @@ record ReaderStyle(
 
   /** Reads everything, at once, with one consumer. */
   static final ReaderStyle PROMPT =
-      new ReaderStyle(true, 0, 0, 1, Integer.MAX_VALUE, 0, 16 << 20, ReadFilter.ALL, false);
+      new ReaderStyle(true, 0, 0, 1, Integer.MAX_VALUE, 0, 16 << 20, ReadFilter.ALL, true);
 
   static ReaderStyle draw(RandomGenerator random) {
     boolean restarts = Draws.drawChance(random, 0.8);
@@ -41,7 +41,7 @@ record ReaderStyle(
         Draws.drawChance(random, 0.4)
             ? Draws.drawElement(random, List.of(ReadFilter.values()))
             : ReadFilter.ALL,
-        Draws.drawChance(random, 0.3));
+        Draws.drawChance(random, 0.7));
   }
 
   ConsumerOptions createOptions() {

@@ -32,7 +32,8 @@ class CatchUpOrderTest {
           .useDefaultStorage()
           .setMaxReadBytes(32 << 10)
           .setChunkCacheBytes(64 << 20)
-          .start();
+          .start()
+          .disableCompression();
   private final TestProducer producer = run.startProducer("producer");
 
   @Test
@@ -78,7 +79,7 @@ class CatchUpOrderTest {
     }
     sendBacklog();
     List<SentRecord> backlog = producer.getRecords().stream().skip(sliceCount * 20L).toList();
-    FrameRules.Rule frames = run.getFrameRules().record(Frames.hasType(FrameType.DELIVERY));
+    FrameRules.Rule frames = run.getFrameRules().record(Frames.isDelivery());
 
     Cursor start = slices.stream().reduce(Cursor::merge).orElseThrow();
     List<TestConsumer> consumers = startConsumers(Stream.generate(() -> start).limit(50));

@@ -94,7 +94,7 @@ class ConsumerFailureTest {
     FrameRules.Rule slowParent =
         run.getFrameRules()
             .hold(
-                Frames.hasType(FrameType.DELIVERY)
+                Frames.isDelivery()
                     .and(frame -> slowIds.contains(Hosts.parseBrokerId(frame.getSourceHost()))));
     producer.sendBacklog(10);
     producer.startTraffic(Keys.ALL, Duration.ofMillis(10));
@@ -172,7 +172,7 @@ class ConsumerFailureTest {
         brokerId ->
             run.startConsumer(
                 brokerId, StartPosition.after(cursor), ConsumerOptions.createDefault());
-    FrameRules.Rule deliveries = run.getFrameRules().record(Frames.hasType(FrameType.DELIVERY));
+    FrameRules.Rule deliveries = run.getFrameRules().record(Frames.isDelivery());
     List<TestConsumer> consumers =
         new ArrayList<>(IntStream.range(0, 3).mapToObj(startConsumer).toList());
     TestProducer producer = run.startProducer("producer");

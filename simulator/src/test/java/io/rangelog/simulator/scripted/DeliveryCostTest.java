@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DeliveryCostTest {
   @SeededTest
   void replayFollowsHandoffsBetweenTheSameStreamsWithoutRedirects(long seed) {
-    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).setMaxReadBytes(2048).start();
+    ScriptedRun run =
+        new RunBuilder(seed).setBrokerCount(3).setMaxReadBytes(2048).start().disableCompression();
     run.await(run.getAdmin().forceOperationsAsync(run.getTopic().name(), Kind.SPLIT, 15));
     TestProducer producer = run.startProducer("producer");
     producer.startTraffic(
@@ -52,7 +53,12 @@ class DeliveryCostTest {
   @CsvSource({"16, 60000, 4, 10, 1048576", "400, 500000, 1, 10, 1048576", "200, 600, 30, 1, 1024"})
   void largeFlushSendsNoLiveConsumerToTheChunkCache(
       int consumerCount, int valueBytes, int recordCount, int intervalMillis, int chunkBytes) {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).setMaxReadBytes(chunkBytes).start();
+    ScriptedRun run =
+        new RunBuilder(1)
+            .setBrokerCount(3)
+            .setMaxReadBytes(chunkBytes)
+            .start()
+            .disableCompression();
     ClientHost host = run.createClient(config -> config.setRack(run.getScenario().getRack(0)));
     run.getNetwork().setIncomingBandwidth(host.getHost(), consumerCount * 2_000_000L);
     List<TestConsumer> consumers =
@@ -88,7 +94,8 @@ class DeliveryCostTest {
             .setBrokerCount(3)
             .setMaxReadBytes(2048)
             .setChunkCacheBytes(64 << 20)
-            .start();
+            .start()
+            .disableCompression();
     ReadFilter filter = ReadFilter.ONE_VALUE;
     ConsumerOptions options = ConsumerOptions.createDefault().withFilter(filter.toHeaderFilter());
     TestProducer producer = run.startProducer("producer");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.StartPosition;
-import io.rangelog.protocol.FrameType;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +23,7 @@ class DeliveryPacingTest {
     }
     TestProducer producer = run.startProducer("producer");
     run.runFor(Duration.ofSeconds(1));
-    FrameRules.Rule deliveries = run.getFrameRules().record(Frames.hasType(FrameType.DELIVERY));
+    FrameRules.Rule deliveries = run.getFrameRules().record(Frames.isDelivery());
 
     producer.startTraffic(Keys.ALL, Duration.ofMillis(1));
     run.runFor(Duration.ofMillis(500));

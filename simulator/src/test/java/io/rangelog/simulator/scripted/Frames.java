@@ -8,6 +8,7 @@ import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMembership;
 import io.rangelog.consensus.proto.RaftMessage;
 import io.rangelog.protocol.ChannelBatch;
+import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceRequest;
@@ -26,6 +27,19 @@ final class Frames {
 
   static Predicate<Frame> hasType(FrameType type) {
     return frame -> frame.type() == type;
+  }
+
+  /** Matches deliveries, whether they are compressed or not. */
+  static Predicate<Frame> isDelivery() {
+    return hasType(FrameType.DELIVERY)
+        .or(hasType(FrameType.COMPRESSED_DELIVERY))
+        .or(hasType(FrameType.DELIVERY_BATCH));
+  }
+
+  static int countDeliveredRecords(Frame frame) {
+    return Delivery.readFrame(frame.type(), frame.payload()).stream()
+        .mapToInt(Delivery::getRecordCount)
+        .sum();
   }
 
   static Predicate<Frame> isFrom(int brokerId) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupOptions;
-import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.MemoryCheckpointStore;
@@ -86,9 +85,7 @@ class GroupBatchSizeTest {
 
   private FrameRules.Rule holdLowerStream() {
     return run.getFrameRules()
-        .hold(
-            Frames.hasType(FrameType.DELIVERY)
-                .and(Frames.isFrom(0).or(Frames.isFrom(1)).or(Frames.isFrom(2))));
+        .hold(Frames.isDelivery().and(Frames.isFrom(0).or(Frames.isFrom(1)).or(Frames.isFrom(2))));
   }
 
   private void sendRecords(String key, int recordCount) {

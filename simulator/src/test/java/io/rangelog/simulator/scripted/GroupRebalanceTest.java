@@ -6,7 +6,6 @@ import io.rangelog.client.GroupAdmin;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
-import io.rangelog.protocol.FrameType;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.workload.MemoryCheckpointStore;
@@ -47,7 +46,7 @@ class GroupRebalanceTest {
     run.getFrameRules()
         .hold(
             frame ->
-                frame.type() == FrameType.DELIVERY
+                Frames.isDelivery().test(frame)
                     && frame.getDestinationHost().equals(first.getHost().getHost()));
 
     TestWorker second = new TestWorker(run, options);

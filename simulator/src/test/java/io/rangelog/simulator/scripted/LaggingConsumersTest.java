@@ -36,7 +36,8 @@ class LaggingConsumersTest {
           .setBrokerCount(3)
           .setMaxReadBytes(32 << 10)
           .setChunkCacheBytes(BACKLOG_BYTES / 5)
-          .start();
+          .start()
+          .disableCompression();
   private final TestProducer producer = run.startProducer("producer");
 
   @Test
@@ -139,13 +140,7 @@ class LaggingConsumersTest {
         .getCpu()
         .setModel(
             new CpuModel(
-                4,
-                0,
-                0,
-                0,
-                0,
-                _ -> 0,
-                frame -> frame.type() == FrameType.DELIVERY ? 200_000_000 : 0));
+                4, 0, 0, 0, 0, _ -> 0, frame -> Frames.isDelivery().test(frame) ? 200_000_000 : 0));
     FrameRules.Rule redirects = run.getFrameRules().record(Frames.hasType(FrameType.REDIRECT));
 
     waitForBacklog(List.of(run.startConsumer(0)));

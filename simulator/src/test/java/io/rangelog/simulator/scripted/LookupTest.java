@@ -8,8 +8,6 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.StartPosition;
-import io.rangelog.protocol.Delivery;
-import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulated.Frame;
@@ -45,9 +43,7 @@ class LookupTest {
       if (frame.connection().clientHost().equals(clientHost)
           && frame.connection().hello().getKind() != ConnectionKind.CLIENT_CONTROL) {
         brokerHosts.add(frame.connection().serverHost());
-        if (frame.type() == FrameType.DELIVERY) {
-          deliveredRecordCount += new Delivery(frame.payload()).getRecordCount();
-        }
+        deliveredRecordCount += Frames.countDeliveredRecords(frame);
       }
     }
   }

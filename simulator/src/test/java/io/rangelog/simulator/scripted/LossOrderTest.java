@@ -2,8 +2,6 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.protocol.Delivery;
-import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.Hosts;
@@ -32,9 +30,9 @@ class LossOrderTest {
     FrameRules.Rule slowStream =
         run.getFrameRules()
             .hold(
-                Frames.hasType(FrameType.DELIVERY)
+                Frames.isDelivery()
                     .and(frame -> slowIds.contains(Hosts.parseBrokerId(frame.getSourceHost())))
-                    .and(frame -> new Delivery(frame.payload()).getRecordCount() > 0));
+                    .and(frame -> Frames.countDeliveredRecords(frame) > 0));
 
     TestConsumer consumer = run.startConsumer(0);
     run.runFor(Duration.ofSeconds(1));

@@ -16,7 +16,12 @@ class LowBandwidthTest {
 
   @Test
   void consumersThatSaturateLinksOfFiveMegabitsPerSecondImpairNoBroker() {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(BROKER_COUNT).useDefaultStorage().start();
+    ScriptedRun run =
+        new RunBuilder(1)
+            .setBrokerCount(BROKER_COUNT)
+            .useDefaultStorage()
+            .start()
+            .disableCompression();
     TestProducer producer = run.startProducer("producer");
     producer.setValueBytes(64 << 10);
     producer.sendBacklog(16);

@@ -21,7 +21,12 @@ class ReplicaSelectionTest {
   private static final ConsumerOptions DEFAULTS = ConsumerOptions.createDefault();
 
   private final ScriptedRun run =
-      new RunBuilder(1).setBrokerCount(3).useDefaultStorage().setMaxReadBytes(8 << 10).start();
+      new RunBuilder(1)
+          .setBrokerCount(3)
+          .useDefaultStorage()
+          .setMaxReadBytes(8 << 10)
+          .start()
+          .disableCompression();
   private final TestProducer producer = run.startProducer("producer");
 
   @Test
@@ -175,7 +180,7 @@ class ReplicaSelectionTest {
   }
 
   private List<Frame> sampleDeliveries() {
-    FrameRules.Rule deliveries = run.getFrameRules().record(Frames.hasType(FrameType.DELIVERY));
+    FrameRules.Rule deliveries = run.getFrameRules().record(Frames.isDelivery());
     run.runFor(Duration.ofSeconds(1));
     deliveries.release();
     return List.copyOf(deliveries.getMatches());

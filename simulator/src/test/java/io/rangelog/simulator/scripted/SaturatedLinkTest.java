@@ -30,7 +30,8 @@ class SaturatedLinkTest {
 
   @Test
   void consumersThatSaturateOutboundLinksImpairNoBroker() {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start();
+    ScriptedRun run =
+        new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start().disableCompression();
     sendRecords(run.startProducer("producer")).waitForSends();
 
     for (int brokerId = 0; brokerId < 3; brokerId++) {
@@ -48,7 +49,12 @@ class SaturatedLinkTest {
   @CsvSource({"3,1,2,1", "3,1,2,3", "5,2,3,1", "5,2,3,3"})
   void producersThatSaturateAnInboundLinkImpairNoBroker(
       int brokerCount, int firstFollowerId, int secondFollowerId, int otherLinkFactor) {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(brokerCount).useDefaultStorage().start();
+    ScriptedRun run =
+        new RunBuilder(1)
+            .setBrokerCount(brokerCount)
+            .useDefaultStorage()
+            .start()
+            .disableCompression();
     run.handOff(Keys.UPPER, List.of(0, firstFollowerId, secondFollowerId));
     long otherLinkBytesPerSecond = otherLinkFactor * LINK_BYTES_PER_SECOND;
     for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
@@ -68,7 +74,12 @@ class SaturatedLinkTest {
   @CsvSource({"3,1,2", "5,2,3"})
   void saturatedInboundLinkThatIsMuchSlowerThanTheOthersLosesItsKeys(
       int brokerCount, int firstFollowerId, int secondFollowerId) {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(brokerCount).useDefaultStorage().start();
+    ScriptedRun run =
+        new RunBuilder(1)
+            .setBrokerCount(brokerCount)
+            .useDefaultStorage()
+            .start()
+            .disableCompression();
     run.handOff(Keys.UPPER, List.of(0, firstFollowerId, secondFollowerId));
     run.getNetwork().setIncomingBandwidth(Hosts.formatBrokerHost(0), LINK_BYTES_PER_SECOND);
 
@@ -82,7 +93,8 @@ class SaturatedLinkTest {
 
   @Test
   void checksThatPassAgainReturnNoKeysAtOnce() {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start();
+    ScriptedRun run =
+        new RunBuilder(1).setBrokerCount(3).useDefaultStorage().start().disableCompression();
     // The limit applies only to new connections, which a former follower opens as the leader.
     List<Integer> replicaIds = run.getReplicaIds(Keys.UPPER).reversed();
     int followerId = replicaIds.getLast();
@@ -119,7 +131,8 @@ class SaturatedLinkTest {
 
   @Test
   void busyCheckersReportASlowInboundLink() {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(4).useDefaultStorage().start();
+    ScriptedRun run =
+        new RunBuilder(1).setBrokerCount(4).useDefaultStorage().start().disableCompression();
     run.handOff(Keys.UPPER, List.of(0, 1, 2));
     TestProducer producer = run.startProducer("producer");
     producer.setValueBytes(VALUE_BYTES);
@@ -133,7 +146,7 @@ class SaturatedLinkTest {
 
   @Test
   void idleCheckersReportSlowInboundLinksOfAllBrokers() {
-    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start();
+    ScriptedRun run = new RunBuilder(1).setBrokerCount(3).start().disableCompression();
 
     for (int brokerId = 0; brokerId < 3; brokerId++) {
       run.getNetwork()

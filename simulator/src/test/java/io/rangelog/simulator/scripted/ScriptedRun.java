@@ -63,6 +63,7 @@ final class ScriptedRun {
   private final List<TestProducer> producers = new ArrayList<>();
   private final List<TestConsumer> consumers = new ArrayList<>();
   private final ClientHost adminHost;
+  private boolean allowsCompression = true;
   private int clientCount;
   private int coordinatorId;
 
@@ -229,6 +230,16 @@ final class ScriptedRun {
   TestProducer startProducer(ClientHost host, String producerId) {
     producers.add(new TestProducer(this, host, producerId));
     return producers.getLast();
+  }
+
+  /** The values are mostly zeros, so compression would remove the load of a test about bytes. */
+  ScriptedRun disableCompression() {
+    allowsCompression = false;
+    return this;
+  }
+
+  ConsumerOptions restrictOptions(ConsumerOptions options) {
+    return options.withCompression(options.compression() && allowsCompression);
   }
 
   /** Starts a consumer from earliest that prefers the replica in the rack of {@code brokerId}. */

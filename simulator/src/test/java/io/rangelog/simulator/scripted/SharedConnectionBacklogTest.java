@@ -18,7 +18,7 @@ class SharedConnectionBacklogTest {
 
   @SeededTest
   void allConsumersCatchUpOnALinkWithLittleSpareCapacity(long seed) {
-    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start().disableCompression();
     ClientHost host = run.createClient(config -> config);
     run.getNetwork().setIncomingBandwidth(host.getHost(), BYTES_PER_SECOND);
     TestProducer producer = run.startProducer("producer");

@@ -30,7 +30,7 @@ class SlowLinkTest {
 
   @SeededTest
   void consumerReceivesALargeRecordInOneTransmission(long seed) {
-    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start();
+    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start().disableCompression();
     TestConsumer consumer = startConsumer(run, createSlowClient(run));
     TestProducer producer = run.startProducer("producer");
     producer.setValueBytes(LARGE_VALUE_BYTES);
@@ -43,7 +43,7 @@ class SlowLinkTest {
 
   @SeededTest
   void directProducerStoresALargeRecordInOneTransmission(long seed) {
-    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start();
+    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start().disableCompression();
     TestProducer producer = run.startProducer(createSlowClient(run), "producer");
     producer.setValueBytes(LARGE_VALUE_BYTES);
 
@@ -55,7 +55,7 @@ class SlowLinkTest {
   /** The link carries the records in 38 s, so this leaves no time for a second transmission. */
   @SeededTest
   void newAutomaticProducerSendsItsBacklogOnce(long seed) {
-    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start();
+    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start().disableCompression();
     ClientSession session = createSlowClient(run).getSession();
     WorkloadSender sender =
         WorkloadSender.createAutomatic(
@@ -114,7 +114,7 @@ class SlowLinkTest {
   @ParameterizedTest
   @ValueSource(ints = {2000, 3000, 4500})
   void clientsWorkAtARoundTripOfSeveralSeconds(int roundTripMillis) {
-    ScriptedRun run = new RunBuilder(1).useDefaultStorage().start();
+    ScriptedRun run = new RunBuilder(1).useDefaultStorage().start().disableCompression();
     ClientHost host = run.createClient(config -> config);
     run.getNetwork()
         .setExtraLatency(host.getHost(), Duration.ofMillis(roundTripMillis / 2).toNanos());
@@ -134,7 +134,7 @@ class SlowLinkTest {
   /** The record would take 50 s to reach its first leader, which could reject it only then. */
   @SeededTest
   void producerLeavesASlowLinkOnceItsKeysHaveMoved(long seed) {
-    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start();
+    ScriptedRun run = new RunBuilder(seed).useDefaultStorage().start().disableCompression();
     List<Integer> slowReplicaIds = run.selectReplicas(1);
     run.handOff(Keys.UPPER, slowReplicaIds);
     run.getNetwork()
@@ -181,7 +181,8 @@ class SlowLinkTest {
     return new RunBuilder(seed)
         .useDefaultStorage()
         .setBrokerCount(ForwardedRun.BROKER_COUNT)
-        .start();
+        .start()
+        .disableCompression();
   }
 
   private static ClientHost createSlowClient(ScriptedRun run) {

@@ -41,7 +41,7 @@ final class TestConsumer {
   TestConsumer(ScriptedRun run, ClientHost host, StartPosition start, ConsumerOptions options) {
     this.run = run;
     this.host = host;
-    this.options = options;
+    this.options = run.restrictOptions(options);
     HistoryTopic topic = run.getTopic();
     this.read =
         run.getModel()
@@ -49,7 +49,8 @@ final class TestConsumer {
             .createRead(topic, host.getHost(), new Read.Earliest(), run.getNowNanos());
     read.setFilter(ReadFilter.fromConditions(options.filter().formatConditions()));
     this.consumer =
-        run.await(host.getSession().client().createConsumerAsync(topic.name(), start, options));
+        run.await(
+            host.getSession().client().createConsumerAsync(topic.name(), start, this.options));
     read.markResolved(run.getNowNanos());
     requestPoll();
   }

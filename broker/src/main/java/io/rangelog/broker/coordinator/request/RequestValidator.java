@@ -157,6 +157,11 @@ public final class RequestValidator {
           "Kafka partition count of %d is not between 1 and %d"
               .formatted(partitionCount, Limits.MAX_KAFKA_PARTITION_COUNT));
     }
+    if (!TopicDefaults.isCompressed(settings)
+        && settings.getCompression() != TopicSettings.Compression.NONE) {
+      return Optional.of(
+          "compression %d is neither ZSTD nor NONE".formatted(settings.getCompressionValue()));
+    }
     double splitRate = settings.getSplitRecordsPerSecond();
     if (settings.hasSplitRecordsPerSecond() && !(Double.isFinite(splitRate) && splitRate > 0)) {
       return Optional.of("split rate of " + splitRate + " records/s is not positive and finite");

@@ -46,7 +46,8 @@ final class ConsumeConnection implements ConnectionHandler {
   private final DeliveryWorker worker;
   private final ConsumeSocket socket;
   private final Connection connection;
-  private final boolean acceptsCompression;
+  private final DeliveryCodec codec;
+  private final SessionBatch batch;
   private final ClientHeartbeat heartbeat;
   private final Set<Subscription> subscriptionsAwaitingCredit = new LinkedHashSet<>();
   private final IntervalMap<Long> subscriptionNumbers = new IntervalMap<>();
@@ -73,8 +74,10 @@ final class ConsumeConnection implements ConnectionHandler {
       DeliveryWorker worker,
       ConsumeSocket socket,
       Connection connection,
-      boolean acceptsCompression) {
-    this.acceptsCompression = acceptsCompression;
+      DeliveryBatcher batcher,
+      DeliveryCodec codec) {
+    this.codec = codec;
+    this.batch = new SessionBatch(batcher, socket, connection);
     this.worker = worker;
     this.socket = socket;
     this.connection = connection;
@@ -105,6 +108,7 @@ final class ConsumeConnection implements ConnectionHandler {
   public void onClose(Failure failure) {
     worker.removeConnection(this);
     socket.addSessions(-1);
+    batch.discardFrames();
     subscriptions.forEach(Subscription::markRemoved);
   }
 
@@ -140,8 +144,15 @@ final class ConsumeConnection implements ConnectionHandler {
     return getCreditBytes() > 0 && !socket.isFull();
   }
 
-  Selection createSelection(IntervalSet intervals) {
-    return new Selection(intervals, filter, positionsOnly, acceptsCompression);
+  Selection createSelection(IntervalSet intervals, TopicCompression topic) {
+    return new Selection(intervals, filter, positionsOnly, selectCodec(topic));
+  }
+
+  /**
+   * A client refuses a compressed frame beyond its credit, which bounds what frames expand into.
+   */
+  DeliveryCodec selectCodec(TopicCompression topic) {
+    return !positionsOnly && creditBytes > 0 && topic.isEnabled() ? codec : DeliveryCodec.NONE;
   }
 
   boolean hasFilter() {
@@ -171,18 +182,33 @@ final class ConsumeConnection implements ConnectionHandler {
     recentStreamIds.clear();
   }
 
-  /** Takes over the reference to {@code frame}. */
-  void sendDelivery(DeliveryFrame frame) {
-    creditBytes -= frame.uncompressedBytes();
-    quotaPauseNanos = connection.chargeQuota(frame.getSizeBytes());
+  /** Takes over the reference to {@code frame}, which was just encoded for {@code topic}. */
+  void sendDelivery(DeliveryFrame frame, TopicCompression topic) {
+    DeliveryCodec frameCodec = selectCodec(topic);
+    int sizeBytes = frame.uncompressedBytes();
+    creditBytes -= sizeBytes;
+    quotaPauseNanos = connection.chargeQuota(sizeBytes);
     if (nanosSinceReceipt < MAX_RECEIPT_INTERVAL_NANOS) {
       heartbeat.onFrameSent();
     }
-    lastTaskNumber = socket.sendFrame(connection, frame, lastTaskNumber);
+    lastTaskNumber = socket.countDelivery(frame.getSizeBytes(), lastTaskNumber);
+    if (codec != DeliveryCodec.NONE) {
+      topic.addDelivery(sizeBytes);
+    }
+    if (frameCodec.compressesInBatch(sizeBytes)) {
+      batch.addFrame(frame, topic);
+      return;
+    }
+    batch.sendFrames();
+    if (frameCodec.compressesAlone(sizeBytes)) {
+      topic.addAttempt(sizeBytes, /* isCompressed= */ frame.type() != FrameType.DELIVERY);
+    }
+    socket.sendFrame(connection, frame);
     frame.release();
   }
 
   void sendRedirect(IntervalSet intervals, Redirect.Builder redirect) {
+    batch.sendFrames();
     subscriptionNumbers.put(intervals, null);
     connection.send(FrameType.REDIRECT, redirect.addAllIntervals(intervals.toProto()).build());
   }

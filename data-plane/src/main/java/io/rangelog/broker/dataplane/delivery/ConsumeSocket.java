@@ -22,6 +22,7 @@ final class ConsumeSocket {
   private @Nullable ChunkPriority lastTurn;
   private long lastTaskNumber;
   private int sessionCount;
+  private long batchedBytes;
 
   /** While the socket is being served or is full, it needs no turn from the scheduler. */
   private boolean isBusy;
@@ -32,13 +33,21 @@ final class ConsumeSocket {
     this.counters = counters;
   }
 
-  /** Returns the task number that the session passes with its next frame. */
-  long sendFrame(Connection session, DeliveryFrame frame, long sessionTaskNumber) {
+  /** Returns the task number that the session passes with its next delivery. */
+  long countDelivery(int sizeBytes, long sessionTaskNumber) {
+    lastTaskNumber = meter.countFrame(sizeBytes, lastTaskNumber, sessionTaskNumber);
+    return lastTaskNumber;
+  }
+
+  void sendFrame(Connection session, DeliveryFrame frame) {
     lastSession = session;
     session.sendShared(frame.type(), frame.header(), frame.body());
     counters.deliveredBytes.add(frame.getSizeBytes());
-    lastTaskNumber = meter.countFrame(frame.getSizeBytes(), lastTaskNumber, sessionTaskNumber);
-    return lastTaskNumber;
+  }
+
+  /** Counts bytes that wait in a {@link SessionBatch}. */
+  void addBatchedBytes(int sizeBytes) {
+    batchedBytes += sizeBytes;
   }
 
   void addSubscription(Subscription subscription, boolean isUrgent) {
@@ -84,7 +93,7 @@ final class ConsumeSocket {
   }
 
   private long getQueuedBytes() {
-    return lastSession == null ? 0 : lastSession.getQueuedBytes();
+    return batchedBytes + (lastSession == null ? 0 : lastSession.getQueuedBytes());
   }
 
   private void requestTurn() {

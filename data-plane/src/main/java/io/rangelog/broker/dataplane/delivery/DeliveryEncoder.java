@@ -2,6 +2,7 @@ package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
+import io.rangelog.protocol.DeliveryBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.WireWriter;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.agrona.collections.MutableInteger;
 
 /** Encodes the frames of one delivery loop. The caller must release each frame. */
@@ -37,6 +39,7 @@ final class DeliveryEncoder {
   }
 
   private final EventLoop loop;
+  private final DeliveryBatch batch = new DeliveryBatch();
   private byte[] scratchArray = NO_BYTES;
 
   DeliveryEncoder(EventLoop loop) {
@@ -57,7 +60,7 @@ final class DeliveryEncoder {
     if (frame == null) {
       frame = encodeFrame(selection, List.of(part), part.throughPosition());
       if (sharesCopies
-          || selection.compressed()
+          || selection.codec().compressesAlone(frame.uncompressedBytes())
           || frame.body().equals(chunk.getSlices())
           || chunk.admitCopy(key)) {
         chunk.addFrame(key, frame);
@@ -76,7 +79,38 @@ final class DeliveryEncoder {
       return encodeFirstPosition(selection.intervals(), parts, recordsByChunk, throughPosition);
     }
     DeliveryFrame frame = encodeRecords(selection, parts, recordsByChunk, throughPosition);
-    return selection.compressed() ? compressFrame(frame) : frame;
+    if (!selection.codec().compressesAlone(frame.getSizeBytes())) {
+      return frame;
+    }
+    Optional<DeliveryFrame> compressed =
+        selection.codec() == DeliveryCodec.LZ4
+            ? compressWithLz4(frame)
+            : compressBatch(List.of(frame));
+    compressed.ifPresent(_ -> frame.release());
+    return compressed.orElse(frame);
+  }
+
+  /** Returns nothing if compression gains too little. The caller keeps its references. */
+  Optional<DeliveryFrame> compressBatch(List<DeliveryFrame> frames) {
+    int recordCount = 0;
+    int sizeBytes = 0;
+    for (DeliveryFrame frame : frames) {
+      batch.addDelivery(frame.header(), frame.body().createView());
+      recordCount += frame.recordCount();
+      sizeBytes += frame.getSizeBytes();
+    }
+    WireWriter payload = batch.buildPayload();
+    if (payload.getSize() > sizeBytes * CompressedDelivery.MAX_COMPRESSED_FRACTION) {
+      return Optional.empty();
+    }
+    // The cache may keep a frame that is compressed alone, and its heap budget is small.
+    SharedBuffer body =
+        payload.getSize() <= MAX_HEAP_BODY_BYTES
+                && !DeliveryCodec.ZSTD.compressesAlone(frames.getFirst().getSizeBytes())
+            ? new SharedBuffer(ByteBuffer.wrap(payload.toByteArray()))
+            : copyToBuffer(payload);
+    return Optional.of(
+        new DeliveryFrame(FrameType.DELIVERY_BATCH, NO_BYTES, body, recordCount, sizeBytes));
   }
 
   private BitSet selectRecords(Selection selection, Chunk chunk) {
@@ -124,7 +158,8 @@ final class DeliveryEncoder {
     }
     // The cache may keep the frame of a compressing subscriber, and its heap budget is small.
     SharedBuffer body =
-        sizeBytes.get() <= MAX_HEAP_BODY_BYTES && !selection.compressed()
+        sizeBytes.get() <= MAX_HEAP_BODY_BYTES
+                && !selection.codec().compressesAlone(sizeBytes.get())
             ? new SharedBuffer(ByteBuffer.allocate(sizeBytes.get()))
             : loop.allocateBuffer(sizeBytes.get());
     ByteBuffer target = body.createView();
@@ -192,21 +227,18 @@ final class DeliveryEncoder {
     return createFrame(intervals, throughPosition, loop.allocateBuffer(0), 0);
   }
 
-  /** Takes over the reference to {@code frame}, and returns it if compression gains too little. */
-  private DeliveryFrame compressFrame(DeliveryFrame frame) {
+  private Optional<DeliveryFrame> compressWithLz4(DeliveryFrame frame) {
     byte[] payload = getScratchArray(frame.getSizeBytes());
     ByteBuffer.wrap(payload).put(frame.header()).put(frame.body().createView());
-    WireWriter compressed = CompressedDelivery.compressPayload(payload, frame.getSizeBytes());
-    if (compressed == null) {
-      return frame;
-    }
-    frame.release();
-    return new DeliveryFrame(
-        FrameType.COMPRESSED_DELIVERY,
-        NO_BYTES,
-        copyToBuffer(compressed),
-        frame.recordCount(),
-        frame.uncompressedBytes());
+    return Optional.ofNullable(CompressedDelivery.compressPayload(payload, frame.getSizeBytes()))
+        .map(
+            compressed ->
+                new DeliveryFrame(
+                    FrameType.COMPRESSED_DELIVERY,
+                    NO_BYTES,
+                    copyToBuffer(compressed),
+                    frame.recordCount(),
+                    frame.uncompressedBytes()));
   }
 
   private static DeliveryFrame createFrame(

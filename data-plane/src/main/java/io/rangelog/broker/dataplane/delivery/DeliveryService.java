@@ -27,7 +27,8 @@ public final class DeliveryService {
       FlushPolicy flushPolicy,
       EventLoop dataLoop,
       List<EventLoop> loops,
-      StreamReader storage) {
+      StreamReader storage,
+      TopicSettingsLoader settingsLoader) {
     localSource = new LocalBlockSource(storage);
     cache = new ChunkCache(config.chunkCacheBytes(), dataLoop::getMonotonicNanos);
     workers =
@@ -35,7 +36,15 @@ public final class DeliveryService {
             .map(
                 loop ->
                     new DeliveryWorker(
-                        config, flushPolicy, loop, storage, cache, counters, dataLoop, views))
+                        config,
+                        flushPolicy,
+                        loop,
+                        storage,
+                        cache,
+                        counters,
+                        dataLoop,
+                        views,
+                        settingsLoader))
             .toList();
   }
 

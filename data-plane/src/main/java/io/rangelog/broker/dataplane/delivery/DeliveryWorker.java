@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class DeliveryWorker {
   private final ViewFeed viewFeed;
   private final ChunkReader reader;
   private final DeliveryEncoder encoder;
+  private final DeliveryBatcher batcher;
   private final TaskMeter meter;
   private final CatchUpScheduler catchUpScheduler;
   private final DeliveryCounters counters;
@@ -57,7 +59,8 @@ final class DeliveryWorker {
       ChunkCache cache,
       DeliveryCounters counters,
       EventLoop dataLoop,
-      PublishedViews views) {
+      PublishedViews views,
+      TopicSettingsLoader settingsLoader) {
     this.config = config;
     this.flushDelay = new FlushDelay(flushPolicy, config.maxFlushDelayNanos(), loop.getUsage());
     this.loop = loop;
@@ -65,8 +68,9 @@ final class DeliveryWorker {
     this.counters = counters;
     this.saturation = new SaturationMonitor(loop.getUsage());
     this.encoder = new DeliveryEncoder(loop);
+    this.batcher = new DeliveryBatcher(loop, encoder, settingsLoader);
     this.meter = new TaskMeter(loop);
-    this.catchUpScheduler = new CatchUpScheduler(loop, meter, this::startReads);
+    this.catchUpScheduler = new CatchUpScheduler(loop, meter, this::finishCatchUpTask);
     this.reader =
         new ChunkReader(
             storage, cache, counters, loop, config.maxReadBytes(), catchUpScheduler::hasBacklog);
@@ -77,8 +81,10 @@ final class DeliveryWorker {
     return new Network.Accept(
         loop,
         connection -> {
+          DeliveryCodec codec =
+              DeliveryCodec.negotiateCodec(acceptsCompression, connection.getWireVersion());
           ConsumeConnection consumer =
-              new ConsumeConnection(this, socket, connection, acceptsCompression);
+              new ConsumeConnection(this, socket, connection, batcher, codec);
           connections.add(consumer);
           if (!ticking) {
             ticking = true;
@@ -136,12 +142,13 @@ final class DeliveryWorker {
 
   private StreamSubscribers createSubscribers(long streamId) {
     StreamSubscribers subscribers =
-        new StreamSubscribers(streamId, reader, encoder, meter, this::enqueueStream);
+        new StreamSubscribers(streamId, reader, encoder, batcher, meter, this::enqueueStream);
     viewFeed.addSubscribers(subscribers);
     return subscribers;
   }
 
-  private void startReads() {
+  private void finishCatchUpTask() {
+    batcher.sendBatches();
     reader.startReads();
   }
 
@@ -172,6 +179,7 @@ final class DeliveryWorker {
     }
     int streamCount = unflushedStreamCount;
     boolean isComplete = flushStreams();
+    batcher.sendBatches();
     longestDelayNanos =
         Math.max(
             longestDelayNanos,
@@ -231,6 +239,11 @@ final class DeliveryWorker {
         viewFeed.removeSubscribers(subscribers.getStreamId());
       }
     }
+    batcher.onTick(
+        subscribersByStreamId.values().stream()
+            .map(StreamSubscribers::getTopicId)
+            .collect(Collectors.toSet()));
+    batcher.sendBatches();
     connections.forEach(ConsumeConnection::onTick);
   }
 }

@@ -91,8 +91,7 @@ final class HandoffChains {
    * Encodes the records of {@code chunks}. Different streams may use the same positions, so only
    * intervals with the same chain share a frame.
    */
-  List<DeliveryFrame> encodeFrames(
-      DeliveryEncoder encoder, Selection selection, ChunkReader.Chunks chunks) {
+  void sendFrames(DeliveryEncoder encoder, Subscription subscription, ChunkReader.Chunks chunks) {
     Map<List<Link>, List<HashInterval>> intervalsByChain = new LinkedHashMap<>();
     chainsByInterval.forEach(
         (interval, chain) ->
@@ -100,7 +99,6 @@ final class HandoffChains {
                 .computeIfAbsent(
                     truncateChain(chain, chunks.throughPosition()), _ -> new ArrayList<>())
                 .add(interval));
-    List<DeliveryFrame> frames = new ArrayList<>();
     intervalsByChain.forEach(
         (chain, intervals) -> {
           List<DeliveryEncoder.Part> parts = new ArrayList<>();
@@ -112,13 +110,12 @@ final class HandoffChains {
               parts.add(new DeliveryEncoder.Part(chunk, link.afterPosition(), throughPosition));
             }
           }
-          frames.add(
+          subscription.sendDelivery(
               encoder.encodeFrame(
-                  selection.withIntervals(IntervalSet.copyOf(intervals)),
+                  subscription.getSelection().withIntervals(IntervalSet.copyOf(intervals)),
                   parts,
                   chain.getLast().throughPosition()));
         });
-    return frames;
   }
 
   /** Cuts the intervals so that all hashes of each have the same spans in every view. */

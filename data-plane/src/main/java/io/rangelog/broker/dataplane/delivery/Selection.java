@@ -9,7 +9,7 @@ import io.rangelog.protocol.IntervalSet;
  * @param positionsOnly a frame has only an empty record at the position of the first selected one
  */
 record Selection(
-    IntervalSet intervals, HeaderFilter filter, boolean positionsOnly, boolean compressed) {
+    IntervalSet intervals, HeaderFilter filter, boolean positionsOnly, DeliveryCodec codec) {
   /** A value of one byte is encoded in three, and takes several objects. */
   private static final int FILTER_EXPANSION_FACTOR = 32;
 
@@ -18,6 +18,6 @@ record Selection(
   }
 
   Selection withIntervals(IntervalSet newIntervals) {
-    return new Selection(newIntervals, filter, positionsOnly, compressed);
+    return new Selection(newIntervals, filter, positionsOnly, codec);
   }
 }

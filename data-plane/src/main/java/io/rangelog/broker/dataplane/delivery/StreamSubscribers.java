@@ -48,6 +48,7 @@ final class StreamSubscribers {
   private final long streamId;
   private final ChunkReader reader;
   private final DeliveryEncoder encoder;
+  private final DeliveryBatcher batcher;
   private final TaskMeter meter;
   private final Consumer<StreamSubscribers> serviceQueue;
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -55,6 +56,7 @@ final class StreamSubscribers {
   private StreamView view = StreamView.UNKNOWN;
   private StreamView latestView = StreamView.UNKNOWN;
   private NewBlocks newBlocks = NewBlocks.NONE;
+  private TopicCompression compression;
 
   /** The subscriptions that the current flush has not reached yet. */
   private final Queue<Subscription> unflushedSubscriptions = new ArrayDeque<>();
@@ -70,17 +72,28 @@ final class StreamSubscribers {
       long streamId,
       ChunkReader reader,
       DeliveryEncoder encoder,
+      DeliveryBatcher batcher,
       TaskMeter meter,
       Consumer<StreamSubscribers> serviceQueue) {
     this.streamId = streamId;
     this.reader = reader;
     this.encoder = encoder;
+    this.batcher = batcher;
+    this.compression = batcher.getOrCreateTopic(view.topicId());
     this.meter = meter;
     this.serviceQueue = serviceQueue;
   }
 
   long getStreamId() {
     return streamId;
+  }
+
+  long getTopicId() {
+    return view.topicId();
+  }
+
+  TopicCompression getCompression() {
+    return compression;
   }
 
   long getReadablePosition() {
@@ -133,6 +146,7 @@ final class StreamSubscribers {
                 reader.createTailChunk(streamId, blocks, position, view.readablePosition()));
     newBlocks = NewBlocks.NONE;
     view = latestView;
+    compression = batcher.getOrCreateTopic(view.topicId());
     serviceRequested = false;
     unflushedSubscriptions.addAll(subscriptions);
   }
@@ -360,7 +374,7 @@ final class StreamSubscribers {
     subscription.hasUnsentAdvance = frame.recordCount() == 0 && (isTail || subscription.isLagging);
     if (!subscription.hasUnsentAdvance) {
       subscription.hasFrameSinceTick = true;
-      subscription.consumer.sendDelivery(frame);
+      subscription.sendDelivery(frame);
     } else {
       frame.release();
     }
@@ -432,6 +446,8 @@ final class StreamSubscribers {
   private boolean tryFollowHandoffs(
       Subscription subscription, OwnershipCheck check, boolean hasTurn) {
     Map<Long, StreamView> views = subscription.consumer.getRecentViews();
+    // A chain's records share a frame, which must not compress two topics together.
+    views.values().removeIf(other -> other.topicId() != view.topicId());
     if (check.redirected.values().stream()
         .noneMatch(
             intervals -> HandoffChains.hasHandoff(intervals, subscription.position, views))) {
@@ -479,9 +495,7 @@ final class StreamSubscribers {
       subscription.followedHandoffs = true;
       subscription.hasUnsentAdvance = false;
       subscription.isLagging = true;
-      chains
-          .encodeFrames(encoder, subscription.getSelection(), chunks)
-          .forEach(subscription.consumer::sendDelivery);
+      chains.sendFrames(encoder, subscription, chunks);
     }
     subscription.requestTurn();
   }
@@ -489,7 +503,7 @@ final class StreamSubscribers {
   private void sendAdvance(Subscription subscription) {
     subscription.hasFrameSinceTick = true;
     subscription.hasUnsentAdvance = false;
-    subscription.consumer.sendDelivery(
+    subscription.sendDelivery(
         encoder.encodeFrame(subscription.getSelection(), List.of(), subscription.position));
   }
 

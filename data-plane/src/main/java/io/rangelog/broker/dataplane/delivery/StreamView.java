@@ -11,20 +11,25 @@ import org.jspecify.annotations.Nullable;
  * @param remoteSource the source of the blocks, or null if the local storage holds them
  */
 public record StreamView(
+    long topicId,
     Ownership ownership,
     long readablePosition,
     boolean complete,
     boolean advancing,
     @Nullable BlockSource remoteSource) {
-  static final StreamView UNKNOWN = new StreamView(Ownership.NONE, 0, false, false);
+  static final StreamView UNKNOWN = new StreamView(0, Ownership.NONE, 0, false, false);
 
   public StreamView(
-      Ownership ownership, long readablePosition, boolean complete, boolean advancing) {
-    this(ownership, readablePosition, complete, advancing, /* remoteSource= */ null);
+      long topicId,
+      Ownership ownership,
+      long readablePosition,
+      boolean complete,
+      boolean advancing) {
+    this(topicId, ownership, readablePosition, complete, advancing, /* remoteSource= */ null);
   }
 
   public StreamView withRemoteSource(BlockSource source) {
-    return new StreamView(ownership, readablePosition, complete, advancing, source);
+    return new StreamView(topicId, ownership, readablePosition, complete, advancing, source);
   }
 
   /** Returns how far a subscriber may advance if the stream owns its keys through a position. */

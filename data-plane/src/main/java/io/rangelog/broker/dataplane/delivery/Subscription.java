@@ -74,11 +74,19 @@ final class Subscription {
   Selection getSelection() {
     if (selection == null
         || !intervals.equals(selectedIntervals)
-        || selection.positionsOnly() != consumer.isPositionsOnly()) {
-      selection = consumer.createSelection(intervals);
+        || selection.positionsOnly() != consumer.isPositionsOnly()
+        || selection.codec() != consumer.selectCodec(stream.getCompression())) {
+      selection = consumer.createSelection(intervals, stream.getCompression());
     }
     selectedIntervals = intervals;
     return selection;
+  }
+
+  /**
+   * Takes over the reference to {@code frame}, which was just encoded for {@link #getSelection}.
+   */
+  void sendDelivery(DeliveryFrame frame) {
+    consumer.sendDelivery(frame, stream.getCompression());
   }
 
   /** Adopts an equal selection of {@code selections}, so that they compare by identity. */

@@ -483,6 +483,7 @@ public final class StreamReplica implements RepairTarget {
     boolean holdsAll = lastPosition >= closure.getEndPosition();
     StreamView view =
         new StreamView(
+            getTopicId(),
             Ownership.fromSealedRuns(closure.getRunsList()),
             Math.min(lastPosition, closure.getEndPosition()),
             /* complete= */ holdsAll,
@@ -707,7 +708,11 @@ public final class StreamReplica implements RepairTarget {
   private void publishView(CommittedPrefix committed, boolean advancing, List<Block> newBlocks) {
     StreamView view =
         new StreamView(
-            committed.getOwnership(), committed.getPosition(), /* complete= */ false, advancing);
+            getTopicId(),
+            committed.getOwnership(),
+            committed.getPosition(),
+            /* complete= */ false,
+            advancing);
     services.delivery().publishView(streamId, view, newBlocks);
   }
 

@@ -47,6 +47,7 @@ class ChunkReaderTest {
     long endPosition = builder.getLastPosition();
     StreamView view =
         new StreamView(
+            /* topicId= */ 1,
             Ownership.NONE,
             endPosition,
             /* complete= */ true,
@@ -84,6 +85,7 @@ class ChunkReaderTest {
     long endPosition = Duration.ofSeconds(100).toNanos();
     StreamView view =
         new StreamView(
+            /* topicId= */ 1,
             Ownership.NONE,
             endPosition,
             /* complete= */ false,

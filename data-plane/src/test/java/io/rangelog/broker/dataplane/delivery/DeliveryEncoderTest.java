@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
-import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
@@ -19,7 +18,9 @@ import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,10 +29,7 @@ import org.junit.jupiter.api.Test;
 class DeliveryEncoderTest {
   private static final Selection ALL_RECORDS =
       new Selection(
-          IntervalSet.ALL,
-          HeaderFilter.MATCH_ALL,
-          /* positionsOnly= */ false,
-          /* compressed= */ false);
+          IntervalSet.ALL, HeaderFilter.MATCH_ALL, /* positionsOnly= */ false, DeliveryCodec.NONE);
 
   private record DeliveredRecord(long position, ByteBuffer bytes) {}
 
@@ -43,7 +41,7 @@ class DeliveryEncoderTest {
 
   @Test
   void randomSelectionsMatchThePlainEncodingAndLeakNoBuffer() {
-    int compressedCount = 0;
+    Map<FrameType, Integer> countsByType = new EnumMap<>(FrameType.class);
     for (int chunkIndex = 0; chunkIndex < 100; chunkIndex++) {
       long startPosition = builder.getLastPosition();
       List<Block> blocks = Stream.generate(this::drawBlock).limit(random.nextInt(1, 8)).toList();
@@ -59,7 +57,10 @@ class DeliveryEncoderTest {
                 : HeaderFilter.parse("kind=" + random.nextInt(4));
         Selection selection =
             new Selection(
-                drawIntervals(), filter, /* positionsOnly= */ false, random.nextBoolean());
+                drawIntervals(),
+                filter,
+                /* positionsOnly= */ false,
+                List.of(DeliveryCodec.values()).get(random.nextInt(3)));
         WireWriter expected = new WireWriter();
         Delivery.write(expected, selection.intervals(), after, through, blocks);
 
@@ -69,7 +70,7 @@ class DeliveryEncoderTest {
                 new DeliveryEncoder.Part(chunk, after, through),
                 /* sharesCopies= */ frameIndex % 2 == 0);
 
-        compressedCount += frame.type() == FrameType.COMPRESSED_DELIVERY ? 1 : 0;
+        countsByType.merge(frame.type(), 1, Integer::sum);
         Delivery delivery = decodeAndRelease(frame);
         assertThat(delivery.getIntervals().getIntervals())
             .isEqualTo(selection.intervals().getIntervals());
@@ -80,7 +81,8 @@ class DeliveryEncoderTest {
       }
       chunk.release();
     }
-    assertThat(compressedCount).isGreaterThan(100);
+    assertThat(countsByType.get(FrameType.COMPRESSED_DELIVERY)).isGreaterThan(100);
+    assertThat(countsByType.get(FrameType.DELIVERY_BATCH)).isGreaterThan(20);
     assertThat(process.getAllocatedBufferCount()).isZero();
   }
 
@@ -156,7 +158,7 @@ class DeliveryEncoderTest {
             IntervalSet.of(interval),
             HeaderFilter.MATCH_ALL,
             /* positionsOnly= */ true,
-            /* compressed= */ false);
+            DeliveryCodec.NONE);
     DeliveryEncoder.Part part =
         new DeliveryEncoder.Part(chunk, afterPosition, chunk.getThroughPosition());
     List<DeliveredRecord> records =
@@ -218,10 +220,7 @@ class DeliveryEncoderTest {
             .put(frame.body().createView())
             .array();
     frame.release();
-    return new Delivery(
-        frame.type() == FrameType.DELIVERY
-            ? payload
-            : CompressedDelivery.decompressPayload(payload));
+    return Delivery.readFrame(frame.type(), payload).getFirst();
   }
 
   private static List<DeliveredRecord> listRecords(Delivery delivery, HeaderFilter filter) {

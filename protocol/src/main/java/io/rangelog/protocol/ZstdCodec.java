@@ -1,0 +1,67 @@
+package io.rangelog.protocol;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * Independent zstd frames of level 1, each with a checksum. Thread-safe. The native contexts are
+ * pooled, because one that belonged to a thread would leak when the thread ends.
+ */
+public final class ZstdCodec {
+  private static final int LEVEL = 1;
+  private static final int SKIPPABLE_FRAME_MAGIC = 0x184d2a50;
+  private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+  private ZstdCodec() {}
+
+  /** Appends the compressed form of the first {@code length} bytes of {@code source}. */
+  public static void compress(byte[] source, int length, WireWriter target) {
+    int maxLength = (int) Zstd.compressBound(length);
+    target.ensureCapacity(maxLength);
+    ZstdCompressCtx pooled = COMPRESSORS.poll();
+    ZstdCompressCtx context =
+        pooled != null ? pooled : new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true);
+    try {
+      target.advance(
+          context.compressByteArray(
+              target.getArray(), target.getSize(), maxLength, source, 0, length));
+    } finally {
+      COMPRESSORS.add(context);
+    }
+  }
+
+  /** Appends at least {@code length} bytes that decompression ignores. */
+  static void writePadding(int length, WireWriter target) {
+    target.writeInt(SKIPPABLE_FRAME_MAGIC).writeInt(length).writeBytes(new byte[length]);
+  }
+
+  /**
+   * Fills {@code target} exactly, and allocates nothing whose size {@code source} controls.
+   *
+   * @throws MalformedDataException if the data is corrupt or has another size
+   */
+  public static void decompress(byte[] source, int offset, int length, byte[] target) {
+    ZstdDecompressCtx pooled = DECOMPRESSORS.poll();
+    ZstdDecompressCtx context = pooled != null ? pooled : new ZstdDecompressCtx();
+    int sizeBytes;
+    try {
+      sizeBytes = context.decompressByteArray(target, 0, target.length, source, offset, length);
+    } catch (ZstdException e) {
+      throw new MalformedDataException(
+          "zstd data of %d bytes does not decompress to the declared %d bytes: %s"
+              .formatted(length, target.length, e.getMessage()),
+          e);
+    } finally {
+      DECOMPRESSORS.add(context);
+    }
+    if (sizeBytes != target.length) {
+      throw new MalformedDataException(
+          "zstd data holds %d bytes, but %d were declared".formatted(sizeBytes, target.length));
+    }
+  }
+}
