@@ -107,7 +107,9 @@ final class LoadSampler {
       budget.recordDelay(
           current.usage().subtract(last.usage()).getQueueingDelayNanos()
               + current.writeDelayNanos()
-              - last.writeDelayNanos());
+              - last.writeDelayNanos()
+              + totals.getCommitDelays().getPreviousTickDelayNanos(),
+          hasBacklog || load.utilization().isSaturated());
     }
   }
 

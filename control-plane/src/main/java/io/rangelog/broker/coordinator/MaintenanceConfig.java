@@ -16,7 +16,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxReplacementsPerInterval the most handoffs that an idle broker receives from one shard
  *     per interval
  * @param repairDelayNanos how long a broker is dead before its closed streams are copied elsewhere
- * @param maxConcurrentRepairs the most closed streams that one shard repairs at a time
+ * @param maxConcurrentRepairs the most closed streams that one shard copies from or to one broker
+ *     at a time
  * @param clockCommitIntervalNanos the most elapsed time that retention can fail to count when the
  *     coordinator changes
  */

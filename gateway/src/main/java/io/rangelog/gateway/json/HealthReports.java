@@ -34,6 +34,7 @@ public final class HealthReports {
       findRestorePointAgeSeconds(health)
           .ifPresent(age -> report.put("restorePointAgeSeconds", age));
     }
+    addRepairProgress(health, report);
     ArrayNode unavailable = report.putArray("unavailable");
     ArrayNode underReplicated = report.putArray("underReplicated");
     ArrayNode lowResources = report.putArray("lowResources");
@@ -76,6 +77,21 @@ public final class HealthReports {
       case PRODUCER_IDS_EXHAUSTED -> "producers";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";
     };
+  }
+
+  /** The shards share the brokers' bandwidth, so the sum of their rates lasts until the end. */
+  private static void addRepairProgress(Health health, ObjectNode report) {
+    List<Health.Shard> shards = health.getShardsList();
+    long remainingBytes = shards.stream().mapToLong(Health.Shard::getRepairRemainingBytes).sum();
+    long bytesPerSecond = shards.stream().mapToLong(Health.Shard::getRepairBytesPerSecond).sum();
+    if (remainingBytes > 0) {
+      report
+          .put("repairRemainingBytes", remainingBytes)
+          .put("repairBytesPerSecond", bytesPerSecond);
+    }
+    if (remainingBytes > 0 && bytesPerSecond > 0) {
+      report.put("repairRemainingSeconds", Math.ceilDiv(remainingBytes, bytesPerSecond));
+    }
   }
 
   /** Such a shard writes no restore points, and their age is unknown. The registry is shard -1. */

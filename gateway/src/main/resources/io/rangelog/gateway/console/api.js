@@ -25,7 +25,7 @@
  *   commandsIfLost: string[], error: string | null}} Finding
  * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[],
  *   lowResources: Finding[], degraded: Finding[], unacknowledgedLoss?: string,
- *   restorePointAgeSeconds?: number}} Health
+ *   restorePointAgeSeconds?: number, repairRemainingSeconds?: number}} Health
  */
 
 const TOKEN_STORAGE_KEY = "rangelog-token";

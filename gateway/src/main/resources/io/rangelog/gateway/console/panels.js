@@ -59,13 +59,21 @@ export function createCounters(keySpace, isZoomed) {
 }
 
 /** @param {Health} health */
-export function formatHealth({ health, unacknowledgedLoss, restorePointAgeSeconds }) {
+export function formatHealth({
+  health,
+  unacknowledgedLoss,
+  restorePointAgeSeconds,
+  repairRemainingSeconds,
+}) {
   const subject = unacknowledgedLoss ? "remaining data" : "data";
   return [
     unacknowledgedLoss ? `Records may have been lost, and ${unacknowledgedLoss}. ` : "",
     health === "ok"
       ? `All ${subject} is available and fully replicated.`
       : `The cluster's state is ${health}.`,
+    repairRemainingSeconds === undefined
+      ? ""
+      : ` Repair needs about ${formatSeconds(repairRemainingSeconds)} more.`,
     restorePointAgeSeconds === undefined
       ? ""
       : ` The backup is ${formatSeconds(restorePointAgeSeconds)} old.`,

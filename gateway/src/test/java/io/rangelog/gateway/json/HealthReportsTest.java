@@ -38,6 +38,20 @@ class HealthReportsTest {
         .isFalse();
   }
 
+  @Test
+  void repairHasARemainingTimeOnlyWhileItAdvances() {
+    Health.Builder health =
+        Health.newBuilder().addShards(Health.Shard.newBuilder().setRepairRemainingBytes(3_000));
+    JsonNode waiting = HealthReports.describeHealth(health.build());
+    assertThat(waiting.get("repairRemainingBytes").asLong()).isEqualTo(3_000);
+    assertThat(waiting.has("repairRemainingSeconds")).isFalse();
+
+    health.addShardsBuilder().setRepairRemainingBytes(1_000).setRepairBytesPerSecond(200);
+
+    assertThat(HealthReports.describeHealth(health.build()).get("repairRemainingSeconds").asLong())
+        .isEqualTo(20);
+  }
+
   private static Finding.Builder createFinding(List<Integer> awaitedIds, boolean needsDataLoss) {
     return Finding.newBuilder()
         .setKind(Finding.Kind.KEYS_UNAVAILABLE)

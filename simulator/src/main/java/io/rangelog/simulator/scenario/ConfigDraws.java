@@ -98,7 +98,7 @@ final class ConfigDraws {
         /* maxReadBytes= */ Draws.drawCount(random, 256, 256 << 10),
         /* chunkCacheBytes= */ Draws.drawLogUniform(random, 16 << 10, 64 << 20),
         defaults.maxFlushDelayNanos(),
-        /* repairBytesPerSecond= */ Draws.drawLogUniform(random, 100 << 10, 50 << 20),
+        /* repairBytesPerSecond= */ Draws.drawLogUniform(random, 100 << 10, 2L << 30),
         maxProducerCount,
         producerIdleTimeoutNanos,
         maxSpanCount,

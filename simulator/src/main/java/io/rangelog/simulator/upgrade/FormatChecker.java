@@ -3,10 +3,12 @@ package io.rangelog.simulator.upgrade;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.proto.ClusterState;
 import io.rangelog.broker.cluster.proto.LocalMembership;
+import io.rangelog.broker.proto.TransferRequest.FetchBlocks;
 import io.rangelog.consensus.proto.StoredRecord;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulated.Frame;
@@ -31,6 +33,11 @@ final class FormatChecker implements FrameObserver {
    */
   private static final Set<String> DISCARDABLE_FIELDS =
       Set.of(
+          // The receiver takes a response of any size.
+          "rangelog.TransferRequest.FetchBlocks." + FetchBlocks.MAX_BYTES_FIELD_NUMBER,
+          // They are only displayed.
+          "rangelog.Health.Shard." + Health.Shard.REPAIR_REMAINING_BYTES_FIELD_NUMBER,
+          "rangelog.Health.Shard." + Health.Shard.REPAIR_BYTES_PER_SECOND_FIELD_NUMBER,
           // A hint for the layout of reads. Its default means that the run is in no replica set.
           "rangelog.Routes.Run." + Routes.Run.REPLICA_SET_ID_FIELD_NUMBER);
 

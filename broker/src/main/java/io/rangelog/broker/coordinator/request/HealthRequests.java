@@ -2,6 +2,7 @@ package io.rangelog.broker.coordinator.request;
 
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.history.ClosureDriver;
+import io.rangelog.broker.coordinator.history.RepairProgress;
 import io.rangelog.broker.coordinator.loss.TruncationDriver;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.StreamHealthUpdater;
@@ -30,6 +31,7 @@ public final class HealthRequests {
   private final StreamHealthUpdater detector;
   private final ClosureDriver closures;
   private final TruncationDriver truncations;
+  private final RepairProgress repairProgress;
   private final List<Consumer<Health>> generalCallbacks = new ArrayList<>();
 
   /** Until then, a new coordinator may not have found the disks that its predecessor awaited. */
@@ -44,12 +46,14 @@ public final class HealthRequests {
       AssignmentDriver assignments,
       StreamHealthUpdater detector,
       ClosureDriver closures,
-      TruncationDriver truncations) {
+      TruncationDriver truncations,
+      RepairProgress repairProgress) {
     this.services = services;
     this.assignments = assignments;
     this.detector = detector;
     this.closures = closures;
     this.truncations = truncations;
+    this.repairProgress = repairProgress;
     // One timeout for the probe of each leader, and one for the fences that follow.
     this.waitsKnownNanos =
         services.getElapsedNanos() + 2 * services.config().seal().responseTimeoutNanos();
@@ -133,7 +137,8 @@ public final class HealthRequests {
 
   private void startScan(List<Integer> stoppedIds, BrokerMode mode, Consumer<Health> callback) {
     HealthScan scan =
-        new HealthScan(services, assignments, detector, closures, truncations, stoppedIds);
+        new HealthScan(
+            services, assignments, detector, closures, truncations, repairProgress, stoppedIds);
     services.metadata().getTopics().forEach(scan::addTopic);
     continueScan(scan, () -> callback.accept(scan.createHealth(mode)));
   }

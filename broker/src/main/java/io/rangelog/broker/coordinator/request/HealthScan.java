@@ -7,6 +7,7 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.StalledOpens;
 import io.rangelog.broker.coordinator.history.ClosureDriver;
 import io.rangelog.broker.coordinator.history.DiskGenerationCheckDriver;
+import io.rangelog.broker.coordinator.history.RepairProgress;
 import io.rangelog.broker.coordinator.loss.TruncationDriver;
 import io.rangelog.broker.coordinator.sealing.AssignmentDriver;
 import io.rangelog.broker.coordinator.sealing.DiskWaits;
@@ -59,6 +60,7 @@ final class HealthScan {
   private record Verdict(
       Finding.@Nullable Kind kind,
       List<Integer> missingIds,
+      int missingCopyCount,
       boolean listsStoppedBroker,
       boolean hasUnusedRack) {}
 
@@ -76,6 +78,7 @@ final class HealthScan {
   private final StreamHealthUpdater detector;
   private final ClosureDriver closures;
   private final TruncationDriver truncations;
+  private final RepairProgress repairProgress;
   private final PlacementView cluster;
   private final List<Integer> stoppedIds;
   private final int activeRackCount;
@@ -96,12 +99,14 @@ final class HealthScan {
       StreamHealthUpdater detector,
       ClosureDriver closures,
       TruncationDriver truncations,
+      RepairProgress repairProgress,
       List<Integer> stoppedIds) {
     this.services = services;
     this.assignments = assignments;
     this.detector = detector;
     this.closures = closures;
     this.truncations = truncations;
+    this.repairProgress = repairProgress;
     this.cluster = services.brokers().getView();
     this.stoppedIds = stoppedIds;
     this.activeRackCount =
@@ -443,6 +448,9 @@ final class HealthScan {
         finding.addWait(truncations.describeWait(stream, verdict.missingIds()));
         finding.addUnsearchedBrokers(truncations.listUnsearchableBrokerIds(stream));
       }
+      if (verdict.kind() == Finding.Kind.HISTORY_UNDER_REPLICATED && stoppedIds.isEmpty()) {
+        addRepairProgress(stream, verdict);
+      }
       boolean lacksProvenCopy =
           verdict.kind() == Finding.Kind.HISTORY_UNAVAILABLE
               || verdict.missingIds().size() == stream.replicas().size();
@@ -456,6 +464,16 @@ final class HealthScan {
         finding.addRun(run);
       }
     }
+  }
+
+  private void addRepairProgress(ClosedStream stream, Verdict verdict) {
+    long remainingBytes = verdict.missingCopyCount() * stream.sizeBytes();
+    for (int brokerId : verdict.missingIds()) {
+      remainingBytes -= repairProgress.getCopySizeBytes(stream.streamId(), brokerId);
+    }
+    totals
+        .setRepairRemainingBytes(totals.getRepairRemainingBytes() + Math.max(0, remainingBytes))
+        .setRepairBytesPerSecond(repairProgress.getBytesPerSecond());
   }
 
   private void addPendingTruncation(ClosedStream stream) {
@@ -505,6 +523,7 @@ final class HealthScan {
             .filter(replica -> !present.contains(replica))
             .map(ReplicaId::brokerId)
             .toList(),
+        Math.max(1, cluster.getReplicationFactor() - proven.size()),
         brokerIds.stream().anyMatch(stoppedIds::contains),
         hasUnusedRack);
   }

@@ -116,7 +116,9 @@ final class TopicCoordinator implements ShardCoordinator {
     adminRequests =
         new AdminRequests(
             services, new TopicDescriber(services, planner, retention, closures), deletions);
-    healthRequests = new HealthRequests(services, assignments, detector, closures, truncations);
+    healthRequests =
+        new HealthRequests(
+            services, assignments, detector, closures, truncations, repairs.getProgress());
   }
 
   void start() {
@@ -234,6 +236,7 @@ final class TopicCoordinator implements ShardCoordinator {
       closures.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
       truncations.onReplicaStatus(stream, sender, status);
       archive.onReplicaStatus(stream, ReplicaId.fromIdentity(sender), status);
+      repairs.onReplicaStatus(sender.getBrokerId(), status);
       repairs.onCopiesReported(stream, closures.getIncompleteReplicas(stream));
     } else if (metadata.isStreamDeleted(streamId)) {
       services.sender().sendDelete(sender.getBrokerId(), streamId);

@@ -12,6 +12,7 @@ import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.policy.PlacementView;
+import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.protocol.proto.DiskSpace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores the replication factor and the rack spread of closed streams, a few at a time and the
+ * Restores the replication factor and the rack spread of closed streams, a few per broker and the
  * fewest surviving copies first. A lost replica stays listed until its replacement is complete,
  * since it may return with the only copy. So does the replica of a broker that is being
  * decommissioned.
@@ -42,7 +43,9 @@ public final class RepairDriver {
 
   private record Candidate(int survivingCount, long streamId) {}
 
-  private record RunningRepair(List<Integer> receiverIds, long startNanos) {}
+  /** {@code progressNanos} is the time of its start, or of the latest growth of a copy. */
+  private record RunningRepair(
+      List<Integer> sourceIds, List<Integer> receiverIds, long progressNanos) {}
 
   private record BrokerCondition(
       ReplicaId replica,
@@ -56,6 +59,9 @@ public final class RepairDriver {
   private static final int MAX_STREAMS_PER_TASK = 2048;
 
   private static final int MAX_SWEPT_STREAMS_PER_INTERVAL = 256;
+
+  /** Bounds the streams of busy brokers that one task passes over. */
+  private static final int MAX_DEFERRED_COUNT = 16;
 
   private static final long TASK_INTERVAL_NANOS = 5_000_000;
 
@@ -71,6 +77,7 @@ public final class RepairDriver {
   private final ArrayDeque<ClosedStream> unscannedStreams = new ArrayDeque<>();
   private final ArrayDeque<ClosedStream> unsweptStreams = new ArrayDeque<>();
   private final PollTimer pollTimer;
+  private final RepairProgress progress = new RepairProgress();
 
   /** A change of these starts a fast scan of the whole history. */
   private List<BrokerCondition> scannedConditions = List.of();
@@ -99,6 +106,20 @@ public final class RepairDriver {
     }
   }
 
+  public RepairProgress getProgress() {
+    return progress;
+  }
+
+  /** Takes the report of a closed stream's copy. A repair keeps its slot while a copy grows. */
+  public void onReplicaStatus(int brokerId, ReplicaStatus status) {
+    long nowNanos = services.getElapsedNanos();
+    if (progress.onReport(brokerId, status, nowNanos)) {
+      repairsByStreamId.computeIfPresent(
+          status.getStreamId(),
+          (_, repair) -> new RunningRepair(repair.sourceIds(), repair.receiverIds(), nowNanos));
+    }
+  }
+
   /** Frees a repair's slot when its copies are reported complete, before their marks commit. */
   public void onCopiesReported(ClosedStream stream, List<ReplicaId> incompleteReplicas) {
     RunningRepair repair = repairsByStreamId.get(stream.streamId());
@@ -115,6 +136,7 @@ public final class RepairDriver {
   }
 
   public void onInterval() {
+    progress.onInterval(services.getElapsedNanos());
     List<BrokerCondition> conditions = getConditions();
     if (unscannedStreams.isEmpty() && !conditions.equals(scannedConditions)) {
       scannedConditions = conditions;
@@ -124,12 +146,12 @@ public final class RepairDriver {
       advanceSweep();
     }
     // A copy that is stuck or was deleted must not hold its slot.
-    long minStartNanos = services.getElapsedNanos() - config.repairDelayNanos();
+    long minProgressNanos = services.getElapsedNanos() - config.repairDelayNanos();
     repairsByStreamId
         .entrySet()
         .removeIf(
             entry ->
-                entry.getValue().startNanos() < minStartNanos
+                entry.getValue().progressNanos() < minProgressNanos
                     || services.metadata().findClosedStream(entry.getKey()) == null);
     startRepairs();
   }
@@ -209,40 +231,80 @@ public final class RepairDriver {
     for (; remainingCount > 0 && !unscannedStreams.isEmpty(); remainingCount--) {
       addIfDegraded(unscannedStreams.remove());
     }
-    while (repairsByStreamId.size() < config.maxConcurrentRepairs() && !candidates.isEmpty()) {
-      if (remainingCount-- == 0) {
-        return true;
-      }
+    return startCandidates(remainingCount) || !unscannedStreams.isEmpty();
+  }
+
+  /** Returns whether it has stopped after {@code maxCount} candidates. */
+  private boolean startCandidates(int maxCount) {
+    // The next completed copy or interval continues with these.
+    List<Candidate> deferred = new ArrayList<>();
+    int count = 0;
+    while (!candidates.isEmpty()
+        && repairsByStreamId.size() < getMaxRepairCount(candidates.getFirst())
+        && mayOvertake(deferred)
+        && count++ < maxCount) {
       Candidate candidate = candidates.removeFirst();
       ClosedStream stream = services.metadata().findClosedStream(candidate.streamId());
-      if (stream == null) {
-        continue;
-      }
-      // A stream that cannot be improved now becomes a candidate again when it or a broker changes.
-      List<ReplicaId> replicas = planReplicas(stream);
-      if (!replicas.equals(stream.replicas())) {
-        List<Integer> receiverIds =
-            ReplicaId.getBrokerIds(
-                replicas.stream().filter(each -> !stream.replicas().contains(each)).toList());
-        if (!receiverIds.stream().allMatch(this::mayStartCopy)) {
-          // The next completed copy or interval continues here.
-          candidates.add(candidate);
-          break;
-        }
-        if (!receiverIds.isEmpty() && stream.sizeBytes() >= MIN_LOGGED_BYTES) {
-          LOG.info(
-              "Copying stream {} of {} bytes from the brokers {} to {}",
-              Long.toHexString(stream.streamId()),
-              stream.sizeBytes(),
-              ReplicaId.getBrokerIds(getSurvivors(stream)),
-              receiverIds);
-        }
-        repairsByStreamId.put(
-            stream.streamId(), new RunningRepair(receiverIds, services.getElapsedNanos()));
-        services.proposer().propose(ChangeFactory.createReplaceReplicas(stream, replicas));
+      if (stream != null && !tryRepair(stream)) {
+        deferred.add(candidate);
       }
     }
-    return !unscannedStreams.isEmpty();
+    candidates.addAll(deferred);
+    return count > maxCount;
+  }
+
+  /** Missing copies are repaired on all replica sets at once. Moving a copy is not urgent. */
+  private int getMaxRepairCount(Candidate candidate) {
+    PlacementView cluster = services.brokers().getView();
+    int setCount = cluster.getBrokerIds().size() / PlacementView.MAX_REPLICATION_FACTOR;
+    boolean lacksCopy = candidate.survivingCount() < cluster.getReplicationFactor();
+    return config.maxConcurrentRepairs() * (lacksCopy ? Math.max(1, setCount) : 1);
+  }
+
+  /** Busy brokers delay no repair on others, unless that stream has more copies left. */
+  private boolean mayOvertake(List<Candidate> deferred) {
+    return deferred.isEmpty()
+        || (deferred.size() < MAX_DEFERRED_COUNT
+            && deferred.getFirst().survivingCount() == candidates.getFirst().survivingCount());
+  }
+
+  /** Returns false if the stream's repair must wait for a source or a receiver. */
+  private boolean tryRepair(ClosedStream stream) {
+    List<Integer> sourceIds = ReplicaId.getBrokerIds(getSurvivors(stream));
+    if (!sourceIds.isEmpty() && sourceIds.stream().allMatch(this::isBusySource)) {
+      return false;
+    }
+    List<ReplicaId> replicas = planReplicas(stream);
+    if (replicas.equals(stream.replicas())) {
+      // A stream that cannot be improved now becomes a candidate again when it or a broker changes.
+      return true;
+    }
+    List<Integer> receiverIds =
+        ReplicaId.getBrokerIds(
+            replicas.stream().filter(each -> !stream.replicas().contains(each)).toList());
+    if (!receiverIds.stream().allMatch(this::mayStartCopy)) {
+      return false;
+    }
+    if (!receiverIds.isEmpty() && stream.sizeBytes() >= MIN_LOGGED_BYTES) {
+      LOG.info(
+          "Copying stream {} of {} bytes from the brokers {} to {}",
+          Long.toHexString(stream.streamId()),
+          stream.sizeBytes(),
+          sourceIds,
+          receiverIds);
+    }
+    long nowNanos = services.getElapsedNanos();
+    receiverIds.forEach(id -> progress.onCopyStarted(stream.streamId(), id, nowNanos));
+    repairsByStreamId.put(stream.streamId(), new RunningRepair(sourceIds, receiverIds, nowNanos));
+    services.proposer().propose(ChangeFactory.createReplaceReplicas(stream, replicas));
+    return true;
+  }
+
+  private boolean isBusySource(int brokerId) {
+    return repairsByStreamId.values().stream()
+            .filter(repair -> repair.sourceIds().contains(brokerId))
+            .count()
+        >= config.maxConcurrentRepairs();
   }
 
   private boolean mayStartCopy(int brokerId) {

@@ -64,7 +64,7 @@ public record DataPlaneConfig(
         /* maxReadBytes= */ 256 << 10,
         /* chunkCacheBytes= */ 1 << 30,
         /* maxFlushDelayNanos= */ 6_000_000,
-        /* repairBytesPerSecond= */ 50 << 20,
+        /* repairBytesPerSecond= */ 2L << 30,
         /* maxProducerCount= */ memory.getMaxProducerCount(),
         /* producerIdleTimeoutNanos= */ TimeUnit.DAYS.toNanos(7),
         /* maxSpanCount= */ memory.getMaxSpanCount(),

@@ -44,15 +44,25 @@ public final class TransferClient {
   private final Map<WindowKey, TransferWindow> windows = new HashMap<>();
   private final Set<String> refusingAddresses = new HashSet<>();
   private final Map<Integer, String> registeredAddressesByBrokerId = new HashMap<>();
+  private final Set<Integer> downBrokerIds = new HashSet<>();
   private long nextRequestId = 1;
 
   public TransferClient(DataContext context) {
     this.context = context;
   }
 
+  /** Returns whether gossip takes the broker for down, which is only a hint. */
+  public boolean isDown(BrokerEndpoint broker) {
+    return downBrokerIds.contains(broker.getBrokerId());
+  }
+
   public void setBrokers(List<BrokerInfo> brokers) {
+    downBrokerIds.clear();
     for (BrokerInfo broker : brokers) {
       registeredAddressesByBrokerId.put(broker.getBrokerId(), broker.endpoint().getAddress());
+      if (!broker.alive()) {
+        downBrokerIds.add(broker.getBrokerId());
+      }
     }
   }
 

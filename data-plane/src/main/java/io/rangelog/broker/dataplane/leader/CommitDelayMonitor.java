@@ -10,6 +10,7 @@ public final class CommitDelayMonitor {
   private static final long MIN_DURATION_NANOS = 10_000_000_000L;
 
   private long tickDelayNanos;
+  private long previousTickDelayNanos;
 
   /** The time of the slow ticks, less that of the others. */
   private long excessNanos;
@@ -26,6 +27,11 @@ public final class CommitDelayMonitor {
     return tickDelayNanos;
   }
 
+  /** Returns what {@link #getTickDelayNanos} was at the last {@link #onTick}. */
+  public long getPreviousTickDelayNanos() {
+    return previousTickDelayNanos;
+  }
+
   public void onTick() {
     long stepNanos =
         tickDelayNanos >= SLOW_COMMIT_NANOS
@@ -33,6 +39,7 @@ public final class CommitDelayMonitor {
             : -DataPlaneConfig.TICK_NANOS;
     excessNanos = Math.clamp(excessNanos + stepNanos, 0, MIN_DURATION_NANOS);
     slow = excessNanos >= (slow ? MIN_DURATION_NANOS / 2 : MIN_DURATION_NANOS);
+    previousTickDelayNanos = tickDelayNanos;
     tickDelayNanos = 0;
   }
 

@@ -18,6 +18,9 @@ import java.util.List;
 
 /** Answers another broker's requests for blocks and producer state. */
 public final class TransferServer implements ConnectionHandler {
+  /** A repair's response has up to this multiple of a normal read. */
+  static final long MAX_READ_FACTOR = 4;
+
   private final ReplicaStore store;
   private final TransferScheduler scheduler;
   private final Connection connection;
@@ -73,7 +76,7 @@ public final class TransferServer implements ConnectionHandler {
                 request.getStreamId(),
                 request.getAfterPosition(),
                 request.getThroughPosition(),
-                context.config().maxReadBytes());
+                computeReadBytes(request));
     if (blocks == null) {
       scheduler.submitRead(connection, onSent -> readBlocks(request, response, onSent));
     } else {
@@ -90,7 +93,7 @@ public final class TransferServer implements ConnectionHandler {
             request.getStreamId(),
             request.getAfterPosition(),
             request.getThroughPosition(),
-            context.config().maxReadBytes(),
+            computeReadBytes(request),
             context.loop(),
             blocks -> {
               if (blocks.isEmpty()
@@ -106,6 +109,17 @@ public final class TransferServer implements ConnectionHandler {
                 onSent.run();
               }
             });
+  }
+
+  /** A repair's response is as large as both brokers' records allow. */
+  private int computeReadBytes(TransferRequest.FetchBlocks request) {
+    int maxReadBytes = store.getServices().context().config().maxReadBytes();
+    if (request.getMaxBytes() <= 0) {
+      return maxReadBytes;
+    }
+    return store
+        .getRepairBudget()
+        .getTransferBytes(Math.clamp(MAX_READ_FACTOR * maxReadBytes, 1, request.getMaxBytes()));
   }
 
   private void sendUnverifiedBlock(

@@ -3,7 +3,11 @@ package io.rangelog.broker.dataplane.replica.repair;
 import io.rangelog.broker.proto.Replica;
 import io.rangelog.broker.proto.TransferRequest;
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
 
 /** Where and how a copy asks for blocks. */
 public final class ReplicaSources {
@@ -17,6 +21,20 @@ public final class ReplicaSources {
         .map(Replica::getEndpoint)
         .filter(endpoint -> endpoint.getBrokerId() != ownBrokerId)
         .toList();
+  }
+
+  /**
+   * Lists the other replicas for the copy of a whole stream. Each of the live ones comes first for
+   * an equal share of the streams, so that all their disks take part.
+   */
+  public static List<BrokerEndpoint> listBrokersForRepair(
+      RepairTarget replica, int ownBrokerId, Predicate<BrokerEndpoint> isDown) {
+    List<BrokerEndpoint> brokers = listBrokers(replica, ownBrokerId);
+    List<BrokerEndpoint> sources = new ArrayList<>(brokers);
+    sources.removeIf(isDown);
+    Collections.shuffle(sources, new SplittableRandom(replica.getStreamId()));
+    brokers.stream().filter(isDown).forEach(sources::add);
+    return sources;
   }
 
   public static TransferRequest.Builder createFetchRequest(
