@@ -5,8 +5,9 @@ import java.util.random.RandomGenerator;
 
 /**
  * One thread that owns some state. Only {@link #execute}, {@link #getMonotonicNanos}, {@link
- * #allocateBuffer} and {@link #getUsage} may be called from another thread. An exception that
- * escapes a task is an invariant violation, and goes to the runtime's fatal error handler.
+ * #allocateBuffer}, {@link #wrapArray} and {@link #getUsage} may be called from another thread. An
+ * exception that escapes a task is an invariant violation, and goes to the runtime's fatal error
+ * handler.
  */
 public interface EventLoop {
   /** Returns a time that never decreases. It keeps advancing while the process is paused. */
@@ -54,6 +55,14 @@ public interface EventLoop {
   /** Returns a buffer with undefined contents. Any thread may call this. */
   default SharedBuffer allocateBuffer(int sizeBytes) {
     return new SharedBuffer(ByteBuffer.allocate(sizeBytes));
+  }
+
+  /**
+   * Returns a buffer of bytes that never change, without copying them. All connections that send it
+   * share one copy. Any thread may call this.
+   */
+  default SharedBuffer wrapArray(byte[] array, int offset, int length) {
+    return new SharedBuffer(ByteBuffer.wrap(array, offset, length).slice());
   }
 
   /** Adds {@code sampleCount} samples to the stage's histogram, if the runtime keeps one. */

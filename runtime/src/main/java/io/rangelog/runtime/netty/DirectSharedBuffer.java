@@ -5,7 +5,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.rangelog.runtime.SharedBuffer;
 
 /** A {@link SharedBuffer} off the heap, which sockets write without a copy. */
-final class DirectSharedBuffer extends SharedBuffer {
+final class DirectSharedBuffer extends SocketBuffer {
   /**
    * One arena without thread caches, so that a buffer which one thread frees serves any other. It
    * is apart from the sockets' pool, which long-lived buffers would fragment.
@@ -34,7 +34,7 @@ final class DirectSharedBuffer extends SharedBuffer {
     return new DirectSharedBuffer(ALLOCATOR.directBuffer(sizeBytes));
   }
 
-  /** The slice keeps the memory until it is released too. */
+  @Override
   ByteBuf createRetainedSlice() {
     requireReferenced();
     return buffer.retainedSlice(0, getSizeBytes());

@@ -1,10 +1,10 @@
 package io.rangelog.runtime.netty;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.internal.PlatformDependent;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +36,11 @@ final class FrameDecoder {
     return output.writeInt(payloadLength).writeByte(type.getCode());
   }
 
+  /** Consumes {@code input} up to the next frame's payload, and returns whether it got that far. */
+  boolean readHeader(ByteBuf input) {
+    return type != null || (readMagic(input) && readLengthAndType(input));
+  }
+
   /**
    * Consumes {@code input} up to the end of the next frame.
    *
@@ -43,7 +48,7 @@ final class FrameDecoder {
    *     null if {@code input} is exhausted
    */
   @Nullable FrameType readFrame(ByteBuf input) {
-    if (type == null && !(readMagic(input) && readHeader(input))) {
+    if (!readHeader(input)) {
       return null;
     }
     byte[] payload = partialPayload;
@@ -60,7 +65,11 @@ final class FrameDecoder {
           isPreallocating
               ? receivedBytes * MAX_ALLOCATION_FACTOR
               : Math.max(receivedBytes, 2 * payload.length);
-      payload = Arrays.copyOf(payload, Math.min(payloadLength, capacity));
+      // No handler sees the array before all of it is written.
+      byte[] grownPayload =
+          PlatformDependent.allocateUninitializedArray(Math.min(payloadLength, capacity));
+      System.arraycopy(payload, 0, grownPayload, 0, payloadByteCount);
+      payload = grownPayload;
     }
     input.readBytes(payload, payloadByteCount, copiedBytes);
     payloadByteCount = receivedBytes;
@@ -127,7 +136,7 @@ final class FrameDecoder {
     return magicByteCount == Integer.BYTES;
   }
 
-  private boolean readHeader(ByteBuf input) {
+  private boolean readLengthAndType(ByteBuf input) {
     while (headerByteCount < HEADER_BYTES) {
       if (!input.isReadable()) {
         return false;

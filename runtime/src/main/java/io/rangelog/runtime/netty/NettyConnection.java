@@ -188,7 +188,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (closed) {
       return;
     }
-    if (!(body instanceof DirectSharedBuffer directBody)) {
+    if (!(body instanceof SocketBuffer directBody)) {
       startFrame(type, length, length).writeBytes(header).writeBytes(body.createView());
       return;
     }
@@ -371,12 +371,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     loop.startPass();
     ByteBuf input = (ByteBuf) message;
     try {
-      FrameType type;
-      while (handler != null && (type = decoder.readFrame(input)) != null) {
+      while (handler != null && decoder.readHeader(input)) {
+        if (decoder.getIncompletePayloadLength()
+            > decoder.getReceivedPayloadBytes() + input.readableBytes()) {
+          // With a permit, the first part is copied into the array of the whole frame.
+          requestPermit();
+        }
+        FrameType type = decoder.readFrame(input);
+        if (type == null) {
+          break;
+        }
         releasePermit();
         dispatchFrame(handler, type, decoder.takePayload());
       }
-      requestPermit();
       if (probeTimer != null && decoder.getReceivedPayloadBytes() >= FramePacer.MIN_FRAME_BYTES) {
         lastFrameWasFast = true;
         releasePermit();

@@ -28,6 +28,9 @@ class NettyLoop implements EventLoop {
   /** Copying a smaller buffer to each connection costs less than sharing it. */
   private static final int MIN_DIRECT_BUFFER_BYTES = 1 << 10;
 
+  /** Likewise for a buffer that only two or three connections send, such as a block. */
+  private static final int MIN_WRAPPED_ARRAY_BYTES = 16 << 10;
+
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   static final long STOP_TIMEOUT_SECONDS = 10;
@@ -156,6 +159,13 @@ class NettyLoop implements EventLoop {
     return sizeBytes < MIN_DIRECT_BUFFER_BYTES
         ? EventLoop.super.allocateBuffer(sizeBytes)
         : DirectSharedBuffer.allocate(sizeBytes);
+  }
+
+  @Override
+  public SharedBuffer wrapArray(byte[] array, int offset, int length) {
+    return length < MIN_WRAPPED_ARRAY_BYTES
+        ? EventLoop.super.wrapArray(array, offset, length)
+        : new WrappedArrayBuffer(array, offset, length);
   }
 
   IoEventLoop getExecutor() {

@@ -10,10 +10,14 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.runtime.SharedBuffer;
 import java.util.List;
 
 /** Replicates one stream to one follower: directly while it keeps up, else from storage. */
 final class FollowerProgress {
+  private static final byte[] EMPTY_HEADER = {};
+
   private final DataContext context;
   private final StreamLeader leader;
   private final StreamReplica replica;
@@ -106,14 +110,22 @@ final class FollowerProgress {
     }
   }
 
-  void sendBlock(Block block) {
+  /** Sends {@code block} to those of {@code followers} that can take it now, from one buffer. */
+  static void sendBlock(EventLoop loop, Block block, List<FollowerProgress> followers) {
+    SharedBuffer buffer = loop.wrapArray(block.getArray(), block.getOffset(), block.getSizeBytes());
+    for (FollowerProgress follower : followers) {
+      follower.sendBlock(block, buffer);
+    }
+    buffer.release();
+  }
+
+  private void sendBlock(Block block, SharedBuffer buffer) {
     Connection connection = link.getConnection();
     if (connection != null
         && !detached
         && block.getPreviousPosition() == sentPosition
         && link.hasWindow()) {
-      connection.send(
-          FrameType.STREAM_APPEND, block.getArray(), block.getOffset(), block.getSizeBytes());
+      connection.sendShared(FrameType.STREAM_APPEND, EMPTY_HEADER, buffer);
       sentPosition = block.getLastPosition();
     }
   }
@@ -196,7 +208,7 @@ final class FollowerProgress {
       detach();
       leader.onFollowerRefused();
     }
-    blocks.forEach(this::sendBlock);
+    blocks.forEach(block -> sendBlock(context.loop(), block, List.of(this)));
     sendMissingBlocks();
   }
 }

@@ -581,9 +581,7 @@ public final class StreamLeader implements ReplicaRole {
     uncommittedBlocks.add(uncommitted);
     addUncommittedBytes(block.getSizeBytes());
     replica.append(block);
-    for (FollowerProgress follower : followers) {
-      follower.sendBlock(block);
-    }
+    FollowerProgress.sendBlock(context.loop(), block, followers);
   }
 
   private void addUncommittedBytes(long deltaBytes) {
