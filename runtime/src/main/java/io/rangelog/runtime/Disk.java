@@ -63,6 +63,21 @@ public interface Disk {
    */
   void syncFiles(List<DiskFile> files) throws IOException;
 
+  /** Returns how many of the parts of {@link #runConcurrently} gain from a thread of their own. */
+  default int getWriteConcurrency() {
+    return 1;
+  }
+
+  /**
+   * Runs {@code parts}, possibly at the same time, and returns or throws once all have ended. They
+   * must not write the same file.
+   */
+  default void runConcurrently(List<DiskQueue.Work> parts) throws IOException {
+    for (DiskQueue.Work part : parts) {
+      part.run();
+    }
+  }
+
   /** Makes earlier creations, renames and deletions durable. */
   void syncDirectory() throws IOException;
 

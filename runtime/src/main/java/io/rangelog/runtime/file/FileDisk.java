@@ -24,7 +24,6 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -51,6 +50,10 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileDisk.class);
   private static final String LOCK_FILE_NAME = "lock";
+
+  /** One thread for each replica that a broker holds of a busy topic. */
+  private static final int MAX_WRITE_CONCURRENCY = 3;
+
   private static final int ALIGNMENT_BYTES = 4096;
 
   /** Smaller buffers, such as the tail cache's, are allocated on loops that must not stall. */
@@ -236,18 +239,38 @@ public final class FileDisk implements Disk, Closeable {
 
   @Override
   public void syncFiles(List<DiskFile> files) throws IOException {
-    if (files.isEmpty()) {
+    runConcurrently(files.stream().<DiskQueue.Work>map(file -> () -> syncFile(file)).toList());
+  }
+
+  @Override
+  public int getWriteConcurrency() {
+    // A write delay stands for the bandwidth of the whole disk.
+    return writeDelayNanosPerMebibyte > 0
+        ? 1
+        : Math.max(
+            1, Math.min(Runtime.getRuntime().availableProcessors() - 1, MAX_WRITE_CONCURRENCY));
+  }
+
+  @Override
+  public void runConcurrently(List<DiskQueue.Work> parts) throws IOException {
+    if (parts.isEmpty()) {
       return;
     }
-    List<CompletableFuture<Void>> others = new ArrayList<>();
-    for (DiskFile file : files.subList(1, files.size())) {
-      others.add(CompletableFuture.runAsync(() -> syncFileUnchecked(file), syncExecutor));
+    CompletableFuture<?>[] results = new CompletableFuture<?>[parts.size()];
+    // The first part runs last, on the calling thread.
+    for (int index = parts.size() - 1; index >= 0; index--) {
+      DiskQueue.Work part = parts.get(index);
+      results[index] =
+          CompletableFuture.runAsync(
+              () -> runUnchecked(part), index == 0 ? Runnable::run : syncExecutor);
     }
-    syncFile(files.get(0));
     try {
-      others.forEach(CompletableFuture::join);
+      CompletableFuture.allOf(results).join();
     } catch (CompletionException e) {
-      throw new IOException("fsync failed in " + directory, e.getCause());
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw failure.getCause();
+      }
+      throw e;
     }
   }
 
@@ -437,9 +460,9 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
-  private void syncFileUnchecked(DiskFile file) {
+  private static void runUnchecked(DiskQueue.Work work) {
     try {
-      syncFile(file);
+      work.run();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

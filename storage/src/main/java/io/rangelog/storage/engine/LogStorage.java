@@ -88,7 +88,8 @@ public final class LogStorage implements Storage {
             result.manifest(),
             result.log(),
             result.state(),
-            new WriteThroughPolicy(config, streams.getCommitWriter(), mutations, result.state()),
+            new WriteThroughPolicy(
+                config, disk, streams.getCommitWriters(), mutations, result.state()),
             diskGeneration);
     this.log = checkpointer.getLog();
     this.batch = new LogBatch(log, dataLoop);

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ public final class StreamTable {
 
   private final TailCache cache;
   private final StreamFlusher flusher;
-  private final StreamFileWriter commitWriter;
+  private final List<StreamFileWriter> commitWriters;
   private final StreamFileReader recoveryReader;
   private final ReadThreads readThreads;
   private final AtomicLong sizeBytes = new AtomicLong();
@@ -54,7 +55,10 @@ public final class StreamTable {
   public StreamTable(StorageConfig config, Disk disk) {
     this.cache = new TailCache(config, disk);
     this.flusher = new StreamFlusher(config, disk, cache);
-    this.commitWriter = new StreamFileWriter(config, disk, cache);
+    this.commitWriters =
+        Stream.generate(() -> new StreamFileWriter(config, disk, cache))
+            .limit(disk.getWriteConcurrency())
+            .toList();
     this.recoveryReader = new StreamFileReader(config, disk, ReadErrorPolicy.THROW);
     this.readThreads = new ReadThreads(config, disk);
   }
@@ -63,9 +67,9 @@ public final class StreamTable {
     return flusher;
   }
 
-  /** Returns the writer of the thread that writes the current group. */
-  public StreamFileWriter getCommitWriter() {
-    return commitWriter;
+  /** Returns one writer for each thread that writes a part of the current group. */
+  public List<StreamFileWriter> getCommitWriters() {
+    return commitWriters;
   }
 
   /** Sets a listener that any thread may call. */
@@ -176,7 +180,7 @@ public final class StreamTable {
     flusher.flushNow();
     addSizeBytes(end.offsetBytes() - stream.appendedBytes);
     stream.skipTo(end, lastRecordPosition);
-    commitWriter.extendFile(stream);
+    commitWriters.getFirst().extendFile(stream);
   }
 
   /** Makes {@code block} readable, and returns its address in the cache. */
