@@ -46,11 +46,19 @@ final class InputWindow {
     unconfirmedBytes += sizeBytes;
     unrequestedBytes += sizeBytes;
     if (unrequestedBytes >= limitBytes / CONFIRMATIONS_PER_WINDOW) {
+      updateLimit();
+    } else {
+      updateFull();
+    }
+  }
+
+  /** Starts a round trip too, so that a full window always has one in progress. */
+  void updateLimit() {
+    limitBytes = computeLimitBytes.getAsLong();
+    if (unrequestedBytes > 0) {
       long requestedBytes = unrequestedBytes;
       unrequestedBytes = 0;
       chargeHeap(requestedBytes);
-      // The limit changes only here, so a full window always has a round trip in progress.
-      limitBytes = computeLimitBytes.getAsLong();
       startRoundTrip.accept(() -> confirmBytes(requestedBytes));
     }
     updateFull();

@@ -15,7 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class SocketHandler implements ConnectionHandler {
   /** As much as a loop reads from one socket in a pass, so one client cannot delay the others. */
-  static final long MAX_INPUT_BYTES = 2 << 20;
+  private static final long MAX_WINDOW_BYTES = 2 << 20;
+
+  /**
+   * The window starts at this size, doubles whenever it has stopped the socket, and returns to this
+   * size when the handler stops it. A handler with a slow disk or a quota thus gets little input
+   * after its stop.
+   */
+  private static final long MIN_WINDOW_BYTES = 64 << 10;
 
   /**
    * Handlers measure silence in far longer ticks, so further reports would only wake their loop.
@@ -32,6 +39,7 @@ final class SocketHandler implements ConnectionHandler {
   /** The part of the handler's sent bytes that the socket has taken. */
   private volatile long takenBytes;
 
+  private long windowBytes = MIN_WINDOW_BYTES;
   private long retainedBytes;
 
   /** Input that was already read when the bridge became full, and that exceeds its limit. */
@@ -47,7 +55,10 @@ final class SocketHandler implements ConnectionHandler {
     this.parser = parser;
     this.window =
         new InputWindow(
-            () -> MAX_INPUT_BYTES, bridge::startRoundTrip, /* heapAccount= */ null, windowListener);
+            () -> windowBytes,
+            bridge::startRoundTrip,
+            /* heapAccount= */ null,
+            this::onWindowChanged);
     this.nextPartialFrameNanos = bridge.getSocketLoop().getMonotonicNanos();
   }
 
@@ -92,6 +103,10 @@ final class SocketHandler implements ConnectionHandler {
 
   void setReadEnabled(boolean enabled) {
     readEnabled = enabled;
+    if (!enabled) {
+      windowBytes = MIN_WINDOW_BYTES;
+      window.updateLimit();
+    }
     updateReading();
   }
 
@@ -149,6 +164,13 @@ final class SocketHandler implements ConnectionHandler {
   @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
   private void countTakenFrame(int payloadBytes) {
     takenBytes += payloadBytes + LoopBridge.EVENT_OVERHEAD_BYTES;
+  }
+
+  private void onWindowChanged() {
+    if (readEnabled && !window.isFull()) {
+      windowBytes = Math.min(2 * windowBytes, MAX_WINDOW_BYTES);
+    }
+    updateReading();
   }
 
   private void updateReading() {
