@@ -81,7 +81,7 @@ final class DataNode {
     this.context = context;
     this.ioLoops = ioLoops;
     this.delivery = delivery;
-    this.commitCycle = new CommitCycle(context.loop());
+    this.commitCycle = new CommitCycle(context.loop(), ioLoops.getLoops());
     ReportSender reportSender = new ReportSender(context);
     LeaderTotals totals = new LeaderTotals();
     transferClient = new TransferClient(context);

@@ -6,6 +6,7 @@ import io.rangelog.simulated.CpuModel;
 import io.rangelog.simulated.FrameInterceptor;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedCpu;
+import io.rangelog.simulated.SimulatedLoop;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.simulator.cluster.BrokerCosts;
@@ -152,6 +153,7 @@ public final class Faults {
       }
       case REPEATED_RESTART -> impairHost(host, () -> restartRepeatedly(target, durationNanos));
       case PAUSE -> pauseProcess(host, target.getProcess(), durationNanos);
+      case HUNG_LOOP -> impairHost(host, () -> hangLoop(target.getProcess(), durationNanos));
       case ISOLATION -> {
         partitionHosts(List.of(host), otherHosts, durationNanos);
         yield new Scope(host);
@@ -253,6 +255,19 @@ public final class Faults {
       holds.holdResource(process, durationNanos, process::resume);
     }
     return new Scope(host);
+  }
+
+  private void hangLoop(@Nullable SimulatedProcess process, long durationNanos) {
+    if (process != null) {
+      SimulatedLoop loop =
+          Draws.drawElement(
+              random,
+              process.getLoops().stream()
+                  .filter(each -> each.getName().matches("data|io\\d+"))
+                  .toList());
+      loop.setHung(true);
+      holds.holdResource(loop, durationNanos, () -> loop.setHung(false));
+    }
   }
 
   private void limitCpu(@Nullable SimulatedProcess process, long durationNanos) {

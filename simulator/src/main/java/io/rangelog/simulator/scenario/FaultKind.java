@@ -57,7 +57,9 @@ public enum FaultKind {
   ROLLING_RESTART,
   CLOCK_STEP,
   CLIENT_CRASH,
-  CLIENT_PAUSE;
+  CLIENT_PAUSE,
+  /** Stops the data loop or an I/O loop of one broker, while its other loops run. */
+  HUNG_LOOP;
 
   /** Returns whether the fault can take synced data away from a broker. */
   public boolean destroysData() {

@@ -3,6 +3,9 @@ package io.rangelog.broker.dataplane.common;
 import io.rangelog.protocol.Linger;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The schedule of a busy broker. Most of its CPU time is spent per commit and not per record, so it
@@ -13,10 +16,13 @@ import io.rangelog.runtime.LoopUsage;
 public final class CommitCycle {
   private static final long SAMPLE_NANOS = 500_000_000;
 
-  /** The data loop's share of the broker's cores, above which the interval doubles. */
+  /**
+   * The share of the broker's cores that the data and I/O loops take, above which the interval
+   * doubles.
+   */
   private static final double MAX_CPU_SHARE = 1.0 / 6;
 
-  /** The loop is one thread, so further cores do not relieve it. */
+  /** A loop is one thread, so further cores do not relieve it. */
   private static final double MAX_BUSY_FRACTION = 2.0 / 3;
 
   /** Divides both limits while the delivery loops are saturated. */
@@ -29,35 +35,47 @@ public final class CommitCycle {
   private static final int SYNC_DELAY_DIVISOR = 5;
 
   private final EventLoop loop;
-  private LoopUsage sampledUsage;
+  private final List<EventLoop> sampledLoops;
+  private List<LoopUsage> sampledUsages;
+  private long sampledNanos;
   private long lingerNanos;
   private boolean deliverySaturated;
   private long syncDueNanos;
   private long maxSyncDelayNanos;
 
-  public CommitCycle(EventLoop loop) {
+  public CommitCycle(EventLoop loop, List<EventLoop> ioLoops) {
     this.loop = loop;
-    this.sampledUsage = loop.getUsage();
+    this.sampledLoops = Stream.concat(Stream.of(loop), ioLoops.stream()).toList();
+    this.sampledUsages = sampledLoops.stream().map(EventLoop::getUsage).toList();
+    this.sampledNanos = loop.getMonotonicNanos();
   }
 
   public void onTick(boolean isDeliverySaturated, long deliveryDelayNanos) {
     deliverySaturated = isDeliverySaturated;
-    LoopUsage usage = loop.getUsage();
-    LoopUsage recentUsage = usage.subtract(sampledUsage);
-    if (recentUsage.elapsedNanos() < SAMPLE_NANOS) {
+    if (loop.getMonotonicNanos() - sampledNanos < SAMPLE_NANOS) {
       return;
     }
-    sampledUsage = usage;
-    double maxBusyFraction =
-        Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION)
-            / (deliverySaturated ? SATURATION_DIVISOR : 1);
+    double relativeLoad = sampleRelativeLoad() * (deliverySaturated ? SATURATION_DIVISOR : 1);
     // Records that wait this long for their delivery gain little from more frequent commits.
-    if (recentUsage.getBusyFraction() > maxBusyFraction
-        || deliveryDelayNanos >= 2 * Linger.MAX_NANOS) {
+    if (relativeLoad > 1 || deliveryDelayNanos >= 2 * Linger.MAX_NANOS) {
       lingerNanos = Math.clamp(2 * lingerNanos, Linger.MIN_NANOS, Linger.MAX_NANOS);
-    } else if (recentUsage.getBusyFraction() < maxBusyFraction / 2) {
+    } else if (relativeLoad < 0.5) {
       lingerNanos = Linger.limitNanos(lingerNanos / 2);
     }
+  }
+
+  /** Returns the load since the previous call, as a multiple of the nearer of the two limits. */
+  private double sampleRelativeLoad() {
+    List<LoopUsage> usages = sampledLoops.stream().map(EventLoop::getUsage).toList();
+    DoubleSummaryStatistics busyFractions = new DoubleSummaryStatistics();
+    for (int index = 0; index < usages.size(); index++) {
+      busyFractions.accept(usages.get(index).subtract(sampledUsages.get(index)).getBusyFraction());
+    }
+    sampledUsages = usages;
+    sampledNanos = loop.getMonotonicNanos();
+    return Math.max(
+        busyFractions.getSum() / (MAX_CPU_SHARE * loop.getCoreCount()),
+        busyFractions.getMax() / MAX_BUSY_FRACTION);
   }
 
   /** Returns the interval that this broker recommends to its clients, or 0. */
