@@ -208,7 +208,7 @@ final class DataNode {
   }
 
   void onBrokers(List<BrokerInfo> brokers) {
-    ioLoops.getForwardingLoop().execute(() -> forwarding.setBrokers(brokers));
+    ioLoops.runOnForwardingLoop(() -> forwarding.setBrokers(brokers));
     archive.ifPresent(service -> service.setBrokers(brokers));
     transferClient.setBrokers(brokers);
     producerStates.setBrokers(brokers);

@@ -52,6 +52,15 @@ public final class IoLoops {
     return loops.isEmpty() ? dataLoop : loops.get(0);
   }
 
+  /** Only the data loop may call this. Without I/O loops, {@code task} runs inline. */
+  public void runOnForwardingLoop(Runnable task) {
+    if (loops.isEmpty()) {
+      task.run();
+    } else {
+      getForwardingLoop().execute(task);
+    }
+  }
+
   /** Moves the socket of a connection that the data loop has accepted to an I/O loop. */
   public Network.Admission bridgeAdmission(
       Hello hello, Network.Admission admission, FrameParser parser) {
