@@ -11,13 +11,45 @@ Every 10 to 30 s, a consumer moves each stream to the replica that its fixed ran
 |---|---|
 | Move after a handshake | Built first. A replica that is starting or behind would hold the subscription for 400 ms. |
 | Subscribe to one hash of the stream, and move after a delivery | Chosen (`ReplicaProbe`). An idle stream does not move, and costs nothing where it is. |
-| Brokers report their load, and clients move to the lower one | Not built. It would also remove the variance of the ranking, which is 10% per broker for 200 consumers. |
+| Brokers report their load, and clients move to the lower one | Built later, for [heavy readers](#heavy-readers) only. The variance of the ranking is 10% per broker for 200 consumers. |
 
 A wrong guess led to the probe: a delay of 414 ms in `HealingTest.rollingRestartDelaysNoRecordByMoreThan100Millis` looked like such a held subscription, and stayed with the probe. The new random draws had exposed an old fault.
 A recovery chose a broker that had just started as the leader, and that broker first waited for its peers' clocks. `SuccessorSelector` now prefers another survivor.
 
 A consumer whose records are over 30 s old moves to each stream's first replica, so that replays share a cache. The age of the cursor would be the wrong signal, since it is old on any idle topic.
 A broker that redirects as saturated is avoided for 30 s, and twice as long at each repetition.
+
+An idle stream did cost something where it was: a topic with a burst every 10 s stayed in the wrong rack, because most probes fell between two bursts. From wire version 6, a probe asks for a confirmation, which an up-to-date replica sends at once.
+
+## Heavy readers
+
+On 90 brokers, the busiest broker delivered twice the median. Ten services read everything, and their random rankings gave some member of a set seven of the ten.
+
+| Option | Verdict |
+|---|---|
+| Brokers redirect heavy sessions, by the gossiped load of their peers | Not built. Gossip is seconds old, so all sessions of a broker would move on the same stale figure. |
+| Every session chooses by load | Not built. 590 small sessions already spread within about 6%, and each comparison costs two handshakes. |
+| A session above 256 KiB/s and a 32nd of its broker's load asks the other replicas, at random times | Chosen (`HeavySessionBalancer`). It moves if the difference exceeds 1.5 times its own rate, so two brokers never swap it back. |
+
+Equal readers end at most one reader apart. For the fleet, that is 4, 3 and 3 readers on top of about 3.3 readers' worth of filtered sessions, or 1.16 times the median by calculation. A consumer with a rack stays in it, whatever the load.
+
+## Slow paths
+
+A consumer used to leave a replica only after silence. `SlowPathSwitcher` now races a late session against another replica for a second.
+
+| Option | Verdict |
+|---|---|
+| Move when the delay is high, and see | Not built. In a general overload, every consumer would move, and lose its broker's cache. |
+| Probe one hash at the other replica | Not built. It measures no bandwidth, so it always looks better than a saturated path, even if the client's own network is the limit. |
+| Read the same records from both, and compare the positions | Chosen. It costs a second of duplicate bytes, with a pause that doubles to a minute while nothing is gained. |
+
+Three things went wrong in the simulator first:
+
+- Four consumers shared one socket behind a slow network. A probe has a socket of its own, so it got half of the link and won. A win now requires that the probe's bytes were not taken from the session's socket.
+- Thirty consumers that started behind all raced at once, and left before their broker had noticed its saturation. A consumer that has never been live now waits 10 s, in which the broker redirects a few at a time.
+- A probe with 1 MiB of credit occupied a link of 60 KB/s long after its second. Its credit now starts at 32 KiB, and grows with what arrives.
+
+In `ConsumerPathTest`, the delay is back under 50 ms within 5 s after a replica's link drops to 40% of the rate, and within 4 s after it gains 100 ms of latency.
 
 ## Rankings
 

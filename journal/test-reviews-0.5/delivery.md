@@ -9,3 +9,4 @@
 | `CatchUpOrderTest`, `DeliveryCostTest`, `LaggingConsumersTest`, `LowBandwidthTest`, `ReplicaSelectionTest`, `SaturatedLinkTest`, `SharedConnectionBacklogTest`, `SlowLinkTest` | They call `disableCompression`. | Their consumers thus keep the old default. The values are mostly zeros, so compression would remove the load. |
 | Scripted tests that hold or count `DELIVERY` frames | They match all three frame types, through `Frames.isDelivery`. | The same assertions |
 | `ReaderStyle` | 70% of the random readers accept compression instead of 30%, and so does the final read. | No draw was added. |
+| `ReplicaSelectionTest#heartbeatsThatWaitBehindABacklog...` | Its late consumers now race another replica, so it ignores the subscriptions of probes. | It still allows one real subscription per consumer, so a closed socket or a move fails it. |

@@ -12,6 +12,7 @@ import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
@@ -94,6 +95,7 @@ final class ClientConnection implements ConnectionHandler {
       }
       case PRODUCE_REJECTION -> Messages.parse(ProduceRejection.parser(), payload);
       case BARRIER_RESPONSE -> Messages.parse(BarrierResponse.parser(), payload);
+      case DELIVERY_STATUS -> Messages.parse(DeliveryStatus.parser(), payload);
       case REDIRECT -> Messages.parse(Redirect.parser(), payload);
       case CHANNEL_BATCH -> {
         ChannelBatch batch = new ChannelBatch(payload);

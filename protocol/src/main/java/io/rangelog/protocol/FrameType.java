@@ -40,6 +40,8 @@ public enum FrameType {
   SESSION_CLOSE(36),
   /** See {@link DeliveryBatch}. From wire version 6. */
   DELIVERY_BATCH(37),
+  /** From wire version 6. A consumer sends it empty, and the broker answers a DeliveryStatus. */
+  DELIVERY_STATUS(38),
   PEER_CONTROL(40),
   STREAM_START(50),
   /** One {@link Block}. */

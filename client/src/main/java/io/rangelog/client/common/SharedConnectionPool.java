@@ -25,6 +25,7 @@ public final class SharedConnectionPool {
     private final Set<Connection> sessions = new HashSet<>();
     private boolean lagging;
     private long backlogBytes;
+    private long deliveredBytes;
 
     private Entry(String address, Hello hello, boolean lagging) {
       this.address = address;
@@ -58,8 +59,14 @@ public final class SharedConnectionPool {
       return lagging == isSessionLagging;
     }
 
-    public void addBacklogBytes(int sizeBytes) {
-      backlogBytes += sizeBytes;
+    public void addDelivery(int sizeBytes, boolean isBacklog) {
+      deliveredBytes += sizeBytes;
+      backlogBytes += isBacklog ? sizeBytes : 0;
+    }
+
+    /** Returns the uncompressed size of all sessions' deliveries. */
+    public long getDeliveredBytes() {
+      return deliveredBytes;
     }
 
     /** Returns the size of all deliveries that were already old when they arrived. */

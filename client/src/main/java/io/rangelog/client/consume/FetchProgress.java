@@ -73,6 +73,12 @@ final class FetchProgress {
     return PositionMaps.restrictPositions(positions, intervals);
   }
 
+  /** Returns 0 for a hash that the consumer no longer reads. */
+  long getPosition(long hash) {
+    Long position = positions.get(hash);
+    return position == null ? 0 : position;
+  }
+
   void addDelivery(Delivery delivery) {
     IntervalSet intervals = delivery.getIntervals();
     if (delivery.getRecordCount() == 0) {

@@ -46,6 +46,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final ReadReplicaSelector selector;
   private final SourceTable sources;
   private final ReplicaRebalancer rebalancer;
+  private final SlowPathSwitcher slowPaths;
   private LossTracker losses;
   private int refusalCount;
   private boolean resolvingEnd;
@@ -71,8 +72,17 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     this.selector =
         new ReadReplicaSelector(
             context, progress.getUnfinishedIntervals(), lagMeter, sources::hasConnection);
+    ReplicaProbe.Factory probeFactory =
+        (address, probed, scope) ->
+            new ReplicaProbe(
+                progress,
+                probed,
+                scope,
+                listener ->
+                    new ReplicaConnection(context, address, options, lagMeter.copy(), listener));
     this.rebalancer =
-        new ReplicaRebalancer(context, options, progress, sources, selector, lagMeter);
+        new ReplicaRebalancer(context.loop(), sources, selector, lagMeter, probeFactory);
+    this.slowPaths = new SlowPathSwitcher(sources, selector, probeFactory);
     this.locator = new Locator(context.loop(), control, start, progress, this);
   }
 
@@ -113,6 +123,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     progress.moveTo(positionMap, keptKeys);
     losses = new LossTracker(progress.getStart(), progress);
     selector.setSlice(progress.getUnfinishedIntervals());
+    slowPaths.cancelTrial();
     sources.unsubscribeIntervals(droppedKeys);
     locator.forgetIntervals(droppedKeys);
     locator.scheduleLocate();
@@ -122,6 +133,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   public void onTick() {
     sources.onTick();
     rebalancer.onTick();
+    slowPaths.onTick();
     locator.onTick(context.network().getMaxUsualHandshakeNanos());
   }
 
@@ -278,15 +290,20 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
 
   private void grantCredit(ReplicaConnection connection, int shareCount) {
     long targetBytes = Math.max(1, totalCreditBytes / shareCount);
-    if (connection.needsCredit(targetBytes)
-        && queue.checkSpace(() -> sources.getConnections().forEach(this::grantCredit))) {
+    if (!connection.needsCredit(targetBytes)) {
+      return;
+    }
+    if (queue.checkSpace(() -> sources.getConnections().forEach(this::grantCredit))) {
       connection.raiseCredit(targetBytes);
+    } else {
+      slowPaths.onBackpressure();
     }
   }
 
   private void closeConnections() {
     sources.closeConnections();
     rebalancer.cancelProbes();
+    slowPaths.cancelTrial();
   }
 
   private void onEndResolved(

@@ -24,6 +24,15 @@ final class Locator {
   static final long EARLIEST_POSITION = -1;
   private static final long FALLBACK_NANOS = 1_000_000_000;
 
+  /** After this time without a request, the next one belongs to another outage. */
+  private static final long MAX_OUTAGE_GAP_NANOS = 3_000_000_000L;
+
+  /** An outage this short is a failover, which no backoff may lengthen. */
+  private static final long MAX_FAILOVER_NANOS = 5_000_000_000L;
+
+  private static final long MAX_OUTAGE_DELAY_NANOS = 1_500_000_000;
+  private static final int OUTAGE_DELAY_DIVISOR = 10;
+
   /** The limit of a coordinator. */
   private static final int MAX_POSITION_COUNT = 1 << 16;
 
@@ -57,6 +66,8 @@ final class Locator {
 
   private boolean locating;
   private long locateStartNanos;
+  private long outageStartNanos;
+  private long lastActiveNanos;
   private int portionIndex;
   private boolean stopped;
 
@@ -90,8 +101,14 @@ final class Locator {
     if (!intervals.isEmpty()) {
       locating = true;
       locateStartNanos = loop.getMonotonicNanos();
-      loop.schedule(
-          hasAdvanced(intervals) ? 0 : backoff.computeNextDelayNanos(), this::sendRequest);
+      boolean hasAdvanced = hasAdvanced(intervals);
+      if (hasAdvanced || locateStartNanos - lastActiveNanos > MAX_OUTAGE_GAP_NANOS) {
+        outageStartNanos = locateStartNanos;
+      }
+      lastActiveNanos = locateStartNanos;
+      long delayNanos =
+          hasAdvanced ? 0 : backoff.computeNextDelayNanos() + computeOutageDelayNanos();
+      loop.schedule(delayNanos, this::sendRequest);
     }
   }
 
@@ -99,8 +116,12 @@ final class Locator {
    * A fallback subscription voids the response, so it waits a further {@code networkDelayNanos}.
    */
   void onTick(long networkDelayNanos) {
-    if (locating
-        && loop.getMonotonicNanos() - locateStartNanos > FALLBACK_NANOS + networkDelayNanos) {
+    if (!locating) {
+      return;
+    }
+    lastActiveNanos = loop.getMonotonicNanos();
+    if (lastActiveNanos - locateStartNanos
+        > FALLBACK_NANOS + networkDelayNanos + computeOutageDelayNanos()) {
       locateStartNanos = loop.getMonotonicNanos();
       listener.onLocateStalled();
     }
@@ -113,6 +134,12 @@ final class Locator {
 
   void stop() {
     stopped = true;
+  }
+
+  /** Returns what a long outage adds between two attempts, each of which tries every replica. */
+  private long computeOutageDelayNanos() {
+    long excessNanos = loop.getMonotonicNanos() - outageStartNanos - MAX_FAILOVER_NANOS;
+    return Math.max(0, Math.min(excessNanos / OUTAGE_DELAY_DIVISOR, MAX_OUTAGE_DELAY_NANOS));
   }
 
   private boolean hasAdvanced(IntervalSet intervals) {

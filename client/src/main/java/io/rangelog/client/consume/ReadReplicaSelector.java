@@ -76,8 +76,23 @@ final class ReadReplicaSelector {
 
   /** Returns the replica to which the consumer should return, if any is worth a move. */
   Optional<String> findPreferredAddress(StreamRoute route) {
-    return selectAddress(route, List.of(), address -> false)
-        .filter(address -> !isAvoided(address) && !context.brokers().isSuspected(address));
+    return findAlternativeAddress(route, List.of());
+  }
+
+  /** Returns the best replica that is neither excluded, avoided nor suspected. */
+  Optional<String> findAlternativeAddress(StreamRoute route, List<String> excludedAddresses) {
+    return selectAddress(route, excludedAddresses, address -> false).filter(this::isUsable);
+  }
+
+  /** Returns the usable replicas among which only the consumer's ranking would decide. */
+  List<String> listSuitableAddresses(StreamRoute route) {
+    Comparator<BrokerEndpoint> suitability = createSuitability(route);
+    List<BrokerEndpoint> usable =
+        route.getReplicasList().stream().filter(each -> isUsable(each.getAddress())).toList();
+    return usable.stream()
+        .filter(each -> usable.stream().allMatch(other -> suitability.compare(each, other) >= 0))
+        .map(BrokerEndpoint::getAddress)
+        .toList();
   }
 
   /**
@@ -104,6 +119,12 @@ final class ReadReplicaSelector {
 
   private Comparator<BrokerEndpoint> createPreference(
       StreamRoute route, Predicate<String> isFavored) {
+    return createSuitability(route)
+        .thenComparing(replica -> isFavored.test(replica.getAddress()))
+        .thenComparing(getRanking().createComparator(route.getReplicasList()));
+  }
+
+  private Comparator<BrokerEndpoint> createSuitability(StreamRoute route) {
     String rack = context.config().rack();
     int streamCount = route.getSpreadStreamCount();
     boolean prefersLeader =
@@ -112,9 +133,11 @@ final class ReadReplicaSelector {
     return Comparator.<BrokerEndpoint, Boolean>comparing(
             replica -> !isAvoided(replica.getAddress()))
         .thenComparing(replica -> !rack.isEmpty() && replica.getRack().equals(rack))
-        .thenComparing(replica -> prefersLeader && replica.equals(route.getReplicas(0)))
-        .thenComparing(replica -> isFavored.test(replica.getAddress()))
-        .thenComparing(getRanking().createComparator(route.getReplicasList()));
+        .thenComparing(replica -> prefersLeader && replica.equals(route.getReplicas(0)));
+  }
+
+  private boolean isUsable(String address) {
+    return !address.isEmpty() && !isAvoided(address) && !context.brokers().isSuspected(address);
   }
 
   private boolean isAvoided(String address) {

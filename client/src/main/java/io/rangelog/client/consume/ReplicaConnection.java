@@ -12,8 +12,10 @@ import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.Redirect;
@@ -23,6 +25,8 @@ import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.SharedConnection;
 import io.rangelog.runtime.ZstdSupport;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One consumer's session with one broker: its credit and its liveness. */
 final class ReplicaConnection implements ConnectionHandler {
@@ -55,6 +59,7 @@ final class ReplicaConnection implements ConnectionHandler {
   private final io.rangelog.client.HeaderFilter filter;
 
   private final LagMeter lagMeter;
+  private final PathMeter pathMeter;
   private final SharedConnectionPool.Entry poolEntry;
   private final SharedConnection sharedConnection;
   private final Connection connection;
@@ -64,6 +69,9 @@ final class ReplicaConnection implements ConnectionHandler {
 
   /** What the broker may still send. Negative after a frame that exceeded it. */
   private long creditBytes;
+
+  /** The latest one, which may be as old as the latest {@link #requestStatus}. */
+  private @Nullable DeliveryStatus status;
 
   private long checkedFrameCount;
   private long checkedPartialReadCount;
@@ -94,12 +102,31 @@ final class ReplicaConnection implements ConnectionHandler {
             .build();
     this.poolEntry =
         context.consumeConnections().getOrConnect(address, hello, lagMeter.isLagging());
+    this.pathMeter = new PathMeter(context.loop(), poolEntry::getDeliveredBytes);
     this.sharedConnection = poolEntry.getConnection();
     this.connection = poolEntry.openSession(this);
   }
 
   LagMeter getLagMeter() {
     return lagMeter;
+  }
+
+  PathMeter getPathMeter() {
+    return pathMeter;
+  }
+
+  Optional<DeliveryStatus> getStatus() {
+    return Optional.ofNullable(status);
+  }
+
+  boolean supportsStatus() {
+    return open && connection.getWireVersion() >= WireVersion.V0_5;
+  }
+
+  void requestStatus() {
+    if (supportsStatus()) {
+      connection.send(FrameType.DELIVERY_STATUS, DeliveryStatus.getDefaultInstance());
+    }
   }
 
   /** Returns false if the session's lag now differs from that of the others on its socket. */
@@ -115,12 +142,18 @@ final class ReplicaConnection implements ConnectionHandler {
     return open;
   }
 
-  void sendSubscription(long streamId, IntervalMap<Long> positions, boolean positionsOnly) {
+  void sendSubscription(
+      long streamId,
+      IntervalMap<Long> positions,
+      boolean positionsOnly,
+      boolean requestsConfirmation) {
     Subscribe.Builder request =
         Subscribe.newBuilder()
             .setStreamId(streamId)
             .addAllPositions(FetchProgress.toProto(positions))
-            .setPositionsOnly(positionsOnly);
+            .setPositionsOnly(positionsOnly)
+            .setRequestsConfirmation(
+                requestsConfirmation && connection.getWireVersion() >= WireVersion.V0_5);
     if (!filter.matchesAll()) {
       request.setFilter(HeaderFilter.parseConditions(filter.formatConditions()).toProto());
     }
@@ -139,6 +172,7 @@ final class ReplicaConnection implements ConnectionHandler {
 
   void onTick() {
     lagMeter.onTick();
+    pathMeter.onTick();
     // Heartbeats wait behind a backlog, which ends with the credit if requests are really lost.
     if (poolEntry.getBacklogBytes() - checkedBacklogBytes >= MIN_BACKLOG_BYTES_PER_TICK) {
       receipts.cancelTimeout();
@@ -212,6 +246,7 @@ final class ReplicaConnection implements ConnectionHandler {
     switch (type) {
       case HEARTBEAT -> receipts.onHeartbeat(payload, context.loop().getMonotonicNanos());
       case DELIVERY, COMPRESSED_DELIVERY, DELIVERY_BATCH -> onDeliveryFrame(type, payload);
+      case DELIVERY_STATUS -> status = Messages.parse(DeliveryStatus.parser(), payload);
       case REDIRECT -> listener.onRedirect(this, Messages.parse(Redirect.parser(), payload));
       default ->
           throw new MalformedDataException("unexpected " + type + " on a consume connection");
@@ -244,9 +279,9 @@ final class ReplicaConnection implements ConnectionHandler {
       // An earlier delivery of the frame may have finished the consumer.
       if (open) {
         creditBytes -= delivery.getSizeBytes();
-        if (lagMeter.addDelivery(delivery)) {
-          poolEntry.addBacklogBytes(delivery.getSizeBytes());
-        }
+        pathMeter.addDelivery(delivery);
+        poolEntry.addDelivery(
+            delivery.getSizeBytes(), /* isBacklog= */ lagMeter.addDelivery(delivery));
         listener.onDelivery(this, delivery);
       }
     }

@@ -4,42 +4,82 @@ import io.rangelog.client.consume.SourceTable.Source;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Redirect;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Finds the streams that a broker can serve now, before a consumer moves there by choice. A replica
- * that is starting or behind would hold the subscription, and so delay its records. The probe
- * subscribes to one hash of each stream in a session of its own, and discards the deliveries.
+ * Tries a broker before a consumer moves there by choice. A replica that is starting or behind
+ * would hold the subscription, and so delay its records. The probe subscribes in a session of its
+ * own, and discards the deliveries.
  */
 final class ReplicaProbe implements ReplicaConnection.Listener {
   private static final int MAX_OPEN_TICK_COUNT = 4;
-  private static final int CREDIT_BYTES = 64 << 10;
+
+  // The credit grows with what has arrived, so that a slow network is left with little to drain.
+  private static final int MIN_CREDIT_BYTES = 32 << 10;
+  private static final int MAX_CREDIT_BYTES = 4 << 20;
+
+  /** What the probe reads. */
+  enum Scope {
+    /** Nothing, which is enough for a replay. */
+    HANDSHAKE,
+    /** One hash of each stream. */
+    SAMPLE,
+    /** One hash of each stream, and the broker's status. */
+    SAMPLE_AND_STATUS,
+    /** Everything that the sources read, until the probe is closed. */
+    FULL
+  }
+
+  /** Opens a probe for some sources of one consumer. */
+  interface Factory {
+    ReplicaProbe startProbe(String address, Map<Source, IntervalSet> sources, Scope scope);
+  }
+
+  /** The positions are those of the stream's first hash. */
+  private static final class ProbedStream {
+    private final IntervalSet intervals;
+    private final long hash;
+    private long startPosition;
+    private long position;
+
+    ProbedStream(IntervalSet intervals) {
+      this.intervals = intervals;
+      this.hash = intervals.getIntervals().get(0).first();
+    }
+
+    IntervalSet getSample() {
+      return IntervalSet.of(new HashInterval(hash, hash));
+    }
+  }
 
   private final FetchProgress progress;
   private final ReplicaConnection connection;
-  private final Map<Long, Long> hashesByStreamId = new LinkedHashMap<>();
+  private final Map<Long, ProbedStream> streamsById = new LinkedHashMap<>();
   private final Set<Long> servedStreamIds = new HashSet<>();
-  private final boolean needsDelivery;
+  private final Scope scope;
   private int openTickCount;
   private boolean failed;
 
-  /** Without {@code needsDelivery}, as for a replay, a handshake is enough. */
   ReplicaProbe(
       FetchProgress progress,
       Map<Source, IntervalSet> sources,
-      boolean needsDelivery,
+      Scope scope,
       Function<ReplicaConnection.Listener, ReplicaConnection> openSession) {
     this.progress = progress;
-    this.needsDelivery = needsDelivery;
+    this.scope = scope;
     sources.forEach(
         (source, intervals) ->
-            hashesByStreamId.put(
-                source.route().getStreamId(), intervals.getIntervals().get(0).first()));
+            streamsById.merge(
+                source.route().getStreamId(),
+                new ProbedStream(intervals),
+                (first, second) -> new ProbedStream(first.intervals.union(second.intervals))));
     this.connection = openSession.apply(this);
   }
 
@@ -48,18 +88,48 @@ final class ReplicaProbe implements ReplicaConnection.Listener {
   }
 
   void onTick() {
-    connection.onTick();
+    if (!failed) {
+      connection.onTick();
+    }
     openTickCount += connection.isOpen() ? 1 : 0;
   }
 
+  int getOpenTickCount() {
+    return openTickCount;
+  }
+
+  long getDeliveredBytes() {
+    return connection.getPathMeter().getSessionBytes();
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /** Returns whether a probe that is not {@link Scope#FULL} has its result. */
   boolean isFinished() {
     return failed
         || openTickCount >= MAX_OPEN_TICK_COUNT
-        || servedStreamIds.size() == hashesByStreamId.size();
+        || (servedStreamIds.size() == streamsById.size()
+            && (scope != Scope.SAMPLE_AND_STATUS || getStatus().isPresent()));
   }
 
-  boolean servesStream(long streamId) {
-    return !failed && servedStreamIds.contains(streamId);
+  boolean servesSource(Source source) {
+    return !failed && servedStreamIds.contains(source.route().getStreamId());
+  }
+
+  Optional<DeliveryStatus> getStatus() {
+    return connection.getStatus();
+  }
+
+  /** Returns the mean distance by which the probe's positions are ahead of the consumer's. */
+  long computeLeadNanos() {
+    return computeMeanAdvance(/* isOfProbe= */ true) - computeConsumerAdvanceNanos();
+  }
+
+  /** Returns the mean distance that the consumer has covered since the probe subscribed. */
+  long computeConsumerAdvanceNanos() {
+    return computeMeanAdvance(/* isOfProbe= */ false);
   }
 
   void close() {
@@ -68,33 +138,49 @@ final class ReplicaProbe implements ReplicaConnection.Listener {
 
   @Override
   public void onOpen(ReplicaConnection opened) {
-    if (!needsDelivery) {
-      servedStreamIds.addAll(hashesByStreamId.keySet());
+    if (scope == Scope.HANDSHAKE) {
+      servedStreamIds.addAll(streamsById.keySet());
       return;
     }
-    hashesByStreamId.forEach(
-        (streamId, hash) ->
-            opened.sendSubscription(
-                streamId,
-                progress.getPositions(IntervalSet.of(new HashInterval(hash, hash))),
-                progress.getStart().positionsOnly()));
-    opened.raiseCredit(CREDIT_BYTES);
+    streamsById.forEach(
+        (streamId, stream) -> {
+          stream.startPosition = progress.getPosition(stream.hash);
+          stream.position = stream.startPosition;
+          opened.sendSubscription(
+              streamId,
+              progress.getPositions(scope == Scope.FULL ? stream.intervals : stream.getSample()),
+              progress.getStart().positionsOnly(),
+              /* requestsConfirmation= */ true);
+        });
+    opened.raiseCredit(MIN_CREDIT_BYTES);
+    if (scope == Scope.SAMPLE_AND_STATUS) {
+      opened.requestStatus();
+    }
   }
 
   @Override
   public void onDelivery(ReplicaConnection source, Delivery delivery) {
-    hashesByStreamId.forEach(
-        (streamId, hash) -> {
-          if (delivery.getIntervals().contains(hash)) {
+    streamsById.forEach(
+        (streamId, stream) -> {
+          if (delivery.getIntervals().contains(stream.hash)) {
             servedStreamIds.add(streamId);
+            stream.position = delivery.getThroughPosition();
           }
         });
+    long creditBytes = Math.min(MIN_CREDIT_BYTES + getDeliveredBytes(), MAX_CREDIT_BYTES);
+    if (scope == Scope.FULL && source.needsCredit(creditBytes)) {
+      source.raiseCredit(creditBytes);
+    }
   }
 
   @Override
   public void onRedirect(ReplicaConnection source, Redirect redirect) {
-    hashesByStreamId.remove(redirect.getStreamId());
-    servedStreamIds.remove(redirect.getStreamId());
+    ProbedStream stream = streamsById.get(redirect.getStreamId());
+    if (stream != null
+        && IntervalSet.fromProto(redirect.getIntervalsList()).contains(stream.hash)) {
+      streamsById.remove(redirect.getStreamId());
+      servedStreamIds.remove(redirect.getStreamId());
+    }
   }
 
   @Override
@@ -108,5 +194,17 @@ final class ReplicaProbe implements ReplicaConnection.Listener {
   @Override
   public void onClose(ReplicaConnection source, String reason) {
     failed = true;
+  }
+
+  private long computeMeanAdvance(boolean isOfProbe) {
+    return (long)
+        streamsById.values().stream()
+            .mapToDouble(
+                stream ->
+                    (double)
+                        ((isOfProbe ? stream.position : progress.getPosition(stream.hash))
+                            - stream.startPosition))
+            .average()
+            .orElse(0);
   }
 }

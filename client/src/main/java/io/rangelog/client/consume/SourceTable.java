@@ -34,6 +34,10 @@ final class SourceTable {
    */
   record Source(
       @Nullable ReplicaConnection connection, StreamRoute route, List<String> triedAddresses) {
+    boolean hasReplica(String address) {
+      return route.getReplicasList().stream().anyMatch(each -> each.getAddress().equals(address));
+    }
+
     boolean isReadElsewhere(String address) {
       return connection != null && !connection.getAddress().equals(address);
     }
@@ -181,6 +185,20 @@ final class SourceTable {
     }
   }
 
+  /** Returns the unfinished intervals of the sources that pass {@code filter}. */
+  Map<Source, IntervalSet> groupUnfinishedSources(Predicate<Source> filter) {
+    return groupSources(progress.getUnfinishedIntervals(), filter);
+  }
+
+  /** Moves the sources that pass {@code filter} and are read elsewhere to {@code address}. */
+  void moveSources(String address, Predicate<Source> filter) {
+    Map<Source, IntervalSet> moved =
+        groupUnfinishedSources(source -> source.isReadElsewhere(address) && filter.test(source));
+    unsubscribeIntervals(moved.values().stream().reduce(IntervalSet.EMPTY, IntervalSet::union));
+    moved.forEach(
+        (source, intervals) -> subscribeAt(address, intervals, source.route(), List.of()));
+  }
+
   void unsubscribeIntervals(IntervalSet intervals) {
     List<ReplicaConnection> affected = listConnections(intervals);
     setSource(intervals, null);
@@ -232,7 +250,10 @@ final class SourceTable {
   private void sendSubscription(
       ReplicaConnection connection, StreamRoute route, IntervalSet intervals) {
     connection.sendSubscription(
-        route.getStreamId(), progress.getPositions(intervals), progress.getStart().positionsOnly());
+        route.getStreamId(),
+        progress.getPositions(intervals),
+        progress.getStart().positionsOnly(),
+        /* requestsConfirmation= */ false);
   }
 
   private List<ReplicaConnection> listConnections(IntervalSet intervals) {

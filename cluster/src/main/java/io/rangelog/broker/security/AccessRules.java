@@ -132,6 +132,7 @@ final class AccessRules {
           REDIRECT,
           COMPRESSED_DELIVERY,
           DELIVERY_BATCH,
+          DELIVERY_STATUS,
           SESSION_SELECT,
           SESSION_CLOSE,
           PEER_CONTROL,

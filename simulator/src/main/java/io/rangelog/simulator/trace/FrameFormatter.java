@@ -27,6 +27,7 @@ import io.rangelog.protocol.proto.ChannelOpen;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.Redirect;
@@ -75,6 +76,7 @@ final class FrameFormatter {
           Delivery.readFrame(type, payload).stream()
               .map(FrameFormatter::formatDelivery)
               .collect(Collectors.joining("; "));
+      case DELIVERY_STATUS -> parseAndFormat(DeliveryStatus.parser(), payload);
       case REDIRECT -> parseAndFormat(Redirect.parser(), payload);
       case PEER_CONTROL -> formatPeerFrame(Messages.parse(PeerFrame.parser(), payload));
       case STREAM_START -> parseAndFormat(StreamStart.parser(), payload);

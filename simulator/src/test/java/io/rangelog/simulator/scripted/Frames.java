@@ -14,6 +14,7 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.Hosts;
@@ -40,6 +41,11 @@ final class Frames {
     return Delivery.readFrame(frame.type(), frame.payload()).stream()
         .mapToInt(Delivery::getRecordCount)
         .sum();
+  }
+
+  /** Returns whether a SUBSCRIBE frame only tries a replica, and its deliveries are discarded. */
+  static boolean isProbeSubscription(Frame frame) {
+    return Messages.parse(Subscribe.parser(), frame.payload()).getRequestsConfirmation();
   }
 
   static Predicate<Frame> isFrom(int brokerId) {

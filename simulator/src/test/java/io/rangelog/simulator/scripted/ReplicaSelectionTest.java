@@ -149,7 +149,9 @@ class ReplicaSelectionTest {
     run.waitUntil(
         "the backlog", () -> consumers.getLast().hasReceived(producer.getRecords().getLast()));
 
-    assertThat(subscriptions.getMatches()).hasSameSizeAs(consumers);
+    assertThat(subscriptions.getMatches())
+        .filteredOn(frame -> !Frames.isProbeSubscription(frame))
+        .hasSameSizeAs(consumers);
   }
 
   /** Each has its own client. One with a minimal prefetch stops after its first record. */

@@ -11,8 +11,10 @@ import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.IntervalPosition;
@@ -43,6 +45,9 @@ final class ConsumeConnection implements ConnectionHandler {
   /** A consumer that gets deliveries must also learn that its requests do not arrive. */
   private static final long MAX_RECEIPT_INTERVAL_NANOS = 1_500_000_000;
 
+  /** Bridges the gaps between the pauses of a session that reads at its quota. */
+  private static final long QUOTA_REPORT_NANOS = 3_000_000_000L;
+
   private final DeliveryWorker worker;
   private final ConsumeSocket socket;
   private final Connection connection;
@@ -64,7 +69,13 @@ final class ConsumeConnection implements ConnectionHandler {
   private long creditBytes;
   private long quotaPauseNanos;
   private long lastTaskNumber;
+  private long nanosSinceQuotaPause = QUOTA_REPORT_NANOS;
+  private boolean isLimitedByQuota;
   private boolean skipsHeartbeatTick;
+
+  /** It is answered at a tick, which bounds the responses to a client that does not read. */
+  private boolean hasStatusRequest;
+
   private HeaderFilter filter = HeaderFilter.MATCH_ALL;
 
   /** Never reset: the token may lack the consume right for any stream that it has subscribed. */
@@ -87,12 +98,13 @@ final class ConsumeConnection implements ConnectionHandler {
 
   @Override
   public void onFrame(FrameType type, byte[] payload) {
-    requestCount += type == FrameType.HEARTBEAT ? 0 : 1;
+    requestCount += type == FrameType.SUBSCRIBE || type == FrameType.CREDIT ? 1 : 0;
     switch (type) {
       case SUBSCRIBE ->
           onSubscribe(
               Messages.parseRequest(Subscribe.parser(), Subscribe.getDescriptor(), payload));
       case CREDIT -> onCredit(Messages.parse(Credit.parser(), payload).getSizeBytes());
+      case DELIVERY_STATUS -> hasStatusRequest = true;
       case HEARTBEAT -> {}
       default -> throw new MalformedDataException("unexpected " + type + " from a consumer");
     }
@@ -220,8 +232,18 @@ final class ConsumeConnection implements ConnectionHandler {
 
   void onTick() {
     nanosSinceReceipt += DataPlaneConfig.TICK_NANOS;
+    nanosSinceQuotaPause += DataPlaneConfig.TICK_NANOS;
     if (quotaPauseNanos > 0) {
       quotaPauseNanos -= DataPlaneConfig.TICK_NANOS;
+      nanosSinceQuotaPause = 0;
+    }
+    boolean isLimited = nanosSinceQuotaPause < QUOTA_REPORT_NANOS;
+    if (isLimited != isLimitedByQuota) {
+      isLimitedByQuota = isLimited;
+      hasStatusRequest |= connection.getWireVersion() >= WireVersion.V0_5;
+    }
+    if (hasStatusRequest && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      sendStatus();
     }
     // The delivery of a read that was already running can also have ended the pause.
     resumeSubscriptions();
@@ -231,6 +253,16 @@ final class ConsumeConnection implements ConnectionHandler {
     skipsHeartbeatTick = false;
     subscriptions.removeIf(subscription -> subscription.removed);
     reportStateBytes();
+  }
+
+  private void sendStatus() {
+    hasStatusRequest = false;
+    connection.send(
+        FrameType.DELIVERY_STATUS,
+        DeliveryStatus.newBuilder()
+            .setBytesPerSecond(worker.sampleBytesPerSecond())
+            .setIsLimitedByQuota(isLimitedByQuota)
+            .build());
   }
 
   private byte[] encodeReceipt() {
@@ -262,7 +294,7 @@ final class ConsumeConnection implements ConnectionHandler {
         (position, intervalList) -> {
           IntervalSet intervals = IntervalSet.copyOf(intervalList);
           intervals.forEach(this::registerInterval);
-          worker.subscribe(this, request.getStreamId(), intervals, position);
+          worker.subscribe(this, request, intervals, position);
         });
     reportStateBytes();
   }

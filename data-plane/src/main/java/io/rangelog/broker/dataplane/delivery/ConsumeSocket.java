@@ -43,6 +43,7 @@ final class ConsumeSocket {
     lastSession = session;
     session.sendShared(frame.type(), frame.header(), frame.body());
     counters.deliveredBytes.add(frame.getSizeBytes());
+    counters.uncompressedBytes.add(frame.uncompressedBytes());
   }
 
   /** Counts bytes that wait in a {@link SessionBatch}. */

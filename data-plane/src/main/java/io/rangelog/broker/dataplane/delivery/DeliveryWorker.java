@@ -2,6 +2,7 @@ package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
@@ -118,10 +119,18 @@ final class DeliveryWorker {
     mayRedirect = value;
   }
 
-  void subscribe(ConsumeConnection consumer, long streamId, IntervalSet intervals, long position) {
+  /** Returns the uncompressed bytes that all loops deliver. */
+  long sampleBytesPerSecond() {
+    return counters.sampleBytesPerSecond(loop.getMonotonicNanos());
+  }
+
+  void subscribe(
+      ConsumeConnection consumer, Subscribe request, IntervalSet intervals, long position) {
     StreamSubscribers subscribers =
-        subscribersByStreamId.computeIfAbsent(streamId, this::createSubscribers);
-    subscribers.add(new Subscription(subscribers, consumer, intervals, position));
+        subscribersByStreamId.computeIfAbsent(request.getStreamId(), this::createSubscribers);
+    Subscription subscription = new Subscription(subscribers, consumer, intervals, position);
+    subscription.awaitsConfirmation = request.getRequestsConfirmation();
+    subscribers.add(subscription);
   }
 
   /** Leaves out the streams whose views this loop no longer receives. */
@@ -220,6 +229,7 @@ final class DeliveryWorker {
   }
 
   private void sampleLoad() {
+    sampleBytesPerSecond();
     flushDelay.addSample(loop.getUsage());
     subscribedIntervalCount = connections.stream().mapToLong(ConsumeConnection::getStepCount).sum();
     saturation.addSample(

@@ -308,6 +308,12 @@ final class StreamSubscribers {
     long maxPosition = getMaxPosition(subscription);
     if (maxPosition <= subscription.position) {
       subscription.isLagging = false;
+      if (subscription.awaitsConfirmation
+          && view.advancing()
+          && subscription.isOwned()
+          && maxPosition == subscription.position) {
+        sendAdvance(subscription);
+      }
       return false;
     }
     if (subscription.position < view.readablePosition()) {

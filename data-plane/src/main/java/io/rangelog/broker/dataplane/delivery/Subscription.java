@@ -20,6 +20,9 @@ final class Subscription {
   /** The position has advanced over other keys' records, and the consumer was not told yet. */
   boolean hasUnsentAdvance;
 
+  /** The consumer wants a delivery once this replica is up to date, and has got none yet. */
+  boolean awaitsConfirmation;
+
   /** The ownership from which ownedThroughPosition was derived; null forces a new check. */
   @Nullable Ownership checkedOwnership;
 
@@ -86,6 +89,7 @@ final class Subscription {
    * Takes over the reference to {@code frame}, which was just encoded for {@link #getSelection}.
    */
   void sendDelivery(DeliveryFrame frame) {
+    awaitsConfirmation = false;
     consumer.sendDelivery(frame, stream.getCompression());
   }
 
