@@ -9,11 +9,14 @@ import java.util.SequencedMap;
  * Holds the backlog of an overloaded broker. Everything behind it is shared by all topics and by
  * heartbeats in arrival order: the loop's pass, the replication links and the write-ahead log. It
  * therefore admits records in rounds, each within an {@link AdmissionBudget} that keeps those
- * queues short, and waiting topics get equal shares of a round (journal/admission.md).
+ * queues short, and waiting topics take turns with equal shares (journal/admission.md).
  */
 final class AdmissionQueue {
   /** Lets the blocks of other leaders arrive before the disk's headroom is shared out again. */
   private static final long DISK_ROUND_INTERVAL_NANOS = 1_000_000;
+
+  /** Each turn makes a block, whose header would outweigh a smaller share of records. */
+  private static final long MIN_SHARE_BYTES = 8 << 10;
 
   private final EventLoop loop;
   private final AdmissionBudget budget;
@@ -70,7 +73,10 @@ final class AdmissionQueue {
     diskLimited = remainingBytes < cpuBytes;
     long roundBytes = remainingBytes;
     while (remainingBytes > 0 && !queuesByTopicId.isEmpty()) {
-      serveNextTopic(Math.ceilDiv(remainingBytes, queuesByTopicId.size()));
+      serveNextTopic(
+          Math.max(
+              Math.ceilDiv(remainingBytes, queuesByTopicId.size()),
+              Math.min(remainingBytes, MIN_SHARE_BYTES)));
     }
     loop.execute(() -> finishRound(roundBytes));
   }
