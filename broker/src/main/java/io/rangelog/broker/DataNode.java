@@ -109,7 +109,8 @@ final class DataNode {
             context.createHello(ConnectionKind.PEER_FORWARDING),
             channelAcceptor,
             selectParser(ConnectionKind.CLIENT_PRODUCE),
-            context.sharedHeap());
+            context.sharedHeap(),
+            produceService.getProcessId());
     loadSampler = new LoadSampler(context, totals, replicas, delivery, producerStates.getBudget());
   }
 

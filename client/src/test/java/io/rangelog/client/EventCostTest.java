@@ -28,7 +28,7 @@ class EventCostTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"acknowledgement", "rejection", "handoff", "timeout"})
+  @ValueSource(strings = {"acknowledgement", "rejection", "handoff", "reconnect", "timeout"})
   void idleTopicsAddNoWork(String event) throws ReflectiveOperationException {
     assertSimilarCount(countReads(event, RECORD_COUNT, 500), countReads(event, RECORD_COUNT, 0));
   }

@@ -43,6 +43,10 @@ final class FakeCluster {
   final Set<Integer> fencedBrokerIndexes = new HashSet<>();
   boolean metadataAvailable = true;
   boolean sendsHints = true;
+
+  /** The ID of each broker's process. */
+  final Map<Integer, Long> processIds = new HashMap<>();
+
   long commitDelayNanos = 2_000_000;
 
   /** The time for which each produce request occupies its connection. */
@@ -56,12 +60,14 @@ final class FakeCluster {
 
   private final Map<Long, Integer> remainingOperationCounts = new HashMap<>();
   private long nextTopicId = 1;
+  private long nextProcessId = 1;
 
   FakeCluster(List<String> addresses) {
     this.addresses = addresses;
   }
 
   void startBroker(int index, EventLoop loop, Network network) {
+    processIds.put(index, nextProcessId++);
     network.listen(
         addresses.get(index),
         hello ->
@@ -174,7 +180,7 @@ final class FakeCluster {
           remainingOperationCounts.merge(
               request.getIdempotencyKey(),
               request.getForceOperations().getCount(),
-              (count, unused) -> count - 1);
+              (count, requestedCount) -> count - 1);
       return response.setForcedProgress(
           ForcedProgress.newBuilder().setRemainingCount(remainingCount));
     } else if (request.hasDeleteTopic()) {

@@ -61,6 +61,11 @@ final class FakeProduceConnection implements ConnectionHandler {
     this.connection = connection;
     this.hello = hello;
     cluster.produceConnections.add(this);
+    if (hello.getRequestsProcessId()) {
+      connection.send(
+          FrameType.CREDIT,
+          Credit.newBuilder().setProcessId(cluster.processIds.get(brokerIndex)).build());
+    }
     loop.scheduleRepeating(
         Limits.CLIENT_HEARTBEAT_INTERVAL_NANOS,
         () -> connection.send(FrameType.HEARTBEAT, new byte[0]));

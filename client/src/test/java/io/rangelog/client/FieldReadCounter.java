@@ -2,13 +2,12 @@ package io.rangelog.client;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassTransform;
-import java.lang.classfile.Opcode;
-import java.lang.classfile.instruction.FieldInstruction;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.ConstantDescs;
+import net.bytebuddy.jar.asm.ClassReader;
+import net.bytebuddy.jar.asm.ClassVisitor;
+import net.bytebuddy.jar.asm.ClassWriter;
+import net.bytebuddy.jar.asm.MethodVisitor;
+import net.bytebuddy.jar.asm.Opcodes;
+import net.bytebuddy.jar.asm.Type;
 
 /**
  * Loads a second copy of the client, in which the send path counts each read of a field. Any visit
@@ -52,20 +51,33 @@ public final class FieldReadCounter extends ClassLoader {
     }
   }
 
-  private byte[] addCounting(byte[] classBytes) {
-    ClassFile classFile =
-        ClassFile.of(
-            ClassFile.ClassHierarchyResolverOption.of(
-                ClassHierarchyResolver.ofClassLoading(getParent())));
-    ClassDesc counter = ClassDesc.of(FieldReadCounter.class.getName());
-    return classFile.transformClass(
-        classFile.parse(classBytes),
-        ClassTransform.transformingMethodBodies(
-            (code, element) -> {
-              if (element instanceof FieldInstruction field && field.opcode() == Opcode.GETFIELD) {
-                code.invokestatic(counter, "countRead", ConstantDescs.MTD_void);
-              }
-              code.with(element);
-            }));
+  private static byte[] addCounting(byte[] classBytes) {
+    ClassWriter writer = new ClassWriter(/* flags= */ 0);
+    ClassVisitor visitor =
+        new ClassVisitor(Opcodes.ASM9, writer) {
+          @Override
+          public MethodVisitor visitMethod(
+              int access, String name, String descriptor, String signature, String[] exceptions) {
+            return new ReadCountingVisitor(
+                super.visitMethod(access, name, descriptor, signature, exceptions));
+          }
+        };
+    new ClassReader(classBytes).accept(visitor, /* parsingOptions= */ 0);
+    return writer.toByteArray();
+  }
+
+  private static final class ReadCountingVisitor extends MethodVisitor {
+    ReadCountingVisitor(MethodVisitor next) {
+      super(Opcodes.ASM9, next);
+    }
+
+    @Override
+    public void visitFieldInsn(int opcode, String owner, String name, String descriptor) {
+      if (opcode == Opcodes.GETFIELD) {
+        String counterName = Type.getInternalName(FieldReadCounter.class);
+        visitMethodInsn(Opcodes.INVOKESTATIC, counterName, "countRead", "()V", false);
+      }
+      super.visitFieldInsn(opcode, owner, name, descriptor);
+    }
   }
 }

@@ -77,22 +77,76 @@ class SpanReportTest {
   void recordsThatARestoreDroppedAreNotReported() {
     openConnections();
     SequencedProducer producer = createProducer();
-    for (int sequence = 0; sequence < 100; sequence++) {
-      sendSequence(producer, sequence);
-    }
-    simulation.awaitResult(producer.flushAsync());
-    simulation.runForMillis(100);
+    sendAndFlush(producer, 0, 100);
 
-    getTopic().storedSequences.clear();
-    simulation.cluster.produceConnections.clear();
-    simulation.network.resetConnections(connection -> true);
-    for (int sequence = 100; sequence < 200; sequence++) {
-      sendSequence(producer, sequence);
-    }
-    simulation.awaitResult(producer.flushAsync());
-    simulation.runForMillis(100);
+    restoreEmptyTopic();
+    sendAndFlush(producer, 100, 200);
 
     assertThat(listKnownSequences()).hasSize(2).allMatch(set -> set.getFirst(0) >= 100);
+  }
+
+  @Test
+  void recordsThatARestoreDroppedAreNotReportedToANewAddress() {
+    openConnections();
+    SequencedProducer producer = createProducer();
+    sendAndFlush(producer, 0, 100);
+
+    restoreEmptyTopic();
+    getTopic().moveInterval(HashInterval.ALL, 2);
+    sendAndFlush(producer, 100, 150);
+    sendAndFlush(producer, 150, 200);
+    simulation.runForMillis(3000);
+    sendAndFlush(producer, 200, 300);
+
+    assertThat(listKnownSequences()).map(SpanSet::toString).containsExactly("[100..299]");
+    List<ProducerSummary> summaries = simulation.cluster.produceConnections.get(0).summaries;
+    assertThat(summaries.get(summaries.size() - 1).sequences()).hasToString("[200..299]");
+  }
+
+  @Test
+  void spansSurviveANewConnectionToTheSameProcess() {
+    openConnections();
+    SequencedProducer producer = createProducer();
+    sendAndFlush(producer, 0, 100);
+
+    simulation.cluster.produceConnections.clear();
+    simulation.network.resetConnections(connection -> true);
+    sendAndFlush(producer, 100, 200);
+
+    assertThat(listKnownSequences()).map(SpanSet::toString).containsExactly("[0..199]", "[0..199]");
+  }
+
+  @Test
+  void spansSurviveTheFirstConnectionToAnotherLeader() {
+    openConnections();
+    SequencedProducer producer = createProducer();
+    sendAndFlush(producer, 0, 100);
+
+    getTopic().moveInterval(ClientSimulation.UPPER_HALF.getUpperHalf(), 2);
+    sendAndFlush(producer, 100, 200);
+    sendAndFlush(producer, 200, 300);
+    simulation.runForMillis(3000);
+    sendAndFlush(producer, 300, 400);
+
+    assertThat(listKnownSequences()).hasSize(3).map(SpanSet::toString).containsOnly("[0..399]");
+  }
+
+  private void sendAndFlush(SequencedProducer producer, int firstSequence, int endSequence) {
+    for (int sequence = firstSequence; sequence < endSequence; sequence++) {
+      sendSequence(producer, sequence);
+    }
+    simulation.awaitResult(producer.flushAsync());
+    simulation.runForMillis(100);
+  }
+
+  /** A restore restarts every broker. */
+  private void restoreEmptyTopic() {
+    getTopic().storedSequences.clear();
+    simulation.cluster.produceConnections.clear();
+    for (int index = 0; index < simulation.brokers.length; index++) {
+      simulation.brokers[index].crash();
+      simulation.startBroker(index);
+    }
   }
 
   @Test
@@ -129,7 +183,7 @@ class SpanReportTest {
   void interleavedAutomaticProducersGiveEachBrokerOneSectionAndOneSpanEach() {
     List<Producer> producers = List.of(simulation.createProducer(), simulation.createProducer());
     for (int i = 0; i < 1000; i++) {
-      var unused = producers.get(i % 2).trySend(toBytes("key-" + i), toBytes("v"));
+      assertThat(producers.get(i % 2).trySend(toBytes("key-" + i), toBytes("v"))).isNotDone();
     }
     simulation.runForMillis(100);
 
@@ -148,7 +202,7 @@ class SpanReportTest {
     getTopic().stalledIntervals.put(HashInterval.ALL.getLowerHalf(), true);
     for (int index = 0; index < 500; index++) {
       for (String key : List.of(ClientSimulation.LOWER_KEY, ClientSimulation.UPPER_KEY)) {
-        var unused = producer.trySend(toBytes(key), toBytes("v"));
+        assertThat(producer.trySend(toBytes(key), toBytes("v"))).isNotDone();
       }
       simulation.runForMillis(10);
     }
@@ -187,6 +241,6 @@ class SpanReportTest {
   }
 
   private static void sendSequence(SequencedProducer producer, long sequence) {
-    var unused = producer.trySend(sequence, toBytes("key-" + sequence), toBytes("v"));
+    assertThat(producer.trySend(sequence, toBytes("key-" + sequence), toBytes("v"))).isNotDone();
   }
 }

@@ -12,6 +12,7 @@ import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,7 +20,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class ProduceRequestFuzzTest {
   static Stream<byte[]> createSeeds() {
-    return Stream.of(Samples.encodeProduceRequest(1, new ProducerId(1, 2)));
+    return Stream.of(
+        Samples.encodeProduceRequest(1, new ProducerId(1, 2)),
+        Samples.encodeFullProduceRequest(WireVersion.V0_4),
+        Samples.encodeFullProduceRequest(WireVersion.V0_5));
   }
 
   @MethodSource("createSeeds")

@@ -7,10 +7,12 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.HeaderCodec;
+import io.rangelog.protocol.ProduceHeader;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.SectionHeader;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireWriter;
 import java.util.Arrays;
@@ -47,6 +49,19 @@ final class Samples {
     for (int i = 0; i < RECORD_COUNT; i++) {
       byte[] record = encodeRecord(i);
       ProduceRequest.writeRecord(writer, 10 + i, record, 0, record.length);
+    }
+    return writer.toByteArray();
+  }
+
+  /** Returns a request of two sections in which every optional field is set. */
+  static byte[] encodeFullProduceRequest(int wireVersion) {
+    WireWriter writer = new WireWriter();
+    new ProduceHeader(1, 2, 3, 4_000_000, 500, 6000).write(writer, wireVersion);
+    for (SpanSet spans : List.of(createSpans(), new SpanSet())) {
+      new SectionHeader(new ProducerSummary(new ProducerId(1, 2), 6, spans), 1, true, 7, 8)
+          .write(writer, wireVersion);
+      byte[] record = encodeRecord(0);
+      ProduceRequest.writeRecord(writer, 10, record, 0, record.length);
     }
     return writer.toByteArray();
   }

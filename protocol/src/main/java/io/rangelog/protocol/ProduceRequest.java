@@ -1,68 +1,30 @@
 package io.rangelog.protocol;
 
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The PRODUCE payload: topic ID, attempt number, then sections. A section is a {@link
- * ProducerSummary}, a record count, and that many pairs of sequence and encoded record. A producer
- * may have several sections. A section without records only reports acknowledged spans, and is not
- * answered.
+ * The PRODUCE payload: a {@link ProduceHeader}, then sections. A section is a {@link
+ * SectionHeader}, and its count of pairs of sequence and encoded record. A producer may have
+ * several sections. Each record has an implicit serial number, the count of records sent before it
+ * on the connection, by which acknowledgements name it.
  *
- * <p>If the topic has lost data, a first section with producer ID 0 has, in place of its lowest
- * sequence, the loss epoch since which the client has seen all the reported spans acknowledged.
- *
- * <p>A producer is <i>established</i> if it has seen any record acknowledged. Its section shows
- * that by reporting a span, or else follows an empty section with producer ID 1.
- *
- * <p>If a producer's name states its {@linkplain ProducerId#parseFirstUseSeconds first use}, each
- * of its sections with records follows an empty one with producer ID 2, whose lowest sequence is
- * that time.
- *
- * <p>If the first record has waited in the client, an empty section with producer ID 3 follows the
- * loss epoch. Its lowest sequence is that <i>age</i> in milliseconds. Release 0.2 ignores it as the
- * report of an unknown producer.
- *
- * <p>A lingering client states its {@link Linger} in nanoseconds as the lowest sequence of an empty
- * section with producer ID 4, before the first record.
- *
- * <p>If a section's records were first transmitted after the client had received a {@link
- * io.rangelog.protocol.proto.StateLoss} of their keys, it follows an empty section with producer ID
- * 5, whose lowest sequence is that loss ID. Release 0.3 ignores it as the report of an unknown
- * producer.
- *
- * <p>The attempt number is the count of PRODUCE_REJECTION frames that the client has processed on
- * the connection. Each record has an implicit serial number, the count of records sent before it on
- * the connection, by which acknowledgements name it.
- *
- * <p>An instance iterates over the records of a received payload.
+ * <p>An instance iterates over the records of a received payload of wire version 5 or 6.
  */
 public final class ProduceRequest {
-  private static final ProducerId LINGER_ID = new ProducerId(0, 4);
-  private static final ProducerId LOSS_EPOCH_ID = new ProducerId(0, 0);
-  private static final ProducerId ESTABLISHED_ID = new ProducerId(0, 1);
-  private static final ProducerId FIRST_USE_ID = new ProducerId(0, 2);
-  private static final ProducerId AGE_ID = new ProducerId(0, 3);
-  private static final ProducerId PRECEDING_LOSS_ID = new ProducerId(0, 5);
-
-  /** A lower age is no sign of a backlog, and is not worth its bytes. */
-  private static final long MIN_AGE_NANOS = 200_000_000;
-
   private static final int MAX_SKIPPED_RECORD_COUNT = 8;
 
   private final WireReader reader;
-  private final long topicId;
-  private final long attempt;
+
+  /** Null from wire version 6. */
+  private final @Nullable MarkerSections markers;
+
+  private final ProduceHeader header;
   private final RecordView record = new RecordView();
   private int remainingInSection;
   private long sequence;
-  private long lossEpoch;
-  private long lingerNanos;
-  private boolean followsEstablishedMarker;
   private boolean established;
-  private long markedFirstUseSeconds;
   private long firstUseSeconds;
-  private long markedLossId;
   private long precedingLossId;
 
   public ProduceRequest(byte[] payload) {
@@ -74,8 +36,12 @@ public final class ProduceRequest {
               + Limits.MAX_PRODUCE_REQUEST_BYTES);
     }
     reader = new WireReader(payload);
-    topicId = reader.readLong();
-    attempt = reader.readVarint();
+    markers = ProduceHeader.hasFormatMark(payload) ? null : new MarkerSections(reader);
+    header = markers == null ? ProduceHeader.read(reader) : markers.readHeader();
+  }
+
+  public static long readTopicId(byte[] payload) {
+    return new WireReader(payload).readLong();
   }
 
   /** Parses all of {@code payload}, and returns its record count. */
@@ -91,73 +57,14 @@ public final class ProduceRequest {
     return recordCount;
   }
 
+  /** Starts a request without optional fields, in the format that all brokers read. */
   public static void writeHeader(WireWriter writer, long topicId, long attempt) {
-    writer.writeLong(topicId).writeVarint(attempt);
+    new ProduceHeader(topicId, attempt).write(writer, WireVersion.MIN_CLIENT);
   }
 
-  /** Must follow the header. */
-  public static void writeLossEpoch(WireWriter writer, long lossEpoch) {
-    if (lossEpoch > 0) {
-      writeSection(writer, new ProducerSummary(LOSS_EPOCH_ID, lossEpoch, new SpanSet()), 0);
-    }
-  }
-
-  /** Must follow the loss epoch. */
-  public static void writeAge(WireWriter writer, long ageNanos) {
-    if (ageNanos >= MIN_AGE_NANOS) {
-      long ageMillis = TimeUnit.NANOSECONDS.toMillis(ageNanos);
-      writeSection(writer, new ProducerSummary(AGE_ID, ageMillis, new SpanSet()), 0);
-    }
-  }
-
-  /** Returns the age that {@code payload} states, or 0. */
-  public static long readAgeNanos(byte[] payload) {
-    ProduceRequest request = new ProduceRequest(payload);
-    while (!request.hasNextRecord() && request.hasNextSection()) {
-      ProducerSummary summary = request.readSection();
-      if (!summary.producerId().equals(LOSS_EPOCH_ID)) {
-        return summary.producerId().equals(AGE_ID)
-            ? TimeUnit.MILLISECONDS.toNanos(summary.lowestUnresolvedSequence())
-            : 0;
-      }
-    }
-    return 0;
-  }
-
-  /** Must precede the producer's section, and its established marker if it has one. */
-  public static void writeFirstUse(WireWriter writer, long firstUseSeconds) {
-    if (firstUseSeconds > 0) {
-      writeSection(writer, new ProducerSummary(FIRST_USE_ID, firstUseSeconds, new SpanSet()), 0);
-    }
-  }
-
-  /** Must precede the section to which it applies, and that section's other markers. */
-  public static void writePrecedingLoss(WireWriter writer, long lossId) {
-    if (lossId > 0) {
-      writeSection(writer, new ProducerSummary(PRECEDING_LOSS_ID, lossId, new SpanSet()), 0);
-    }
-  }
-
-  /** Must precede a section of an established producer that reports no span. */
-  public static void writeEstablishedMarker(WireWriter writer) {
-    writeSection(writer, new ProducerSummary(ESTABLISHED_ID, 0, new SpanSet()), 0);
-  }
-
-  /** Returns whether {@code summary} only carries a field of the request. */
-  public static boolean isMarker(ProducerSummary summary) {
-    ProducerId id = summary.producerId();
-    return id.high() == 0 && Long.compareUnsigned(id.low(), PRECEDING_LOSS_ID.low()) <= 0;
-  }
-
-  public static void writeLinger(WireWriter writer, long lingerNanos) {
-    if (lingerNanos > 0) {
-      writeSection(writer, new ProducerSummary(LINGER_ID, lingerNanos, new SpanSet()), 0);
-    }
-  }
-
+  /** Starts a section without optional fields, after {@link #writeHeader}. */
   public static void writeSection(WireWriter writer, ProducerSummary summary, int recordCount) {
-    summary.write(writer);
-    writer.writeVarint(recordCount);
+    new SectionHeader(summary, recordCount).write(writer, WireVersion.MIN_CLIENT);
   }
 
   /** Writes a record that {@link RecordView#write} encoded. */
@@ -166,22 +73,28 @@ public final class ProduceRequest {
     writer.writeVarint(sequence).writeBytes(encodedRecord, offset, length);
   }
 
+  /** Returns a copy of {@code payload} with another attempt. */
+  public static byte[] replaceAttempt(byte[] payload, long attempt) {
+    WireReader reader = new WireReader(payload);
+    reader.skip(ProduceHeader.findAttemptOffset(payload));
+    WireWriter writer = new WireWriter().writeBytes(payload, 0, reader.getOffset());
+    reader.readVarint();
+    return writer
+        .writeVarint(attempt)
+        .writeBytes(payload, reader.getOffset(), reader.getRemaining())
+        .toByteArray();
+  }
+
+  public ProduceHeader getHeader() {
+    return header;
+  }
+
   public long getTopicId() {
-    return topicId;
+    return header.topicId();
   }
 
   public long getAttempt() {
-    return attempt;
-  }
-
-  /** Valid once a section with records has been read. */
-  public long getLossEpoch() {
-    return lossEpoch;
-  }
-
-  /** Valid once a section with records has been read. */
-  public long getLingerNanos() {
-    return lingerNanos;
+    return header.attempt();
   }
 
   /** Returns whether the producer of the current section is established. */
@@ -211,13 +124,14 @@ public final class ProduceRequest {
   public int peekProducerIds(int maxCount, Consumer<ProducerId> consumer) {
     WireReader ahead = new WireReader(reader.getArray(), reader.getOffset(), reader.getRemaining());
     RecordView skippedRecord = new RecordView();
+    MarkerSections skippedMarkers = markers == null ? null : new MarkerSections(ahead);
     int count = 0;
     while (count < maxCount && ahead.hasRemaining()) {
       ProducerId producerId = ProducerId.read(ahead);
       consumer.accept(producerId);
       count++;
       SummaryView.skipAfterId(ahead, producerId.high());
-      int recordCount = ahead.readCount();
+      int recordCount = markers == null ? SectionHeader.skipAfterSummary(ahead) : ahead.readCount();
       if (recordCount > MAX_SKIPPED_RECORD_COUNT) {
         break;
       }
@@ -225,35 +139,27 @@ public final class ProduceRequest {
         ahead.readVarint();
         skippedRecord.read(ahead);
       }
+      if (skippedMarkers != null) {
+        skippedMarkers.readMarkers();
+      }
     }
     return count;
   }
 
   public ProducerSummary readSection() {
-    ProducerSummary summary = ProducerSummary.read(reader);
-    remainingInSection = reader.readCount();
-    if (remainingInSection == 0 && summary.producerId().equals(LOSS_EPOCH_ID)) {
-      lossEpoch = summary.lowestUnresolvedSequence();
+    SectionHeader section = markers == null ? SectionHeader.read(reader) : markers.readSection();
+    remainingInSection = section.recordCount();
+    established = section.established();
+    firstUseSeconds = section.firstUseSeconds();
+    precedingLossId = section.precedingLossId();
+    readMarkersAtSectionEnd();
+    return section.summary();
+  }
+
+  private void readMarkersAtSectionEnd() {
+    if (markers != null && remainingInSection == 0) {
+      markers.readMarkers();
     }
-    if (remainingInSection == 0 && summary.producerId().equals(LINGER_ID)) {
-      lingerNanos = Linger.limitNanos(summary.lowestUnresolvedSequence());
-    }
-    if (remainingInSection > 0) {
-      precedingLossId = markedLossId;
-      markedLossId = 0;
-    } else if (summary.producerId().equals(PRECEDING_LOSS_ID)) {
-      markedLossId = summary.lowestUnresolvedSequence();
-    }
-    established = followsEstablishedMarker || !summary.sequences().isEmpty();
-    followsEstablishedMarker =
-        remainingInSection == 0 && summary.producerId().equals(ESTABLISHED_ID);
-    if (remainingInSection == 0 && summary.producerId().equals(FIRST_USE_ID)) {
-      markedFirstUseSeconds = summary.lowestUnresolvedSequence();
-    } else if (!followsEstablishedMarker) {
-      firstUseSeconds = markedFirstUseSeconds;
-      markedFirstUseSeconds = 0;
-    }
-    return summary;
   }
 
   /** Returns whether the current section has a record that was not read yet. */
@@ -272,6 +178,7 @@ public final class ProduceRequest {
       throw new MalformedDataException("sequence " + sequence + " exceeds " + SpanSet.MAX_VALUE);
     }
     record.read(reader);
+    readMarkersAtSectionEnd();
     return true;
   }
 

@@ -5,7 +5,6 @@ import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
-import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Hello;
 import java.io.IOException;
 import java.time.Duration;
@@ -124,12 +123,8 @@ public final class LateResend extends NetworkFault {
   }
 
   private static ProxiedFrame resetAttempt(ProxiedFrame request) {
-    WireReader reader = new WireReader(request.getPayload());
-    WireWriter writer = new WireWriter();
-    ProduceRequest.writeHeader(writer, reader.readLong(), 0);
-    reader.readVarint();
-    writer.writeBytes(reader.getArray(), reader.getOffset(), reader.getRemaining());
-    return new ProxiedFrame(FrameType.PRODUCE, writer.toByteArray());
+    return new ProxiedFrame(
+        FrameType.PRODUCE, ProduceRequest.replaceAttempt(request.getPayload(), 0));
   }
 
   private static SpanSet readSerials(ProxiedFrame response, ProduceOutcome outcome) {

@@ -15,7 +15,7 @@ public final class ClientChannel extends ChannelEndpoint {
   private final ForwarderLink link;
   private final ConnectionHandler handler;
   private final ChannelCredit credit = new ChannelCredit();
-  private long leaderProcessId;
+  private Credit firstGrant = Credit.getDefaultInstance();
 
   /** {@code handler} also receives the later CREDIT frames, after they have taken effect. */
   ClientChannel(ForwarderLink link, ConnectionHandler handler) {
@@ -29,9 +29,9 @@ public final class ClientChannel extends ChannelEndpoint {
     return credit.getRemainingBytes();
   }
 
-  /** Returns 0 until the channel is open, and if a broker of release 0.2 is on its path. */
+  /** Returns 0 until the channel is open. */
   public long getLeaderProcessId() {
-    return leaderProcessId;
+    return firstGrant.getProcessId();
   }
 
   /** Returns the usual delay of the hop to the forwarder. */
@@ -44,10 +44,9 @@ public final class ClientChannel extends ChannelEndpoint {
     return link.isReplaced();
   }
 
-  /** The leader does not tell a channel its version, so the client assumes the lowest. */
   @Override
   public int getWireVersion() {
-    return WireVersion.MIN_CLIENT;
+    return Math.max(WireVersion.MIN_CLIENT, firstGrant.getWireVersion());
   }
 
   @Override
@@ -73,7 +72,7 @@ public final class ClientChannel extends ChannelEndpoint {
     if (batch.getType() == FrameType.CREDIT) {
       Credit grant = batch.parsePayload(Credit.parser());
       credit.addBytes(grant.getSizeBytes());
-      leaderProcessId = wasOpen ? leaderProcessId : grant.getProcessId();
+      firstGrant = wasOpen ? firstGrant : grant;
     }
     if (wasOpen) {
       handler.onFrame(batch.getType(), batch.copyPayload());

@@ -60,7 +60,10 @@ final class BarrierConnections {
     }
 
     @Override
-    public void onOutcomesApplied() {}
+    public void onOutcomesApplied(ClientProduceConnection connection, long sendNanos) {}
+
+    @Override
+    public void onProcessId(ClientProduceConnection connection, long processId) {}
 
     @Override
     public void onQuotaPause(long pauseNanos) {}

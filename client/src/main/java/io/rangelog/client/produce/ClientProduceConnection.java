@@ -14,6 +14,7 @@ import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
 import io.rangelog.protocol.proto.Credit;
@@ -60,10 +61,15 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   interface Listener {
     void onOpen(ClientProduceConnection connection);
 
+    /** Follows {@link #onOpen}. {@code processId} is 0 if the leader does not name its process. */
+    void onProcessId(ClientProduceConnection connection, long processId);
+
     void onOutcome(PendingRecord record, ProduceOutcome outcome);
 
-    /** Follows the outcomes of one frame. */
-    void onOutcomesApplied();
+    /**
+     * Follows the outcomes of one frame, the last of which was transmitted at {@code sendNanos}.
+     */
+    void onOutcomesApplied(ClientProduceConnection connection, long sendNanos);
 
     void onQuotaPause(long pauseNanos);
 
@@ -111,6 +117,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private int handshakeTickCount;
   private int drainTickCount;
   private boolean open;
+  private boolean verified;
   private boolean hasAcknowledgement;
   private boolean hasAcknowledgementSinceTick;
 
@@ -165,9 +172,21 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     congestionWindow.restart();
   }
 
-  /** Returns 0 if the leader has not named its process, as on any direct connection. */
-  long getLeaderProcessId() {
-    return channel == null ? 0 : channel.getLeaderProcessId();
+  /** See {@link LeaderProcesses}. */
+  boolean isVerified() {
+    return verified;
+  }
+
+  void markVerified() {
+    verified = true;
+  }
+
+  int getWireVersion() {
+    return connection.getWireVersion();
+  }
+
+  long getAttempt() {
+    return attempt;
   }
 
   String getAddress() {
@@ -242,8 +261,12 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   void sendReport(TopicSender topic, ProducerSummary summary) {
     if (open && getCreditBytes() > 0) {
       // The broker may now announce changes of this topic.
-      getOrCreateQueue(topic);
-      encoder.encodeReport(topic.getTopicId(), attempt, summary);
+      encoder.encodeReport(
+          getOrCreateQueue(topic),
+          verified
+              ? summary
+              : new ProducerSummary(
+                  summary.producerId(), summary.lowestUnresolvedSequence(), new SpanSet()));
       connection.send(FrameType.PRODUCE, encoder.getPayload());
     }
   }
@@ -292,6 +315,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     unsentBarriers.forEach(this::sendBarrier);
     unsentBarriers.clear();
     listener.onOpen(this);
+    if (channel != null) {
+      listener.onProcessId(this, channel.getLeaderProcessId());
+    } else if (getWireVersion() < WireVersion.V0_5) {
+      listener.onProcessId(this, 0);
+    }
   }
 
   @Override
@@ -333,6 +361,9 @@ final class ClientProduceConnection implements LeaderPath.Handler {
 
   /** A request that waited in the socket for the end of a pause would have an old send time. */
   private void handleCredit(Credit credit) {
+    if (credit.getProcessId() != 0) {
+      listener.onProcessId(this, credit.getProcessId());
+    }
     long pauseNanos = TimeUnit.MILLISECONDS.toNanos(credit.getQuotaPauseMillis());
     if (pauseNanos > 0) {
       quotaPauseEndNanos = context.loop().getMonotonicNanos() + pauseNanos;
@@ -460,7 +491,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     ProduceOutcome outcome = ProduceOutcome.read(reader);
     long inFlightBytes = scheduler.getInFlightBytes();
     window.removeSerials(SpanSet.read(reader), record -> listener.onOutcome(record, outcome));
-    listener.onOutcomesApplied();
+    listener.onOutcomesApplied(this, window.getLastAnsweredSendNanos());
     if (channel == null) {
       // A channel's link has its own interval.
       listener.onLingerRecommended(
@@ -536,7 +567,6 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     List<PendingRecord> records =
         encoder.encodeRecords(
             queue,
-            attempt,
             channel == null ? listener.getLingerNanos() : 0,
             Math.min(TARGET_REQUEST_BYTES, freeBytes),
             nowNanos);

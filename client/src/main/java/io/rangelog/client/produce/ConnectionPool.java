@@ -5,7 +5,6 @@ import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.forwarding.LeaderPaths;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +17,6 @@ final class ConnectionPool {
   private final LeaderPaths paths;
   private final ClientProduceConnection.Listener listener;
   private final Map<String, ClientProduceConnection> connections = new LinkedHashMap<>();
-  private final Map<String, Long> processIdsByAddress = new HashMap<>();
   private final RequestEncoder encoder;
 
   /** The brokers whose last connection closed, perhaps because they were overloaded. */
@@ -50,6 +48,7 @@ final class ConnectionPool {
           Hello.newBuilder()
               .setKind(ConnectionKind.CLIENT_PRODUCE)
               .setClientId(clientId)
+              .setRequestsProcessId(true)
               .setConnectionNumber(++connectionCount)
               .build();
       connection =
@@ -66,13 +65,6 @@ final class ConnectionPool {
   boolean isOpen(String address) {
     ClientProduceConnection connection = connections.get(address);
     return connection != null && connection.isOpen();
-  }
-
-  /** Returns whether the previous connection to the address had the same leader process. */
-  boolean updateProcessId(ClientProduceConnection opened) {
-    long processId = opened.getLeaderProcessId();
-    Long previousId = processIdsByAddress.put(opened.getAddress(), processId);
-    return processId != 0 && previousId != null && previousId == processId;
   }
 
   void removeConnection(ClientProduceConnection connection) {

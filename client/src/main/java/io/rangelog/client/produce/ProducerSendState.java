@@ -150,8 +150,13 @@ final class ProducerSendState {
     }
   }
 
-  /** Returns the summary for a section of unresolved {@code records}, which are transmitted now. */
-  ProducerSummary createSummary(List<PendingRecord> records, long nowNanos, EventLoop loop) {
+  /**
+   * Returns the summary for a section of unresolved {@code records}, which are transmitted now.
+   *
+   * @param isVerified whether {@link LeaderProcesses} has verified their connection
+   */
+  ProducerSummary createSummary(
+      List<PendingRecord> records, boolean isVerified, long nowNanos, EventLoop loop) {
     assignSequences(records);
     PendingRecord oldest = sequences.getOldestRecord();
     // A random draw replaces a counter per pair of producer and connection.
@@ -166,7 +171,7 @@ final class ProducerSendState {
     return new ProducerSummary(
         id,
         Math.min(sequences.getLowestSequence(), maxLowestSequence),
-        collectSpans(includeAll),
+        isVerified || automatic ? collectSpans(includeAll) : addRetiredSpans(new SpanSet()),
         sendTimes);
   }
 
@@ -185,7 +190,10 @@ final class ProducerSendState {
 
   private SpanSet collectSpans(boolean includeAll) {
     updateReportEpoch();
-    SpanSet spans = sequences.collectSpans(includeAll);
+    return addRetiredSpans(sequences.collectSpans(includeAll));
+  }
+
+  private SpanSet addRetiredSpans(SpanSet spans) {
     SpanSet retired = retiredSequences;
     if (retired != null) {
       spans.addAll(retired);

@@ -1,16 +1,22 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.protocol.ProduceHeader;
 import io.rangelog.protocol.ProduceRequest;
 import io.rangelog.protocol.ProducerSummary;
+import io.rangelog.protocol.SectionHeader;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /** Encodes the PRODUCE requests of all connections of one loop, one request at a time. */
 final class RequestEncoder {
   private static final int MAX_SEQUENCE_BYTES = 9;
+
+  /** A lower age is no sign of a backlog, and is not worth its bytes. */
+  private static final long MIN_AGE_MILLIS = 200;
 
   private final EventLoop loop;
   private final WireWriter writer = new WireWriter();
@@ -25,22 +31,29 @@ final class RequestEncoder {
   }
 
   /** Encodes a section without records, which is not answered. */
-  void encodeReport(long topicId, long attempt, ProducerSummary summary) {
+  void encodeReport(LeaderQueue queue, ProducerSummary summary) {
+    int wireVersion = queue.connection.getWireVersion();
     writer.clear();
-    ProduceRequest.writeHeader(writer, topicId, attempt);
-    ProduceRequest.writeSection(writer, summary, 0);
+    new ProduceHeader(queue.topic.getTopicId(), queue.connection.getAttempt())
+        .write(writer, wireVersion);
+    new SectionHeader(summary, /* recordCount= */ 0).write(writer, wireVersion);
   }
 
   /** Takes records from {@code queue} until they exceed {@code targetBytes}, and returns them. */
   List<PendingRecord> encodeRecords(
-      LeaderQueue queue, long attempt, long lingerNanos, long targetBytes, long nowNanos) {
+      LeaderQueue queue, long lingerNanos, long targetBytes, long nowNanos) {
     TopicSender topic = queue.topic;
     PendingRecord next = Objects.requireNonNull(queue.peekRecord());
     writer.clear();
-    ProduceRequest.writeHeader(writer, topic.getTopicId(), attempt);
-    ProduceRequest.writeLossEpoch(writer, topic.getLossEpoch());
-    ProduceRequest.writeAge(writer, nowNanos - next.sendNanos);
-    ProduceRequest.writeLinger(writer, lingerNanos);
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - next.sendNanos);
+    new ProduceHeader(
+            topic.getTopicId(),
+            queue.connection.getAttempt(),
+            topic.getLossEpoch(),
+            lingerNanos,
+            ageMillis < MIN_AGE_MILLIS ? 0 : ageMillis,
+            Math.max(0, queue.getUnsentBytes() - Math.max(targetBytes, next.encodedLength)))
+        .write(writer, queue.connection.getWireVersion());
     long limitBytes = writer.getSize() + targetBytes;
     List<PendingRecord> records = new ArrayList<>();
     while (next != null && writer.getSize() < limitBytes) {
@@ -52,7 +65,7 @@ final class RequestEncoder {
         requestBytes += MAX_SEQUENCE_BYTES + next.encodedLength;
         next = queue.peekRecord();
       }
-      writeSection(records.subList(sectionStart, records.size()), nowNanos);
+      writeSection(queue.connection, records.subList(sectionStart, records.size()), nowNanos);
     }
     return records;
   }
@@ -72,7 +85,8 @@ final class RequestEncoder {
     return record.sendSeconds == 0 ? 0 : record.precedingLossId;
   }
 
-  private void writeSection(List<PendingRecord> section, long nowNanos) {
+  private void writeSection(
+      ClientProduceConnection connection, List<PendingRecord> section, long nowNanos) {
     PendingRecord first = section.get(0);
     ProducerSendState producer = first.producer;
     TopicSender topic = producer.topic;
@@ -80,13 +94,13 @@ final class RequestEncoder {
     if (first.sendSeconds == 0 && topic.hasStateLosses()) {
       section.forEach(record -> record.precedingLossId = topic.getStateLossId(record.keyHash));
     }
-    ProducerSummary summary = producer.createSummary(section, nowNanos, loop);
-    ProduceRequest.writePrecedingLoss(writer, precedingLossId);
-    ProduceRequest.writeFirstUse(writer, producer.firstUseSeconds);
-    if (producer.isEstablished() && summary.sequences().isEmpty()) {
-      ProduceRequest.writeEstablishedMarker(writer);
-    }
-    ProduceRequest.writeSection(writer, summary, section.size());
+    new SectionHeader(
+            producer.createSummary(section, connection.isVerified(), nowNanos, loop),
+            section.size(),
+            producer.isEstablished(),
+            producer.firstUseSeconds,
+            precedingLossId)
+        .write(writer, connection.getWireVersion());
     for (PendingRecord record : section) {
       ProduceRequest.writeRecord(writer, record.sequence, record.encoded, 0, record.encodedLength);
     }

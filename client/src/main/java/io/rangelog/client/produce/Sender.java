@@ -50,6 +50,7 @@ public final class Sender implements Ticker.Listener {
   private final UnresolvedRecords unresolvedRecords;
   private final ConnectionPool connections;
   private final TopicRegistry topics;
+  private final LeaderProcesses leaderProcesses = new LeaderProcesses(this::forgetSpans);
   private final BarrierConnections barrierConnections;
   private final BarrierRequester barriers;
   private final AvailabilityMonitor availability;
@@ -204,6 +205,7 @@ public final class Sender implements Ticker.Listener {
     timeoutClock.onTick(nowNanos);
     connections.onTick(timeoutClock.getNanos(nowNanos));
     barrierConnections.onTick(timeoutClock.getNanos(nowNanos));
+    leaderProcesses.onTick(nowNanos);
     failExpiredRecords(nowNanos);
     shedder.onTick(topics.getTopics(), topics.tickTopics(nowNanos), nowNanos);
     unresolvedRecords.failRecordsOfStoppedProducers();
@@ -315,6 +317,10 @@ public final class Sender implements Ticker.Listener {
     }
   }
 
+  private void forgetSpans() {
+    topics.getTopics().forEach(TopicSender::onPossibleRestore);
+  }
+
   private void checkDrained() {
     Runnable callback = onDrained;
     if (callback != null && unresolvedRecords.getOldestRecord() == null) {
@@ -327,10 +333,12 @@ public final class Sender implements Ticker.Listener {
     @Override
     public void onOpen(ClientProduceConnection connection) {
       context.brokers().markReachable(connection.getAddress());
-      if (!connections.updateProcessId(connection)) {
-        topics.getTopics().forEach(TopicSender::onNewLeaderProcess);
-      }
       connection.listTopics().forEach(TopicSender::requestResume);
+    }
+
+    @Override
+    public void onProcessId(ClientProduceConnection connection, long processId) {
+      leaderProcesses.onProcessId(connection, processId, loop.getMonotonicNanos());
     }
 
     @Override
@@ -341,7 +349,8 @@ public final class Sender implements Ticker.Listener {
     }
 
     @Override
-    public void onOutcomesApplied() {
+    public void onOutcomesApplied(ClientProduceConnection connection, long sendNanos) {
+      leaderProcesses.onAnswer(connection, sendNanos);
       unresolvedRecords.failRecordsOfStoppedProducers();
     }
 
@@ -377,12 +386,14 @@ public final class Sender implements Ticker.Listener {
         context.brokers().markDisconnected(address);
       }
       connections.removeFailedConnection(connection);
+      leaderProcesses.onClose(connection);
       connection.listTopics().forEach(topic -> topic.onConnectionClose(connection));
     }
 
     @Override
     public void onPathChange(ClientProduceConnection connection) {
       connections.removeConnection(connection);
+      leaderProcesses.onClose(connection);
       connection.listTopics().forEach(topic -> topic.onPathChange(connection));
     }
   }

@@ -320,11 +320,8 @@ final class TopicSender {
     prepareResend(records);
   }
 
-  /**
-   * A restore from a backup restarts every broker, so it shows as a connection to a new process. It
-   * drops acknowledged records, and may lower the loss epoch.
-   */
-  void onNewLeaderProcess() {
+  /** A restore from a backup drops acknowledged records, and may lower the loss epoch. */
+  void onPossibleRestore() {
     reportEpoch++;
     if (lossEpoch > 0 && terminalFailure == null) {
       lossEpoch = 0;

@@ -202,7 +202,7 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   private void selectProduceMeter(byte[] payload) {
-    long topicId = new ProduceRequest(payload).getTopicId();
+    long topicId = ProduceRequest.readTopicId(payload);
     selectMeter(Right.PRODUCE, control.getNames().findCachedName(topicId));
   }
 

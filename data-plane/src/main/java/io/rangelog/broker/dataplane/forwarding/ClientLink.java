@@ -90,6 +90,7 @@ final class ClientLink extends Link {
     // The leader checks the token and the cluster ID with which the client has opened this link.
     Hello channelHello =
         hello.toBuilder()
+            .clearRequestsProcessId()
             .setClientId(request.getHello().getClientId())
             .setConnectionNumber(request.getHello().getConnectionNumber())
             .build();

@@ -62,7 +62,7 @@ public final class ForwardingService {
   private final RelaySelector relays;
   private final Map<Integer, String> liveAddressesByBrokerId = new TreeMap<>();
   private Map<String, Integer> brokerIdsByAddress = Map.of();
-  private long processId;
+  private final long processId;
   private boolean tickScheduled;
   private double clientCount;
   private long forwardedFrameCount;
@@ -81,7 +81,9 @@ public final class ForwardingService {
       Hello peerHello,
       Function<Hello, Network.Admission> acceptor,
       FrameParser channelParser,
-      SharedHeapBudget heapBudget) {
+      SharedHeapBudget heapBudget,
+      long processId) {
+    this.processId = processId;
     this.channelParser = channelParser;
     this.heapBudget = heapBudget;
     this.loop = loop;
@@ -210,7 +212,7 @@ public final class ForwardingService {
                   link,
                   channelId,
                   hello.getMaxVersion(),
-                  getProcessId(),
+                  processId,
                   getOrCreateBridge(accept.loop()))
               .start(accept, channelParser);
       case Network.Refuse refuse -> link.refuseChannel(channelId, refuse.failure());
@@ -269,14 +271,6 @@ public final class ForwardingService {
     peerLinksByBrokerId.put(brokerId, link);
     scheduleTick();
     return link;
-  }
-
-  /** The ID is random and not stored, so that no restored disk can repeat it. */
-  private long getProcessId() {
-    if (processId == 0) {
-      processId = loop.getRandom().nextLong();
-    }
-    return processId;
   }
 
   private void scheduleTick() {

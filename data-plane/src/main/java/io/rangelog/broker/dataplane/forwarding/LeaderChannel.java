@@ -3,6 +3,7 @@ package io.rangelog.broker.dataplane.forwarding;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.runtime.ConnectionHandler;
@@ -124,6 +125,9 @@ final class LeaderChannel extends ChannelEndpoint {
       Credit.Builder grant = Credit.newBuilder().setSizeBytes(usedBytes);
       if (!credit.isGranted()) {
         grant.setProcessId(processId);
+        if (getWireVersion() >= WireVersion.V0_5) {
+          grant.setWireVersion(getWireVersion());
+        }
       }
       credit.addBytes(usedBytes);
       send(FrameType.CREDIT, grant.build());

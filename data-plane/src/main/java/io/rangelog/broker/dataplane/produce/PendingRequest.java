@@ -47,7 +47,7 @@ final class PendingRequest {
   }
 
   long readAgeNanos() {
-    return ProduceRequest.readAgeNanos(payload);
+    return request.getHeader().getAgeNanos();
   }
 
   long getHeapBytes() {
@@ -78,9 +78,6 @@ final class PendingRequest {
         prefetchedSectionCount--;
         ProducerSummary summary = request.readSection();
         usedBytes += ITEM_OVERHEAD_BYTES;
-        if (!request.hasNextRecord() && ProduceRequest.isMarker(summary)) {
-          continue;
-        }
         section = summary.withProducerId(connection.applyNamespace(summary.producerId()));
       }
       usedBytes += routeSection(section, router, Math.max(1, budgetBytes - usedBytes));
@@ -105,12 +102,12 @@ final class PendingRequest {
         new IncomingRecord(
             summary,
             connection.getOwnerId(),
-            request.getLossEpoch(),
+            request.getHeader().lossEpoch(),
             request.getFirstUseSeconds(),
             request.getPrecedingLossId(),
             request.isEstablished(),
             payload);
-    record.setLingerNanos(request.getLingerNanos());
+    record.setLingerNanos(request.getHeader().lingerNanos());
     long usedBytes = 0;
     while (usedBytes < budgetBytes && request.readRecord()) {
       record.set(nextSerial++, request.getSequence(), request.getRecord());

@@ -6,8 +6,11 @@ import io.rangelog.broker.dataplane.common.TickSpreader;
 import io.rangelog.broker.dataplane.leader.LeaderListener;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
 import io.rangelog.broker.security.TopicAccess;
+import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
@@ -48,15 +51,22 @@ public final class ProduceService {
 
   // Paused because their topics fill the admission queue, in the order in which they will resume.
   private final SequencedSet<ProduceConnection> backloggedConnections = new LinkedHashSet<>();
+  private final long processId;
   private long heldBytes;
 
   public ProduceService(DataContext context, LeaderTotals leaderTotals, CommitCycle commitCycle) {
     this.commitCycle = commitCycle;
     this.context = context;
+    this.processId = context.loop().getRandom().nextLong();
     this.heapAccount = context.sharedHeap().createAccount(1);
     this.leaderTotals = leaderTotals;
     this.admissionBudget = new AdmissionBudget(context, leaderTotals);
     this.admissionQueue = new AdmissionQueue(context.loop(), admissionBudget);
+  }
+
+  /** The ID is random and not stored, so that no restored disk can repeat it. */
+  public long getProcessId() {
+    return processId;
   }
 
   public LeaderListener getLeaderListener(long topicId) {
@@ -82,6 +92,9 @@ public final class ProduceService {
         existing.close();
       }
       connectionsByClientId.put(hello.getClientId(), accepted);
+      if (hello.getRequestsProcessId() && connection.getWireVersion() >= WireVersion.V0_5) {
+        connection.send(FrameType.CREDIT, Credit.newBuilder().setProcessId(processId).build());
+      }
     }
     return accepted;
   }

@@ -218,7 +218,8 @@ final class ForwardingFixture {
                     ? acceptChannel(loop, hello)
                     : accessControl.admit(hello, (checked, _) -> acceptChannel(loop, checked)),
             FrameParser.NONE,
-            new SharedHeapBudget());
+            new SharedHeapBudget(),
+            /* processId= */ brokerId + 1);
     brokerNetwork.listen(
         formatAddress(brokerId),
         hello ->
