@@ -329,7 +329,8 @@ final class DataNode {
         }
       }
       case CLOSE -> {
-        replica.close(stream, command.getClose().getClosure());
+        replica.close(
+            stream, command.getClose().getClosure(), command.getClose().getSuccessorsList());
         if (command.getClose().hasSurplusBrokerId()) {
           replica.verifyBeforeDeletion(command.getClose().getSurplusBrokerId());
         }

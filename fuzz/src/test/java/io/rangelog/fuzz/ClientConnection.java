@@ -17,6 +17,7 @@ import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.protocol.proto.RouteHint;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
@@ -93,6 +94,7 @@ final class ClientConnection implements ConnectionHandler {
         ProduceOutcome.read(reader);
         acknowledgedSerials.addAll(SpanSet.read(reader));
       }
+      case ROUTE_HINT -> Messages.parse(RouteHint.parser(), payload);
       case PRODUCE_REJECTION -> Messages.parse(ProduceRejection.parser(), payload);
       case BARRIER_RESPONSE -> Messages.parse(BarrierResponse.parser(), payload);
       case DELIVERY_STATUS -> Messages.parse(DeliveryStatus.parser(), payload);

@@ -27,6 +27,8 @@ public enum FrameType {
   CHANNEL_CLOSE(27),
   /** A producer's BarrierRequest. Its responses have the intervals that commit, and no position. */
   LEADER_PROBE(28),
+  /** Since wire version 6. */
+  ROUTE_HINT(29),
   SUBSCRIBE(30),
   CREDIT(31),
   /** See {@link Delivery}. */

@@ -21,6 +21,7 @@ import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.protocol.proto.RouteHint;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.LatencyStage;
@@ -330,6 +331,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       case CREDIT -> handleCredit(Messages.parse(Credit.parser(), payload));
       case PRODUCE_ACKNOWLEDGEMENT -> handleAcknowledgement(new WireReader(payload));
       case PRODUCE_REJECTION -> handleRejection(Messages.parse(ProduceRejection.parser(), payload));
+      case ROUTE_HINT -> handleRouteHint(Messages.parse(RouteHint.parser(), payload));
       case BARRIER_RESPONSE ->
           listener.onBarrierResponse(Messages.parse(BarrierResponse.parser(), payload));
       default ->
@@ -456,6 +458,13 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   void changePath() {
     close();
     listener.onPathChange(this);
+  }
+
+  private void handleRouteHint(RouteHint hint) {
+    LeaderQueue queue = queuesByTopicId.get(hint.getTopicId());
+    if (queue != null) {
+      queue.topic.onRouteHint(address, IntervalSet.fromProto(hint.getIntervalsList()));
+    }
   }
 
   private void handleRejection(ProduceRejection rejection) {

@@ -311,6 +311,19 @@ final class TopicSender {
     prepareResend(records);
   }
 
+  /** The previous leaders of {@code intervals} have failed, and may never reject their records. */
+  void onRouteHint(String address, IntervalSet intervals) {
+    intervals.getIntervals().stream()
+        .flatMap(interval -> routes.listEntries(interval).stream())
+        .map(IntervalMap.Entry::value)
+        .filter(route -> route.usesConnection() && !route.address().equals(address))
+        .map(Route::address)
+        .distinct()
+        .toList()
+        .forEach(previous -> connections.getOrConnect(previous).changePath());
+    applyLeader(intervals, address);
+  }
+
   /** The broker has dropped the latest requests, and the same connection resends their records. */
   void onSendTimeCorrection(ClientProduceConnection connection, SendTimeCorrection correction) {
     advanceClock(correction.getSendSeconds());

@@ -123,6 +123,7 @@ final class AccessRules {
           CONTROL_RESPONSE,
           PRODUCE_ACKNOWLEDGEMENT,
           PRODUCE_REJECTION,
+          ROUTE_HINT,
           BARRIER_RESPONSE,
           CHANNEL_BATCH,
           CHANNEL_OPEN,

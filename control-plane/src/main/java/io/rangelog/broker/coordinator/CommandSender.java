@@ -3,6 +3,7 @@ package io.rangelog.broker.coordinator;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.metadata.ClosedStream;
 import io.rangelog.broker.metadata.Effects;
+import io.rangelog.broker.metadata.Location;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Operations;
 import io.rangelog.broker.metadata.ReplicaId;
@@ -20,10 +21,13 @@ import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.broker.proto.Successor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
@@ -44,6 +48,9 @@ public final class CommandSender {
 
   /** Shorter, since a change of leader relieves a broker. */
   private static final long LEADER_CHANGE_END_DELAY_NANOS = 100_000_000;
+
+  /** Only the subscribers that have kept up with a stream wait for its successor. */
+  private static final long SUCCESSOR_LIFETIME_NANOS = 1_000_000_000;
 
   private final ShardContext<?> context;
   private final ShardMetadata metadata;
@@ -147,7 +154,43 @@ public final class CommandSender {
   }
 
   public void sendClose(int brokerId, ClosedStream stream) {
-    sendClose(brokerId, stream, StreamCommand.Close.newBuilder());
+    sendClose(
+        brokerId,
+        stream,
+        StreamCommand.Close.newBuilder().addAllSuccessors(listSuccessors(stream)));
+  }
+
+  /**
+   * Lets the stream's replicas redirect their subscribers without a lookup. After a loss or a
+   * restore, consumers must learn of it from a lookup, so such a topic names no successors.
+   */
+  private List<Successor> listSuccessors(ClosedStream stream) {
+    Topic topic = Objects.requireNonNull(metadata.findTopic(stream.topicId()));
+    if (elapsedClock.getAsLong() - stream.closeElapsedNanos() > SUCCESSOR_LIFETIME_NANOS
+        || !context.getFeatureVersion().isAtLeast(FeatureVersion.V0_5)
+        || topic.getLossEpoch() > 0
+        || !metadata.getTimeline(topic).equals(Timeline.INITIAL)) {
+      return List.of();
+    }
+    List<Successor> successors = new ArrayList<>();
+    for (Run run : stream.runs()) {
+      if (run.endPosition() < stream.endPosition()) {
+        // Its end marker has named the successor.
+        continue;
+      }
+      for (IntervalMap.Entry<Location> next : topic.locate(run.interval(), run.endPosition())) {
+        OpenStream owner = metadata.findOpenStream(next.value().streamId());
+        if (owner != null && next.value().position() == run.endPosition()) {
+          successors.add(
+              Successor.newBuilder()
+                  .setInterval(next.interval().toProto())
+                  .setStartPosition(run.endPosition())
+                  .setRoute(brokers.createRoute(owner))
+                  .build());
+        }
+      }
+    }
+    return successors;
   }
 
   /** Asks a broker that {@code stream} does not list whether it has a copy. */

@@ -31,6 +31,7 @@ import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.Redirect;
+import io.rangelog.protocol.proto.RouteHint;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.SharedConnection;
 import io.rangelog.simulated.Frame;
@@ -64,6 +65,7 @@ final class FrameFormatter {
         WireReader reader = new WireReader(payload);
         yield ProduceOutcome.read(reader) + " serials " + SpanSet.read(reader);
       }
+      case ROUTE_HINT -> parseAndFormat(RouteHint.parser(), payload);
       case PRODUCE_REJECTION -> parseAndFormat(ProduceRejection.parser(), payload);
       case BARRIER_REQUEST, LEADER_PROBE -> parseAndFormat(BarrierRequest.parser(), payload);
       case BARRIER_RESPONSE -> parseAndFormat(BarrierResponse.parser(), payload);

@@ -1,6 +1,7 @@
 package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.broker.proto.SealedRun;
+import io.rangelog.broker.proto.Successor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.SortedLists;
@@ -58,6 +59,18 @@ public final class Ownership {
     return new Ownership(spans);
   }
 
+  /** Returns this ownership with the {@code successors} of the last spans that they follow. */
+  public Ownership addSuccessors(List<Successor> successors) {
+    IntervalMap<List<Span>> updated = new IntervalMap<>(spans);
+    for (Successor successor : successors) {
+      updated.update(
+          HashInterval.fromProto(successor.getInterval()),
+          List.of(),
+          list -> addSuccessor(list, successor));
+    }
+    return new Ownership(updated);
+  }
+
   /** Returns the ownership after the committed {@code markers} at {@code position}. */
   public Ownership applyMarkers(List<Marker> markers, long position) {
     IntervalMap<List<Span>> updated = new IntervalMap<>(spans);
@@ -101,6 +114,16 @@ public final class Ownership {
     return appendSpan(
         list.subList(0, list.size() - 1),
         new Span(list.getLast().startPosition(), position, successor));
+  }
+
+  private static List<Span> addSuccessor(List<Span> list, Successor successor) {
+    if (list.isEmpty() || list.getLast().endPosition() != successor.getStartPosition()) {
+      return list;
+    }
+    return appendSpan(
+        list.subList(0, list.size() - 1),
+        new Span(
+            list.getLast().startPosition(), successor.getStartPosition(), successor.getRoute()));
   }
 
   private static List<Span> appendSpan(List<Span> list, Span span) {

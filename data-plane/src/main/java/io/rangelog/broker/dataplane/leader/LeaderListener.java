@@ -10,6 +10,9 @@ public interface LeaderListener {
   /** {@code leader} is about to accept the interval, so no other stream may still claim it. */
   void onOpening(StreamLeader leader, HashInterval interval);
 
+  /** A leader takes the interval without a handoff. {@link #onIntervalsChanged} follows. */
+  void onRecovered(HashInterval interval);
+
   /** The interval's end marker is committed. {@link #onIntervalsChanged} follows. */
   void onEnded(HashInterval interval, StreamRoute successor);
 

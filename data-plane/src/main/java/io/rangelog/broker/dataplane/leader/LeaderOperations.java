@@ -175,6 +175,9 @@ final class LeaderOperations {
       if (known == null && operation.hasOpen() && !operation.getOpen().getIsReplay()) {
         stateCopies.addOpen(
             progress.coverageRequest, findPreparedBrokerIds(previous, progress.interval));
+        if (followsRecovery(progress, previous)) {
+          listener.onRecovered(progress.interval);
+        }
       }
       if (operation.hasPrepare() || (operation.hasOpen() && !operation.getOpen().hasPendingEnd())) {
         requestCoverage(progress);
@@ -234,6 +237,12 @@ final class LeaderOperations {
   boolean hasUnconfirmedMarker() {
     return progressById.values().stream()
         .anyMatch(progress -> progress.isReported() && !progress.operation.hasPrepare());
+  }
+
+  private static boolean followsRecovery(Progress open, Map<Long, Progress> previousById) {
+    return open.operation.getOpen().getStartPosition() > 0
+        && !open.operation.getOpen().hasPendingEnd()
+        && previousById.values().stream().noneMatch(each -> each.interval.overlaps(open.interval));
   }
 
   private static Set<Integer> findPreparedBrokerIds(

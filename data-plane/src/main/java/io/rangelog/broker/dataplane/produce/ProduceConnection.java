@@ -15,6 +15,7 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.SpanSet;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.BarrierResponse;
@@ -22,6 +23,7 @@ import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.proto.ProduceRejection;
+import io.rangelog.protocol.proto.RouteHint;
 import io.rangelog.protocol.proto.SequencePage;
 import io.rangelog.protocol.proto.SequenceQuery;
 import io.rangelog.protocol.proto.StateLoss;
@@ -203,6 +205,17 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
         && recentTopicIds.contains(topicId);
   }
 
+  /** Tells a client of the topic that this broker has taken over {@code intervals}. */
+  void sendRouteHint(long topicId, IntervalSet intervals) {
+    if (!intervals.isEmpty()
+        && recentTopicIds.contains(topicId)
+        && connection.getWireVersion() >= WireVersion.V0_5) {
+      connection.send(
+          FrameType.ROUTE_HINT,
+          RouteHint.newBuilder().setTopicId(topicId).addAllIntervals(intervals.toProto()).build());
+    }
+  }
+
   /** Sends the topic's losses of producer state, unless the client has them already. */
   void announceStateLosses(long topicId) {
     TopicRouter router = service.findRouter(topicId);
@@ -295,9 +308,16 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   }
 
   private void addRecentTopic(long topicId) {
-    if (topicId != lastTopicId && findRouter(FrameType.PRODUCE, topicId) != null) {
+    TopicRouter router = topicId == lastTopicId ? null : findRouter(FrameType.PRODUCE, topicId);
+    if (router != null) {
       lastTopicId = topicId;
+      // A client with more topics than the set holds would get the hint with each request.
+      boolean isNew =
+          recentTopicIds.size() < MAX_ANNOUNCED_TOPIC_COUNT && !recentTopicIds.contains(topicId);
       recentTopicIds.addLast(topicId);
+      if (isNew) {
+        sendRouteHint(topicId, router.findRecoveredIntervals());
+      }
       if (recentTopicIds.size() > MAX_ANNOUNCED_TOPIC_COUNT) {
         recentTopicIds.removeFirst();
       }

@@ -8,6 +8,7 @@ import io.rangelog.broker.dataplane.leader.LeaderTotals;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Credit;
@@ -133,6 +134,11 @@ public final class ProduceService {
   HandoffAnnouncer createAnnouncer(long topicId, Supplier<IntervalMap<String>> successorAddresses) {
     return new HandoffAnnouncer(
         context.loop(), topicId, connectionsByClientId.values(), successorAddresses);
+  }
+
+  RecoveryAnnouncer createRecoveryAnnouncer(long topicId, Supplier<IntervalSet> ownIntervals) {
+    return new RecoveryAnnouncer(
+        context.loop(), topicId, connectionsByClientId.values(), ownIntervals);
   }
 
   void announceStateLosses(long topicId) {

@@ -49,6 +49,7 @@ final class TopicRouter implements LeaderListener {
   private final IntervalMap<Route> successors = new IntervalMap<>();
   private final UnknownProducers unknownProducers = new UnknownProducers();
   private final HandoffAnnouncer announcer;
+  private final RecoveryAnnouncer recoveryAnnouncer;
   private IntervalMap<Route> routes = new IntervalMap<>();
 
   // In arrival order. A key has held records only while its route is Held, or their producer is
@@ -65,6 +66,9 @@ final class TopicRouter implements LeaderListener {
     this.topicId = topicId;
     this.service = service;
     this.announcer = service.createAnnouncer(topicId, this::findSuccessors);
+    this.recoveryAnnouncer =
+        service.createRecoveryAnnouncer(
+            topicId, () -> routes.findIntervals(route -> !(route instanceof Moved)));
   }
 
   void routeRecord(ProduceConnection connection, IncomingRecord record) {
@@ -121,6 +125,10 @@ final class TopicRouter implements LeaderListener {
     return stateLosses;
   }
 
+  IntervalSet findRecoveredIntervals() {
+    return recoveryAnnouncer.findRecoveredIntervals();
+  }
+
   boolean hasWorkingLeader() {
     return leaders.stream().anyMatch(leader -> !leader.isStalled());
   }
@@ -167,6 +175,11 @@ final class TopicRouter implements LeaderListener {
       }
     }
     successors.put(interval, null);
+  }
+
+  @Override
+  public void onRecovered(HashInterval interval) {
+    recoveryAnnouncer.addRecoveredInterval(interval);
   }
 
   @Override

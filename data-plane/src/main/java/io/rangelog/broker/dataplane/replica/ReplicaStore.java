@@ -359,10 +359,10 @@ public final class ReplicaStore {
             && loadedReplicasById.values().stream().noneMatch(StreamReplica::hasUnrepairedDamage);
     services.catchUpMonitor().onTick();
     for (StreamReplica replica : List.copyOf(loadedReplicasById.values())) {
-      if (replica.isUnloadable()) {
-        unloadReplica(replica);
-      } else {
+      if (!replica.isUnloadable()) {
         replica.onTick();
+      } else if (!replica.hasSuccessors()) {
+        unloadReplica(replica);
       }
     }
     TickSpreader.runInGroups(

@@ -19,6 +19,7 @@ import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StoredStream;
 import io.rangelog.broker.proto.StreamClosure;
 import io.rangelog.broker.proto.StreamDescriptor;
+import io.rangelog.broker.proto.Successor;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.IntervalPosition;
@@ -38,6 +39,9 @@ import org.slf4j.LoggerFactory;
 
 /** One copy of one stream. {@link ReplicaState} defines its life cycle. */
 public final class StreamReplica implements RepairTarget {
+  /** The subscribers of a failed replica reach this one within this time after the closing. */
+  private static final long SUCCESSOR_TIMEOUT_NANOS = 1_500_000_000;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReplica.class);
   private static final long MIN_REPORT_INTERVAL_NANOS = 200_000_000;
   private static final long MAX_REPORT_INTERVAL_NANOS = 2_000_000_000;
@@ -77,6 +81,7 @@ public final class StreamReplica implements RepairTarget {
   private long durableRecordPosition;
   private long recordSizeBytes;
   private long positionBeforeCopy;
+  private List<Successor> successors = List.of();
 
   /** A monotonic time at or after the append of the last record. */
   private long lastRecordNanos;
@@ -354,7 +359,7 @@ public final class StreamReplica implements RepairTarget {
     }
   }
 
-  public void close(StreamDescriptor descriptor, StreamClosure closure) {
+  public void close(StreamDescriptor descriptor, StreamClosure closure, List<Successor> hints) {
     long closureEpoch = metadata.getClosure().getLossEpoch();
     if (closure.getLossEpoch() < closureEpoch) {
       return;
@@ -378,12 +383,24 @@ public final class StreamReplica implements RepairTarget {
     }
     if (!wasClosed) {
       setState(new Closed(closure));
+      keepSuccessors(hints);
       needsLastRecordScan = lastRecords == null;
       scannedLastRecords = List.of();
       applyClosure();
       if (repair != null) {
         repair.retryAtNextTick();
       }
+    }
+  }
+
+  boolean hasSuccessors() {
+    return !successors.isEmpty();
+  }
+
+  private void keepSuccessors(List<Successor> hints) {
+    successors = hints;
+    if (!hints.isEmpty()) {
+      context.loop().schedule(SUCCESSOR_TIMEOUT_NANOS, () -> successors = List.of());
     }
   }
 
@@ -484,7 +501,7 @@ public final class StreamReplica implements RepairTarget {
     StreamView view =
         new StreamView(
             getTopicId(),
-            Ownership.fromSealedRuns(closure.getRunsList()),
+            Ownership.fromSealedRuns(closure.getRunsList()).addSuccessors(successors),
             Math.min(lastPosition, closure.getEndPosition()),
             /* complete= */ holdsAll,
             /* advancing= */ holdsAll);
