@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -258,6 +259,23 @@ public final class Topic {
   /** Returns the open streams of which {@code brokerId} is a replica. */
   public List<OpenStream> getOpenStreamsOfBroker(int brokerId) {
     return Collections.unmodifiableList(openStreamsByBrokerId.getOrDefault(brokerId, List.of()));
+  }
+
+  /**
+   * Returns the open streams with a replica among {@code brokerIds}, in ID order. It visits the
+   * brokers or the streams, whichever are fewer.
+   */
+  public List<OpenStream> listOpenStreamsOfBrokers(Set<Integer> brokerIds) {
+    if (openStreams.size() < brokerIds.size()) {
+      return openStreams.values().stream()
+          .filter(stream -> stream.getBrokerIds().stream().anyMatch(brokerIds::contains))
+          .toList();
+    }
+    return brokerIds.stream()
+        .flatMap(brokerId -> getOpenStreamsOfBroker(brokerId).stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(OpenStream::getStreamId))
+        .toList();
   }
 
   void addOpenStream(OpenStream stream) {

@@ -24,7 +24,9 @@ import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,7 @@ public final class BrokerTracker {
   private final CoordinatorConfig config;
   private final TreeMap<Integer, Entry> entries = new TreeMap<>();
   private @Nullable PlacementView view;
-  private List<Integer> drainedIds = List.of();
+  private Set<Integer> drainedIds = Set.of();
   private ReplicaSets replicaSets = ReplicaSets.NONE;
   private long endpointChangeCount;
 
@@ -123,7 +125,8 @@ public final class BrokerTracker {
     if (entry != null) {
       entry.suspectedUntilNanos = loop.getMonotonicNanos() + config.seal().suspicionPenaltyNanos();
       entry.silent |= silent;
-      view = null;
+      // The cut of a rack calls this once per broker, so a new view each time would be quadratic.
+      view = view == null || entry.silent ? null : view.withSuspected(brokerId);
     }
   }
 
@@ -142,13 +145,14 @@ public final class BrokerTracker {
                 getDownNanos(entry)));
       }
       view = new PlacementView(states, replicaSets, config.placement());
-      drainedIds = entries.keySet().stream().filter(view::requiresDrain).toList();
+      drainedIds =
+          entries.keySet().stream().filter(view::requiresDrain).collect(Collectors.toSet());
     }
     return view;
   }
 
   /** Returns the brokers whose streams move to others without delay. */
-  public List<Integer> getDrainedIds() {
+  public Set<Integer> getDrainedIds() {
     getView();
     return drainedIds;
   }

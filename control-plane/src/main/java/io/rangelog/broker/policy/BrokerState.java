@@ -35,6 +35,10 @@ public record BrokerState(
     this(brokerId, rack, alive, suspected, load, BrokerMode.ACTIVE, /* downNanos= */ 0);
   }
 
+  BrokerState withSuspicion() {
+    return new BrokerState(location, alive, /* suspected= */ true, load, mode, downNanos);
+  }
+
   public int brokerId() {
     return location.brokerId();
   }

@@ -13,7 +13,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -31,7 +33,7 @@ public final class PlacementView {
   /** For a saturated broker that has to lead all the same. */
   private static final double MIN_LEADER_WEIGHT = 0.25;
 
-  private final TreeMap<Integer, BrokerState> brokers = new TreeMap<>();
+  private final Map<Integer, BrokerState> brokers = new LinkedHashMap<>();
   private final TreeMap<String, List<Integer>> usableIdsByRack = new TreeMap<>();
   private final List<Integer> leaderCandidateIds = new ArrayList<>();
   private final Set<Integer> shortOfSpaceIds;
@@ -53,7 +55,9 @@ public final class PlacementView {
   /** If {@code knownSets} is empty, the view has the sets of a new cluster of these brokers. */
   public PlacementView(
       List<BrokerState> brokerStates, ReplicaSets knownSets, PlacementConfig config) {
-    brokerStates.forEach(broker -> brokers.put(broker.brokerId(), broker));
+    brokerStates.stream()
+        .sorted(Comparator.comparingInt(BrokerState::brokerId))
+        .forEach(broker -> brokers.put(broker.brokerId(), broker));
     List<BrokerLocation> locations =
         brokers.keySet().stream().filter(id -> !isLeaving(id)).map(this::getLocation).toList();
     replicaSets =
@@ -82,6 +86,26 @@ public final class PlacementView {
         }
       }
     }
+  }
+
+  private PlacementView(PlacementView original, int suspectedId) {
+    brokers.putAll(original.brokers);
+    brokers.computeIfPresent(suspectedId, (_, broker) -> broker.withSuspicion());
+    usableIdsByRack.putAll(original.usableIdsByRack);
+    leaderCandidateIds.addAll(original.leaderCandidateIds);
+    leaderCandidateIds.remove(Integer.valueOf(suspectedId));
+    excludedIds.addAll(original.excludedIds);
+    sheddingIds = original.sheddingIds;
+    shortOfSpaceIds = original.shortOfSpaceIds;
+    slowWriteDelayNanos = original.slowWriteDelayNanos;
+    busyStreamRecordsPerSecond = original.busyStreamRecordsPerSecond;
+    replicaSets = original.replicaSets;
+    spreadLimits = original.spreadLimits;
+  }
+
+  /** Returns this view with one more suspected broker, without classifying the others again. */
+  public PlacementView withSuspected(int brokerId) {
+    return isSuspected(brokerId) ? this : new PlacementView(this, brokerId);
   }
 
   public int getReplicationFactor() {

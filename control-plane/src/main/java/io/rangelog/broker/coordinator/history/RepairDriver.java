@@ -20,9 +20,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +82,7 @@ public final class RepairDriver {
   private final RepairProgress progress = new RepairProgress();
 
   /** A change of these starts a fast scan of the whole history. */
-  private List<BrokerCondition> scannedConditions = List.of();
+  private Set<BrokerCondition> scannedConditions = Set.of();
 
   /** {@code archive} takes an archived stream, and returns whether its objects replace a repair. */
   public RepairDriver(
@@ -99,7 +101,12 @@ public final class RepairDriver {
     if (!isCopying) {
       repairsByStreamId.remove(stream.streamId());
     }
-    invalidateScanIfConditionsChanged();
+    // A failover closes a stream per broker, so this must not visit all brokers.
+    List<Integer> brokerIds = ReplicaId.getBrokerIds(stream.replicas());
+    if (!services.brokers().areRegistered(brokerIds)
+        || !brokerIds.stream().map(this::getCondition).allMatch(scannedConditions::contains)) {
+      scannedConditions = Set.of();
+    }
     addIfDegraded(stream);
     if (unscannedStreams.isEmpty()) {
       startRepairs();
@@ -137,7 +144,7 @@ public final class RepairDriver {
 
   public void onInterval() {
     progress.onInterval(services.getElapsedNanos());
-    List<BrokerCondition> conditions = getConditions();
+    Set<BrokerCondition> conditions = getConditions();
     if (unscannedStreams.isEmpty() && !conditions.equals(scannedConditions)) {
       scannedConditions = conditions;
       candidates.clear();
@@ -178,24 +185,26 @@ public final class RepairDriver {
   /** A stream may be missed or dropped for a condition that is over by the next interval. */
   private void invalidateScanIfConditionsChanged() {
     if (!scannedConditions.isEmpty() && !getConditions().equals(scannedConditions)) {
-      scannedConditions = List.of();
+      scannedConditions = Set.of();
     }
   }
 
-  private List<BrokerCondition> getConditions() {
+  private Set<BrokerCondition> getConditions() {
+    return services.brokers().getView().getBrokerIds().stream()
+        .map(this::getCondition)
+        .collect(Collectors.toSet());
+  }
+
+  private BrokerCondition getCondition(int id) {
     BrokerTracker brokers = services.brokers();
     PlacementView cluster = brokers.getView();
-    return cluster.getBrokerIds().stream()
-        .map(
-            id ->
-                new BrokerCondition(
-                    brokers.getReplicaId(id),
-                    cluster.isAlive(id),
-                    cluster.isUsable(id),
-                    DiskGenerationCheckDriver.areMarksCurrent(services, brokers.getReplicaId(id)),
-                    hasSpace(id),
-                    needsReplacement(id)))
-        .toList();
+    return new BrokerCondition(
+        brokers.getReplicaId(id),
+        cluster.isAlive(id),
+        cluster.isUsable(id),
+        DiskGenerationCheckDriver.areMarksCurrent(services, brokers.getReplicaId(id)),
+        hasSpace(id),
+        needsReplacement(id));
   }
 
   private void addIfDegraded(ClosedStream stream) {

@@ -20,7 +20,6 @@ import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -96,7 +95,7 @@ public final class StreamReplacer {
   /** Moves the topic's streams off draining and saturated brokers, without delay or pacing. */
   public void drainStreams(Topic topic) {
     PlacementView cluster = services.brokers().getView();
-    for (OpenStream stream : listStreamsToDrain(topic)) {
+    for (OpenStream stream : topic.listOpenStreamsOfBrokers(services.brokers().getDrainedIds())) {
       if (cluster.requiresDrain(stream.getLeaderId())
           && preemptedStreamIds.add(stream.getStreamId())) {
         dropPreparingHandoffs(stream);
@@ -109,22 +108,6 @@ public final class StreamReplacer {
             .ifPresent(moves -> planner.submitPlan(topic, Plan.ofMoves(moves), 0));
       }
     }
-  }
-
-  /** Visits the topic's streams or the drained brokers, whichever are fewer. */
-  private List<OpenStream> listStreamsToDrain(Topic topic) {
-    List<Integer> drainedIds = services.brokers().getDrainedIds();
-    if (topic.getOpenStreams().size() < drainedIds.size()) {
-      PlacementView cluster = services.brokers().getView();
-      return topic.getOpenStreams().stream()
-          .filter(stream -> stream.getBrokerIds().stream().anyMatch(cluster::requiresDrain))
-          .toList();
-    }
-    return drainedIds.stream()
-        .flatMap(brokerId -> topic.getOpenStreamsOfBroker(brokerId).stream())
-        .distinct()
-        .sorted(Comparator.comparingLong(OpenStream::getStreamId))
-        .toList();
   }
 
   /** A copy of producer state can take seconds, for which the stream could not be replaced. */

@@ -42,7 +42,7 @@ public final class StreamHealthUpdater {
     Map<Integer, BrokerInfo> changedById = new HashMap<>();
     changedBrokers.forEach(broker -> changedById.put(broker.getBrokerId(), broker));
     for (Topic topic : services.metadata().getTopics()) {
-      for (OpenStream stream : topic.getOpenStreams()) {
+      for (OpenStream stream : topic.listOpenStreamsOfBrokers(changedById.keySet())) {
         BrokerInfo leader = changedById.get(stream.getLeaderId());
         if (leader != null && !leader.alive()) {
           onLeaderDown(stream);
