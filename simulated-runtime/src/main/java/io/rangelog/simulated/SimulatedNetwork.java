@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class SimulatedNetwork {
   record Listener(SimulatedLoop loop, Function<Hello, Network.Admission> acceptor) {}
 
   private final Scheduler scheduler;
+  private final Map<String, Long> dialCountsByAddress = new HashMap<>();
   private final NetworkConfig config;
   private final RandomGenerator random;
   private final Map<String, SimulatedHost> hosts = new LinkedHashMap<>();
@@ -82,6 +84,11 @@ public final class SimulatedNetwork {
   /** Delays each later packet from or to {@code host} by a further {@code latencyNanos}. */
   public void setExtraLatency(String host, long latencyNanos) {
     getHost(host).setExtraLatencyNanos(latencyNanos);
+  }
+
+  /** Returns the count of connection attempts to {@code address}, also of the failed ones. */
+  public long getDialCount(String address) {
+    return dialCountsByAddress.getOrDefault(address, 0L);
   }
 
   public void addObserver(FrameObserver observer) {
@@ -231,6 +238,7 @@ public final class SimulatedNetwork {
         EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
       SimulatedLoop simulatedLoop = (SimulatedLoop) loop;
       simulatedLoop.checkAccess();
+      dialCountsByAddress.merge(address, 1L, Long::sum);
       ConnectionInfo info =
           new ConnectionInfo(
               nextConnectionId++,

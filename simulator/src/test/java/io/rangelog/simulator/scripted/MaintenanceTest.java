@@ -13,6 +13,7 @@ import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.simulator.history.SentRecord;
+import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.observation.StreamModel;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +93,26 @@ class MaintenanceTest {
     run.getBroker(0).destroy();
     assertThat(run.finish()).containsExactlyInAnyOrderElementsOf(producer.getRecords());
     assertNoDependency(run, 0);
+  }
+
+  @SeededTest
+  void stoppedDecommissionedBrokerIsNotDialledUntilItStartsAgain(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setMaxFounderCount(3).start();
+    int leavingId = 5;
+    String address = Hosts.formatBrokerAddress(leavingId);
+    run.await(run.getAdmin().decommissionBrokerAsync(leavingId, _ -> {}));
+    run.getBroker(leavingId).crash();
+    run.runFor(Duration.ofSeconds(20));
+
+    long dialCount = run.getNetwork().getDialCount(address);
+    run.runFor(Duration.ofSeconds(70));
+    assertThat(run.getNetwork().getDialCount(address)).isEqualTo(dialCount);
+
+    run.getBroker(leavingId).start();
+    run.await(run.getAdmin().activateBrokerAsync(leavingId));
+    run.runFor(Duration.ofSeconds(2));
+    run.handOff(Keys.UPPER, List.of(leavingId, 0, 1));
+    run.finish();
   }
 
   @SeededTest

@@ -33,6 +33,11 @@ public final class ControlLinks {
 
     /** The broker at {@code address}, which this broker dialled, belongs to another cluster. */
     void onForeignCluster(String address, long clusterId);
+
+    /** Returns whether a failed link to {@code address} should not be dialled again for now. */
+    default boolean isAbandoned(String address) {
+      return false;
+    }
   }
 
   private final LocalBroker local;
@@ -144,7 +149,8 @@ public final class ControlLinks {
     var iterator = outboundLinks.values().iterator();
     while (iterator.hasNext()) {
       OutboundLink link = iterator.next();
-      if (link.getIdleNanos() >= IDLE_TIMEOUT_NANOS) {
+      // The next frame for an abandoned address would dial it through a new link.
+      if (link.getIdleNanos() >= IDLE_TIMEOUT_NANOS && !link.isAbandoned()) {
         link.close();
         iterator.remove();
       }

@@ -73,6 +73,10 @@ final class OutboundLink implements ConnectionHandler {
     return channel == null;
   }
 
+  boolean isAbandoned() {
+    return down && listener.isAbandoned(address);
+  }
+
   long getIdleNanos() {
     return local.getUptimeNanos() - lastSendNanos;
   }
@@ -87,7 +91,9 @@ final class OutboundLink implements ConnectionHandler {
 
   void tick() {
     long now = local.getUptimeNanos();
-    if (channel == null) {
+    if (isAbandoned()) {
+      close();
+    } else if (channel == null) {
       if (now >= redialNanos) {
         dialAndProbe();
       }

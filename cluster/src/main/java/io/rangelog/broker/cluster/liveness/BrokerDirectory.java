@@ -44,6 +44,9 @@ public final class BrokerDirectory {
   /** A broker that awaits its registration asks for the root group's leader every second. */
   private static final long UNREGISTERED_SILENCE_NANOS = 2_000_000_000;
 
+  /** A decommissioned broker that restarts is known to the gossip within this time. */
+  private static final long ABANDON_SILENCE_NANOS = 10_000_000_000L;
+
   /** Spans several load reports, so that one slow fsync moves no leadership. */
   private static final long SLOW_DISK_TIMEOUT_NANOS = 4_000_000_000L;
 
@@ -113,6 +116,10 @@ public final class BrokerDirectory {
       return slowDiskNanos > 0 || load.writeDelayNanos() > BrokerLoad.MIN_SLOW_WRITE_DELAY_NANOS;
     }
 
+    boolean isDecommissioned() {
+      return registration.getMode() == BrokerMode.DECOMMISSIONED;
+    }
+
     String getRegisteredAddress() {
       return registration.getEndpoint().getAddress();
     }
@@ -131,6 +138,9 @@ public final class BrokerDirectory {
 
   /** The broker that has last sent from each address. */
   private final Map<String, Integer> senderIdsByAddress = new HashMap<>();
+
+  /** Omits the addresses at which a broker of another mode is registered too. */
+  private final Map<String, Entry> decommissionedEntriesByAddress = new HashMap<>();
 
   private ClusterView view = ClusterView.EMPTY;
 
@@ -346,7 +356,32 @@ public final class BrokerDirectory {
       entry.registration = broker;
       update(entry);
     }
+    indexDecommissionedBrokers();
     onChange.run();
+  }
+
+  private void indexDecommissionedBrokers() {
+    decommissionedEntriesByAddress.clear();
+    entries.values().stream()
+        .filter(Entry::isDecommissioned)
+        .forEach(entry -> decommissionedEntriesByAddress.put(entry.getRegisteredAddress(), entry));
+    entries.values().stream()
+        .filter(entry -> !entry.isDecommissioned())
+        .forEach(entry -> decommissionedEntriesByAddress.remove(entry.getRegisteredAddress()));
+  }
+
+  /**
+   * Returns whether {@code address} is that of a decommissioned broker which has stopped. Another
+   * service may have it by now. A broker that starts there dials all others, which ends this state.
+   */
+  public boolean isAbandoned(String address) {
+    Entry entry = decommissionedEntriesByAddress.get(address);
+    if (entry == null || entry.gossiped.serving()) {
+      return false;
+    }
+    int brokerId = entry.location.brokerId();
+    return senderIdsByAddress.getOrDefault(address, brokerId) == brokerId
+        && entry.lastSenderNanos < local.getUptimeNanos() - ABANDON_SILENCE_NANOS;
   }
 
   /** Notes the sender of any frame, which may be this broker. */

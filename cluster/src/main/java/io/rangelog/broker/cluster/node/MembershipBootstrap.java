@@ -149,6 +149,11 @@ final class MembershipBootstrap implements ControlLinks.Listener {
   }
 
   @Override
+  public boolean isAbandoned(String address) {
+    return directory.isAbandoned(address);
+  }
+
+  @Override
   public void onForeignCluster(String address, long clusterId) {
     if (seedCheck != null) {
       seedCheck.onForeignCluster(address, clusterId);
