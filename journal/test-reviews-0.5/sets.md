@@ -5,3 +5,5 @@
 | `ReplicaSelectorTest#followerLoadIsEvenAndRacksAreDistinct` | Stricter: each broker has exactly 3 replicas, instead of 2 to 4. |
 | `ReplicaSelectorTest#leaderUsesFewReplicaSets` | Replaced by `leaderUsesItsReplicaSet`, which expects one set instead of 2 to 4. |
 | `ReplicaSelectorTest#independentChoiceUsesManyReplicaSetsInDistinctRacks` | Deleted with its switch. `temporaryFollowersAreSpreadOverTheRackOfTheMissingMember` checks the spread of a failed broker's replicas. |
+| `LowBandwidthTest` | Stricter: it runs for 40 s instead of 25 s ([bug](../bugs/connection-checks-fail-each-other.md)). |
+| `ScriptedRun#getOwner` | It skips the streams of other topics. `HandoffAnnouncementTest` had compared a stream of its second topic, which happened to have the expected replicas. |

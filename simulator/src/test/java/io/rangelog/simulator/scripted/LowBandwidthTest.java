@@ -33,7 +33,7 @@ class LowBandwidthTest {
       }
     }
 
-    for (int second = 0; second < 25; second++) {
+    for (int second = 0; second < 40; second++) {
       run.runFor(Duration.ofSeconds(1));
       assertThat(run.await(run.getAdmin().getHealthWithoutAsync(List.of())).getFindingsList())
           .extracting(Finding::getKind)

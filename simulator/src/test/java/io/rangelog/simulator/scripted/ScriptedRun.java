@@ -178,6 +178,7 @@ final class ScriptedRun {
   StreamModel getOwner(String key) {
     return model.getStreams().stream()
         .filter(stream -> stream.owns(Keys.hashKey(key), Tile.OPEN_END))
+        .filter(stream -> !isOfOtherTopic(stream))
         .findFirst()
         .orElseThrow();
   }
@@ -397,6 +398,13 @@ final class ScriptedRun {
     TestConsumer consumer = new TestConsumer(this, adminHost, StartPosition.earliest(), options);
     waitUntil("a read to the end", consumer::isAtEnd);
     return consumer.getRecords();
+  }
+
+  private boolean isOfOtherTopic(StreamModel stream) {
+    return model.getTopics().stream()
+        .anyMatch(
+            topic ->
+                topic.topicId() == stream.getTopicId() && !topic.name().equals(getTopic().name()));
   }
 
   private boolean isWhole(StreamModel stream) {

@@ -74,6 +74,7 @@ public final class ImpairmentDetector {
                     && !entry.getValue().pollCheck());
     boolean needsComparison =
         dataRates.isBusy() && checkers.values().stream().anyMatch(PeerChecker::wasLastCheckSlow);
+    boolean hasFastTransfer = checkers.values().stream().anyMatch(PeerChecker::wasLastTransferFast);
     for (BrokerInfo target : targets) {
       PeerChecker checker =
           checkers.computeIfAbsent(
@@ -85,7 +86,9 @@ public final class ImpairmentDetector {
                       () -> isSlownessExplained(incarnation),
                       () -> linkMonitor.getFailedCount() > 0));
       // A check that ends here must get the request before the next one starts.
-      if (!checker.pollCheck() && needsComparison) {
+      // A slow transfer is repeated only once a fast one has shown that the own link is not full.
+      if (!checker.pollCheck()
+          && (checker.wasLastCheckSlow() ? hasFastTransfer : needsComparison)) {
         checker.requestLargeCheck();
       }
       checker.tick(target.endpoint().getAddress());

@@ -121,8 +121,9 @@ final class PeerChecker {
       largeFailureCount = passed ? 0 : largeFailureCount + 1;
       nextLargeCheckNanos = nowNanos + LARGE_INTERVAL_NANOS;
     }
+    // Large checks that outlast the load would saturate a narrow link, and fail each other.
     usesLargePadding =
-        result != ConnectionCheck.State.PASSED
+        !passed
             || (durationNanos >= SLOW_CHECK_NANOS
                 && nowNanos >= nextLargeCheckNanos
                 && !isOwnLinkFull.getAsBoolean());
