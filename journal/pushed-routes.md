@@ -1,0 +1,30 @@
+# Pushed routes, and a coordinator's work in a failover
+
+## Problem
+
+After a recovery, a producer waited 750 ms for its silent leader, and then polled the coordinator. A consumer was redirected without a successor, and polled too.
+In a real rack cut, that coordinator is new, cold and busy, and a third of the clients first have to replace their control connection ([timelines](failover-timelines.md)).
+
+## Design
+
+| Client | Push | Why this one |
+|---|---|---|
+| Producer | The new leader sends `ROUTE_HINT` to the topic's connections, and for 5 s to each new one. The client closes its connection to the old leader, and resends in order. | A rejection, as for handoffs, moves only the sender's own keys, and counts as an attempt. A third of the clients may be replacing their forwarder just then, so an event alone would miss them. |
+| Consumer | The `Close` command names the successors, and the replicas pass them on in `Redirect` for 1.5 s. | It needs no new frame, so clients of 0.4.0 gain too. |
+
+The leader infers a recovery from an Open that no Prepare preceded, so the coordinator sends nothing new to it. An outdated hint costs a reconnection and a rejection, and `RecoveryAnnouncementTest` delivers one.
+A topic that has had an accepted loss or a restore names no successors, because its consumers learn of those from a lookup.
+A producer that has no connection to the new leader, as with a topic of one stream, still waits for its timeout. So does a consumer that read from the failed replica, but it then needs no lookup.
+
+In `RecoveryAnnouncementTest`, a paused leader's keys are delivered again within 0.7 s and without any lookup. Without either push, that test fails.
+
+## The coordinator's CPU time
+
+A real coordinator ran with 1,000 fake brokers and 300,000 ranges, and a third of the brokers stopped. Four kinds of work grew with the cluster for each recovery:
+
+| Work per recovery | Change |
+|---|---|
+| `drainStreams` and the choice of successors visited all streams of the topic. | Each topic indexes its open streams by broker. |
+| The choice of followers counted the replicas of all streams. | It reads that index. |
+| The repair compared the conditions of all brokers, also for each handoff. It took 27% of the cut once the scans were gone. | It compares the closed stream's own replicas. |
+| Each suspicion classified all brokers again, which took 20%. | The view is copied with one change. |
