@@ -161,18 +161,22 @@ class RetryAfterStateLossTest {
   @Test
   void survivingStateIsUsedOnceItsHolderAnswers() {
     // The bug shows only with seeds whose new leader is not itself a holder.
-    IntStream.rangeClosed(1, 10).forEach(this::sendAfterHoldersAnswer);
+    assertThat(IntStream.rangeClosed(1, 10).mapToObj(this::sendAfterHoldersAnswer)).contains(false);
   }
 
-  private void sendAfterHoldersAnswer(long seed) {
+  /** Returns whether the new leader was a holder. */
+  private boolean sendAfterHoldersAnswer(long seed) {
+    List<Integer> holderIds = copyStateToOtherBrokers(seed);
     List<FrameRules.Rule> holds =
-        copyStateToOtherBrokers(seed).stream()
-            .map(id -> run.getFrameRules().hold(fetchesStateFrom(id)))
-            .toList();
+        holderIds.stream().map(id -> run.getFrameRules().hold(fetchesStateFrom(id))).toList();
     destroyReplicas();
     run.runFor(Duration.ofSeconds(30));
 
-    holds.forEach(FrameRules.Rule::release);
+    // A holder that is a replica reads its own table. Any other leader must ask all holders.
+    boolean isLeaderHolder = holderIds.contains(run.getReplicaIds(Keys.UPPER).getFirst());
+    holds.stream()
+        .filter(hold -> !isLeaderHolder || !hold.getMatches().isEmpty())
+        .forEach(FrameRules.Rule::release);
     run.runFor(Duration.ofSeconds(10));
 
     run.startProducer("new").sendAndWait(Keys.UPPER);
@@ -189,6 +193,7 @@ class RetryAfterStateLossTest {
     run.runFor(Duration.ofSeconds(10));
     run.startProducer("after-restart").sendAndWait(Keys.UPPER);
     assertThat(run.startProducer("outbox").resendAndWait(deletedRecord)).isEqualTo(STALE_SEQUENCE);
+    return isLeaderHolder;
   }
 
   @Test
