@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,8 +29,11 @@ class GroupBatchSizeTest {
   @BeforeEach
   void createTwoStreams() {
     run.forceOperation(ForceOperations.Kind.SPLIT);
-    run.handOff(Keys.LOWER, List.of(0, 1, 2));
-    run.handOff(Keys.UPPER, List.of(3, 4, 5));
+    // A rewind reads the first stream again, so its brokers must not be those that are held.
+    List<Integer> firstIds = run.getReplicaIds(Keys.UPPER);
+    run.handOff(
+        Keys.LOWER, IntStream.range(0, 6).boxed().filter(id -> !firstIds.contains(id)).toList());
+    run.handOff(Keys.UPPER, firstIds);
   }
 
   @ParameterizedTest
@@ -85,7 +90,13 @@ class GroupBatchSizeTest {
 
   private FrameRules.Rule holdLowerStream() {
     return run.getFrameRules()
-        .hold(Frames.isDelivery().and(Frames.isFrom(0).or(Frames.isFrom(1)).or(Frames.isFrom(2))));
+        .hold(
+            Frames.isDelivery()
+                .and(
+                    run.getReplicaIds(Keys.LOWER).stream()
+                        .map(Frames::isFrom)
+                        .reduce(Predicate::or)
+                        .orElseThrow()));
   }
 
   private void sendRecords(String key, int recordCount) {
