@@ -109,7 +109,10 @@ class DeduplicationTest extends DataPlaneFixture {
       producer.acknowledgedSequences.add(0, sequence + 1);
     }
 
-    assertThat(failOverToFollower().sendAndWait(LOWER_KEY, 0)).isEqualTo(DUPLICATE);
+    TestClient retrier = failOverToFollower();
+
+    assertThat(retrier.sendAndWait(LOWER_KEY, 0)).isEqualTo(DUPLICATE);
+    assertThat(retrier.sendAndWait(LOWER_KEY, 1)).isEqualTo(DUPLICATE);
   }
 
   @Test
