@@ -1,5 +1,6 @@
 package io.rangelog.broker;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.ClusterMemory;
@@ -23,6 +24,7 @@ import io.rangelog.broker.security.TokenTable;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.ClusterIds;
 import io.rangelog.protocol.WireVersion;
+import io.rangelog.protocol.outbox.OutboxDrainer;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ConnectionKind;
@@ -46,9 +48,12 @@ import io.rangelog.storage.engine.LogStorage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One running broker. It lives as long as its runtime, and is safe to kill at any moment. */
@@ -75,6 +80,8 @@ public final class Broker {
   private volatile BrokerDelays delays = BrokerDelays.getDefaultInstance();
   private volatile BooleanSupplier hasRefusedFile = () -> false;
   private volatile int httpPort;
+  private final CompletableFuture<OutboxDrainer> outboxDrainer = new CompletableFuture<>();
+  private volatile ByteString delegationSecretHash = ByteString.EMPTY;
 
   private Broker(
       BrokerConfig config,
@@ -115,6 +122,7 @@ public final class Broker {
                 new GroupShard<>(
                     shardFactory.apply(shard),
                     this::routeRequest,
+                    task -> outboxDrainer.thenCompose(drainer -> drainer.drainOutbox(task)),
                     () -> memory.computeGroupBytesPerShard(config.cluster().shardCount())));
     accessControl =
         tokens == null
@@ -211,6 +219,15 @@ public final class Broker {
     hasRefusedFile = check;
   }
 
+  /**
+   * Lets this broker publish the outputs of ended workers, which wait until then. With tokens,
+   * {@code drainer} presents delegated tokens with {@code secret}. Any thread may call this.
+   */
+  public void setOutboxDrainer(OutboxDrainer drainer, String secret) {
+    delegationSecretHash = AccessControl.hashDelegationSecret(secret);
+    outboxDrainer.complete(drainer);
+  }
+
   /** Publishes {@code port} in the cluster status. Any thread may call this. */
   public void publishHttpPort(int port) {
     httpPort = port;
@@ -293,7 +310,8 @@ public final class Broker {
     return this;
   }
 
-  private void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
+  /** Sends a request with all rights. Only the control loop may call this. */
+  public void routeRequest(ControlRequest request, Consumer<ControlResponse> responder) {
     clusterNode.routeRequest(request, responder);
   }
 
@@ -426,6 +444,13 @@ public final class Broker {
           brokers.stream()
               .filter(each -> each.alive() && each.getBrokerId() != config.cluster().brokerId())
               .toList();
+      if (accessControl != null) {
+        accessControl.setDelegationSecretHashes(
+            Stream.concat(
+                    Stream.of(delegationSecretHash),
+                    peers.stream().map(peer -> peer.load().checks().getDelegationSecretHash()))
+                .collect(Collectors.toSet()));
+      }
       delivery.setPeerSaturation(
           peers.size(),
           peers.stream().filter(peer -> peer.load().checks().getDeliverySaturated()).count());
@@ -461,6 +486,9 @@ public final class Broker {
     private BrokerChecks createChecks(DataNode node, int failedBandwidthCheckCount) {
       BrokerChecks.Builder checks = BrokerChecks.newBuilder();
       node.findArchiveCheck().ifPresent(checks::setArchive);
+      if (accessControl != null && features.isEnabled(FeatureVersion.V0_5)) {
+        checks.setDelegationSecretHash(delegationSecretHash);
+      }
       return checks
           .setFailedBandwidthCheckCount(failedBandwidthCheckCount)
           .setDeliverySaturated(delivery.isSaturated())

@@ -64,6 +64,20 @@ public interface GroupAdmin {
   CompletableFuture<SkippedRecords> skipBacklogAsync(String topic, String group, byte[] key);
 
   /**
+   * Gives up a committed output that blocks its outbox, and with {@code includesLaterOutputs} all
+   * others of that outbox that are not stored yet. Fails with {@link ErrorCode#INVALID_ARGUMENT}
+   * unless an outbox still waits at {@code outputId}, which is from {@link
+   * GroupDescription#blockedOutputs}.
+   */
+  default void discardOutputs(
+      String topic, String group, String outputId, boolean includesLaterOutputs) {
+    awaitResult(discardOutputsAsync(topic, group, outputId, includesLaterOutputs));
+  }
+
+  CompletableFuture<Void> discardOutputsAsync(
+      String topic, String group, String outputId, boolean includesLaterOutputs);
+
+  /**
    * Deletes the group and its cursor in the cluster; a checkpoint store keeps its own. Fails with
    * {@link ErrorCode#GROUP_NOT_EMPTY} while the group has workers.
    */

@@ -63,6 +63,28 @@ public interface GroupConsumer extends AutoCloseable {
   CompletableFuture<Boolean> commitAsync(GroupBatch batch);
 
   /**
+   * Commits {@code batch}, all earlier batches and {@code outputs} atomically. The outputs are
+   * stored exactly once if the commit takes effect, and never otherwise. They reach their topics
+   * shortly after it, even if this process ends. Commit each batch once, in the order of the polls.
+   *
+   * <p>After any result but true, the next poll continues at the group's last commit, and revokes
+   * the keys of an {@link AssignmentListener}. Do not repeat the call.
+   *
+   * @return false if this worker was replaced or rewound since the poll, or the outcome is unknown
+   * @throws RangelogException if an output was refused, as with {@link ErrorCode#TOPIC_NOT_FOUND}
+   *     or {@link ErrorCode#PERMISSION_DENIED}. Neither the batch nor any output is then committed.
+   *     If the worker itself has failed or is closed, the outcome is unknown.
+   * @throws IllegalStateException if the worker has a checkpoint store, or an earlier commit has
+   *     covered the records of {@code batch}
+   */
+  default boolean commit(GroupBatch batch, Outputs outputs) {
+    return awaitResult(commitAsync(batch, outputs));
+  }
+
+  /** Later polls and commits need not wait for the result. Commits take effect in call order. */
+  CompletableFuture<Boolean> commitAsync(GroupBatch batch, Outputs outputs);
+
+  /**
    * Commits {@code batch} to the checkpoint store, by running {@code transaction} on this thread.
    * It is not run for an empty batch that has not advanced. If a batch is not committed in full
    * before the next poll, that poll resumes at the stored checkpoint, so the application may simply
@@ -94,8 +116,8 @@ public interface GroupConsumer extends AutoCloseable {
   void discardPrefetchedRecords();
 
   /**
-   * Sends the pending commits and leaves the group, which frees the keys at once. Commits nothing
-   * by itself. Completes normally, at the latest after the session timeout.
+   * Sends the pending commits and outputs, and leaves the group, which frees the keys at once.
+   * Commits nothing by itself. Completes normally, at the latest after the session timeout.
    */
   CompletableFuture<Void> closeAsync();
 

@@ -25,9 +25,11 @@ public record GroupDescription(
     Lag lag,
     HeaderFilter filter,
     Optional<FailingBatch> failingBatch,
-    int pendingSkipCount) {
+    int pendingSkipCount,
+    List<BlockedOutput> blockedOutputs) {
   public GroupDescription {
     workers = List.copyOf(workers);
+    blockedOutputs = List.copyOf(blockedOutputs);
   }
 
   /**
@@ -51,6 +53,15 @@ public record GroupDescription(
       records = List.copyOf(records);
     }
   }
+
+  /**
+   * A committed output of an ended worker that the cluster has failed to store. The cluster keeps
+   * trying, and that worker's keys wait meanwhile.
+   *
+   * @param id for {@link GroupAdmin#discardOutputs}
+   * @param waitingCount this output and the later ones of its worker
+   */
+  public record BlockedOutput(String id, long waitingCount, String error) {}
 
   /** Identifies a record for {@link GroupAdmin#skipRecord}. */
   public record RecordId(ByteString key, Instant appendTime) {}

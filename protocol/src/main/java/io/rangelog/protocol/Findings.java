@@ -126,6 +126,7 @@ public final class Findings {
           LINK_SATURATED,
           DELIVERY_SATURATED,
           FILE_REFUSED,
+          OUTBOX_BLOCKED,
           PRODUCER_IDS_EXHAUSTED ->
           false;
       case KEYS_UNAVAILABLE,

@@ -11,7 +11,10 @@ import io.rangelog.broker.cluster.ClusterConfig;
 import io.rangelog.broker.cluster.MembershipException;
 import io.rangelog.broker.cluster.UnreadableRangeResolver;
 import io.rangelog.broker.security.TokenTable;
+import io.rangelog.client.assembly.SharedClientThreads;
 import io.rangelog.gateway.http.Route;
+import io.rangelog.protocol.Tokens;
+import io.rangelog.protocol.outbox.DelegatedToken;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.UnreadableFileException;
@@ -34,6 +37,7 @@ import io.rangelog.storage.engine.LogStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -138,6 +142,7 @@ public final class BrokerServer {
             ProcessHandle.current().pid(),
             config.dataDirectory());
     clients.setBroker(broker);
+    startOutboxDrainer(broker, clients, tokens != null);
     for (Listener listener : listeners) {
       if (listener instanceof HttpListener http) {
         broker.publishHttpPort(http.gateway().getPort());
@@ -147,6 +152,20 @@ public final class BrokerServer {
     try (SignalHook _ = new SignalHook(() -> drainBroker(broker, runtime, storage))) {
       new CountDownLatch(1).await();
     }
+  }
+
+  private void startOutboxDrainer(Broker broker, LocalClients clients, boolean usesTokens) {
+    String secret = Tokens.createToken(new SecureRandom());
+    // The thread ends with the process.
+    SharedClientThreads threads =
+        new SharedClientThreads("outbox", config.security().tls(), BrokerServer::haltProcess);
+    broker.setOutboxDrainer(
+        threads.createOutboxDrainer(
+            ownerId ->
+                clients.createConfig(
+                    usesTokens ? new DelegatedToken(ownerId, secret).formatToken() : ""),
+            config.broker().dataPlane().producerIdleTimeoutNanos()),
+        secret);
   }
 
   private void startListeners(Broker broker, BooleanSupplier hasRefusedFile) {

@@ -23,6 +23,7 @@ import io.rangelog.simulator.observation.ClientFrameObserver;
 import io.rangelog.simulator.observation.ClusterModel;
 import io.rangelog.simulator.observation.ProtocolStep;
 import io.rangelog.simulator.observation.StepDetector;
+import io.rangelog.simulator.pipeline.Pipeline;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.trace.LogCapture;
@@ -159,6 +160,16 @@ public final class Simulation {
     if (upgradeOperator != null) {
       upgradeOperator.start(scenario.durationNanos());
     }
+    Optional<Pipeline> pipeline =
+        scenario.runsPipeline()
+            ? Optional.of(
+                new Pipeline(
+                    scheduler.splitRandom(),
+                    history,
+                    workload.getProbeHost(),
+                    workload.getClientHosts()))
+            : Optional.empty();
+    pipeline.ifPresent(Pipeline::start);
     runFaults(scenario.durationNanos());
     // The recoveries that a declaration starts must tolerate faults too.
     if (random.nextBoolean() && lossOperator.runUntilDeclarations(random.nextInt(1, 4))) {
@@ -166,7 +177,9 @@ public final class Simulation {
       runFaults(Draws.drawNanos(random, 5_000, 40_000));
     }
     printTrace("CONVERGENCE");
+    pipeline.ifPresent(Pipeline::stop);
     convergence.awaitAllStages();
+    pipeline.ifPresent(present -> present.checkStages(/* mayLoseData= */ false, this::addCount));
     checkers.checkFinalState();
     BufferLeakCheck.checkBrokers(cluster, scheduler);
     AvailabilityChecker availabilityChecker =

@@ -78,6 +78,20 @@ class SimulationTest {
         .forEach(seed -> runCleanSeeds(seed, 1));
   }
 
+  /** One seed each without losses, with tokens, and with losses. */
+  @Test
+  void seedsWithAPipelineAreClean() {
+    List<RunResult> results =
+        LongStream.of(900_002, 26_900_001, 31_900_004)
+            .parallel()
+            .mapToObj(Simulation::runSeed)
+            .toList();
+
+    results.forEach(SimulationTest::assertClean);
+    assertThat(results)
+        .anyMatch(result -> result.counts().getOrDefault("pipeline inputs exact", 0L) > 0);
+  }
+
   @Test
   void seedsWithSmallLimitsAreClean() {
     runCleanSeeds(SimulationScenario.FIRST_SMALL_LIMIT_SEED, 20);

@@ -46,6 +46,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -522,6 +523,7 @@ class GroupShardTest {
                 routes.getTopicId() == 0
                     ? Failures.createResponse(routesStatus, "")
                     : ControlResponse.newBuilder().setRoutes(routes).build()),
+        _ -> new CompletableFuture<>(),
         () -> MAX_STATE_BYTES);
   }
 

@@ -121,6 +121,32 @@ public final class GroupCommand {
   }
 
   @Command(
+      name = "discard",
+      description =
+          "Gives up a committed output that cannot be stored, so that its group continues.")
+  void discardOutputs(
+      @Mixin GroupName name,
+      @Option(
+              names = "--output",
+              paramLabel = "ID",
+              required = true,
+              description = "From blockedOutputs of 'group describe'.")
+          String outputId,
+      @Option(names = "--all", description = "Also give up all outputs that wait behind it.")
+          boolean includesLaterOutputs,
+      @Mixin ClientOptions options)
+      throws IOException {
+    try (RangelogClient client = options.connectClient()) {
+      client.getGroupAdmin().discardOutputs(name.topic, name.group, outputId, includesLaterOutputs);
+      streams
+          .error()
+          .printf(
+              "Discarded output %s%s of group %s of topic %s.%n",
+              outputId, includesLaterOutputs ? " and those behind it" : "", name.group, name.topic);
+    }
+  }
+
+  @Command(
       name = "delete",
       description = "Deletes a group without workers, and prints its last description.")
   void deleteGroup(@Mixin GroupName name, @Mixin ReportOptions report, @Mixin ClientOptions options)

@@ -33,6 +33,7 @@ import io.rangelog.client.group.GroupJoiner;
 import io.rangelog.client.group.GroupMembership;
 import io.rangelog.client.group.JoinedWorker;
 import io.rangelog.client.group.VisibleGroups;
+import io.rangelog.client.outbox.OutboxClient;
 import io.rangelog.client.produce.Sender;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.ProducerId;
@@ -60,7 +61,7 @@ import org.slf4j.LoggerFactory;
  * Assembles a client and owns its lifecycle. The first loop runs producers, admin calls and the
  * creation of consumers; consumers then fetch on all loops.
  */
-public final class DefaultClient implements GatewayClient {
+public final class DefaultClient implements GatewayClient, OutboxClient {
   private static final Logger LOG = LoggerFactory.getLogger(DefaultClient.class);
 
   private record IoLoop(LoopContext context, ControlClient control) {}
@@ -111,7 +112,8 @@ public final class DefaultClient implements GatewayClient {
             firstLoop.control(),
             calls,
             sender.getBarrierRequester(),
-            this::openConsumer);
+            this::openConsumer,
+            this);
     this.groupJoiner = new GroupJoiner(groupContext);
     this.groupAdmin = new GroupAdminClient(groupContext, admin);
     this.stopThreads = stopThreads;
@@ -210,10 +212,16 @@ public final class DefaultClient implements GatewayClient {
 
   @Override
   public CompletableFuture<Cursor> resolveCursorAsync(String topic, StartPosition start) {
+    return resolveCursorAsync(topic, start, ConsumerOptions.createDefault());
+  }
+
+  @Override
+  public CompletableFuture<Cursor> resolveCursorAsync(
+      String topic, StartPosition start, ConsumerOptions options) {
     return submitResolution(
         topic,
         start,
-        ConsumerOptions.createDefault(),
+        options,
         StartResolver::resolveStart,
         (resolved, future) -> future.complete(resolved.toCursor()));
   }

@@ -3,6 +3,7 @@ package io.rangelog.client.assembly;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.Futures;
 import io.rangelog.client.RangelogClient;
+import io.rangelog.protocol.outbox.OutboxDrainer;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.netty.ClientLimits;
 import io.rangelog.runtime.netty.NettyRuntime;
@@ -10,6 +11,7 @@ import io.rangelog.runtime.netty.TlsContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The I/O threads that a listener's clients share. Each starts with its first client. */
@@ -35,6 +37,13 @@ public final class SharedClientThreads implements AutoCloseable {
   /** An exception of the client aborts only that client, which {@code onAborted} then receives. */
   public RangelogClient createClient(ClientConfig config, Consumer<RangelogClient> onAborted) {
     return new ExceptionScope(selectLoop(), runtime.getNetwork()).createClient(config, onAborted);
+  }
+
+  /** The arguments are those of {@link OutboxDrainService}. */
+  public OutboxDrainer createOutboxDrainer(
+      LongFunction<ClientConfig.Builder> configFactory, long producerWindowNanos) {
+    return new OutboxDrainService(
+        selectLoop(), runtime.getNetwork(), configFactory, producerWindowNanos);
   }
 
   synchronized EventLoop selectLoop() {

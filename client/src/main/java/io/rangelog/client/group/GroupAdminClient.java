@@ -10,10 +10,10 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.SkippedRecords;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.control.CallGuard;
+import io.rangelog.protocol.outbox.OutputId;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
-import io.rangelog.protocol.proto.GroupStatus;
 import io.rangelog.protocol.proto.TopicState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -107,6 +107,22 @@ public final class GroupAdminClient implements GroupAdmin {
     GroupRequest.Builder body =
         GroupRequest.newBuilder().setDelete(GroupRequest.Delete.getDefaultInstance());
     return submitCall(topic, state -> sendRequest(state, group, body).thenApply(response -> null));
+  }
+
+  @Override
+  public CompletableFuture<Void> discardOutputsAsync(
+      String topic, String group, String outputId, boolean includesLaterOutputs) {
+    GroupId names =
+        new GroupId(
+            Objects.requireNonNull(topic, "topic"), 0, Objects.requireNonNull(group, "group"));
+    OutputId output = OutputId.parse(outputId);
+    GroupRequest.Builder body = GroupRequest.newBuilder();
+    body.getDiscardOutputBuilder()
+        .setOutboxId(output.outboxId())
+        .setOutputIndex(output.index())
+        .setIncludesLaterOutputs(includesLaterOutputs);
+    return submitCall(
+        () -> names.sendRequest(context.control(), guard, body).thenApply(response -> null));
   }
 
   private CompletableFuture<List<GroupDescription>> listGroups(
@@ -208,22 +224,9 @@ public final class GroupAdminClient implements GroupAdmin {
 
   private CompletableFuture<GroupResponse> sendRequest(
       TopicState topic, String name, GroupRequest.Builder body) {
-    GroupId group = new GroupId(topic.getName(), topic.getTopicId(), name);
-    CompletableFuture<GroupResponse> future = new CompletableFuture<>();
-    context
-        .control()
-        .sendChange(
-            group.createRequest(body),
-            body.hasDescribe() || body.hasListGroups() ? null : guard,
-            response -> {
-              if (response.getGroupResponse().getStatus() == GroupStatus.GROUP_STATUS_OK) {
-                future.complete(response.getGroupResponse());
-              } else {
-                future.completeExceptionally(group.toException(response.getGroupResponse()));
-              }
-            },
-            future::completeExceptionally);
-    return future;
+    return new GroupId(topic.getName(), topic.getTopicId(), name)
+        .sendRequest(
+            context.control(), body.hasDescribe() || body.hasListGroups() ? null : guard, body);
   }
 
   /** Runs {@code operation} on the loop with the topic's state. */

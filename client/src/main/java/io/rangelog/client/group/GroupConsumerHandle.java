@@ -9,11 +9,16 @@ import io.rangelog.client.Futures;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupOptions;
+import io.rangelog.client.Outputs;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.common.HashKeySet;
 import io.rangelog.client.common.PendingCalls;
+import io.rangelog.client.outbox.OutputBlock;
+import io.rangelog.client.outbox.StagedBlocks;
 import io.rangelog.runtime.EventLoop;
 import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -105,23 +110,35 @@ final class GroupConsumerHandle implements GroupConsumer {
 
   @Override
   public CompletableFuture<Boolean> commitAsync(GroupBatch batch) {
+    return submitCommit(batch, List.of());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> commitAsync(GroupBatch batch, Outputs outputs) {
+    return submitCommit(batch, StagedBlocks.encodeOutputs(outputs));
+  }
+
+  private CompletableFuture<Boolean> submitCommit(GroupBatch batch, List<OutputBlock> blocks) {
     if (store != null) {
       throw new IllegalStateException(
-          "a worker with a checkpoint store must pass a transaction to commit");
+          "a worker with a checkpoint store must pass a transaction to commit, and no outputs");
     }
     WorkerBatch workerBatch = toWorkerBatch(batch);
+    OptionalLong outputCount;
     try {
-      if (!worker.markCommitted(workerBatch)) {
-        return CompletableFuture.completedFuture(false);
-      }
+      outputCount = worker.markCommitted(workerBatch, blocks);
     } catch (RangelogException e) {
       return CompletableFuture.failedFuture(e);
+    }
+    if (outputCount.isEmpty()) {
+      return CompletableFuture.completedFuture(false);
     }
     return calls.submitCall(
         future -> {
           worker.suspendProcessingTimeout();
           var unused = future.whenComplete((isStored, error) -> worker.resumeProcessingTimeout());
-          session.commitProgress(workerBatch.getOrigin().workerId(), future);
+          session.commitProgress(
+              workerBatch.getOrigin().workerId(), outputCount.getAsLong(), future);
         });
   }
 

@@ -11,6 +11,7 @@ import io.rangelog.client.consume.MovableConsumer;
 import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.outbox.OutboxClient;
 import io.rangelog.client.produce.BarrierRequester;
 import io.rangelog.runtime.EventLoop;
 import java.util.function.BiFunction;
@@ -25,7 +26,8 @@ public record GroupContext(
     ControlClient control,
     PendingCalls calls,
     BarrierRequester barriers,
-    BiFunction<ResolvedStart, ConsumerOptions, MovableConsumer> consumerFactory) {
+    BiFunction<ResolvedStart, ConsumerOptions, MovableConsumer> consumerFactory,
+    OutboxClient client) {
   EventLoop getLoop() {
     return loopContext.loop();
   }

@@ -15,8 +15,10 @@ import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.outbox.OutputId;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupSummary;
+import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.TopicState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -236,7 +238,16 @@ final class GroupDescriber {
         measurement.lag(),
         toFilter(summary),
         failingBatch,
-        summary.getPendingSkipsCount());
+        summary.getPendingSkipsCount(),
+        summary.getBlockedOutboxesList().stream().map(GroupDescriber::toBlockedOutput).toList());
+  }
+
+  private static GroupDescription.BlockedOutput toBlockedOutput(GroupSummary.BlockedOutbox outbox) {
+    OutboxProgress progress = outbox.getProgress();
+    return new GroupDescription.BlockedOutput(
+        OutputId.findFirstUnpublished(progress).toString(),
+        progress.getCommittedCount() - progress.getPublishedCount(),
+        outbox.getError());
   }
 
   private Duration computeCursorAge(

@@ -5,6 +5,8 @@ import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.consume.TopicOrigins;
+import io.rangelog.client.control.CallGuard;
+import io.rangelog.client.control.ControlClient;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
@@ -12,6 +14,9 @@ import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
+import io.rangelog.protocol.proto.GroupStatus;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Identifies a group, and converts between its position maps, cursors and messages. */
 record GroupId(String topic, long topicId, String name, TopicOrigins origins) {
@@ -53,6 +58,24 @@ record GroupId(String topic, long topicId, String name, TopicOrigins origins) {
         .setGroupRequest(body.setTopicId(topicId).setGroupName(name));
   }
 
+  /** Sends a change, and fails unless its status is OK. Used on the loop. */
+  CompletableFuture<GroupResponse> sendRequest(
+      ControlClient control, @Nullable CallGuard guard, GroupRequest.Builder body) {
+    CompletableFuture<GroupResponse> future = new CompletableFuture<>();
+    control.sendChange(
+        createRequest(body),
+        guard,
+        response -> {
+          if (response.getGroupResponse().getStatus() == GroupStatus.GROUP_STATUS_OK) {
+            future.complete(response.getGroupResponse());
+          } else {
+            future.completeExceptionally(toException(response.getGroupResponse()));
+          }
+        },
+        future::completeExceptionally);
+    return future;
+  }
+
   /** Converts a response whose status is not OK. */
   RangelogException toException(GroupResponse response) {
     ErrorCode code =
@@ -60,7 +83,9 @@ record GroupId(String topic, long topicId, String name, TopicOrigins origins) {
           case GROUP_STATUS_NOT_FOUND -> ErrorCode.GROUP_NOT_FOUND;
           case GROUP_STATUS_NOT_EMPTY -> ErrorCode.GROUP_NOT_EMPTY;
           case GROUP_STATUS_LIMIT_EXCEEDED -> ErrorCode.GROUP_LIMIT_EXCEEDED;
-          case GROUP_STATUS_OPTIONS_MISMATCH, GROUP_STATUS_ALREADY_COMMITTED ->
+          case GROUP_STATUS_OPTIONS_MISMATCH,
+              GROUP_STATUS_ALREADY_COMMITTED,
+              GROUP_STATUS_OUTPUT_NOT_BLOCKED ->
               ErrorCode.INVALID_ARGUMENT;
           case GROUP_STATUS_HISTORY_MISMATCH -> ErrorCode.CURSOR_DIVERGED;
           case GROUP_STATUS_OK, GROUP_STATUS_FENCED, UNRECOGNIZED -> ErrorCode.INTERNAL;

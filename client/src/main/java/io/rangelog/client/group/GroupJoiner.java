@@ -117,7 +117,7 @@ public final class GroupJoiner {
             (positionMap, timeline) ->
                 startConsumer(group, options, group.toTopicCursor(positionMap, timeline), end),
             options.checkpointStore() != null);
-    Worker worker = new Worker(context.getLoop(), reader, options);
+    Worker worker = new Worker(context.getLoop(), group, reader, options);
     ControlClient control = controlClients.acquireClient();
     GroupSession session =
         new GroupSession(context, control, group, options, worker, call.previous());

@@ -10,6 +10,7 @@ import io.rangelog.client.common.Ticker;
 import io.rangelog.client.consume.StartResolver;
 import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.outbox.OutputBlock;
 import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
@@ -43,8 +44,12 @@ final class GroupSession implements Ticker.Listener {
   /** With slower answers, a watch saves no time, and only adds to an overload. */
   private static final long MAX_LATENCY_WITH_WATCH_NANOS = MAX_HEARTBEAT_INTERVAL_NANOS / 2;
 
-  /** Completes with whether the cluster has stored the progress of {@code workerId}. */
-  private record Commit(long workerId, CompletableFuture<Boolean> future) {}
+  /**
+   * Completes with whether the cluster has stored the progress of {@code workerId}.
+   *
+   * @param outputCount of this commit and the earlier ones of the session
+   */
+  private record Commit(long workerId, long outputCount, CompletableFuture<Boolean> future) {}
 
   private final GroupContext context;
   private final EventLoop loop;
@@ -66,6 +71,9 @@ final class GroupSession implements Ticker.Listener {
 
   /** Of the latest assignment. Before the first, it has what an earlier session has passed on. */
   private GroupMembership identity;
+
+  /** Null until the session's first commit with outputs. */
+  private @Nullable SessionOutbox outbox;
 
   private long lastCursorSequence;
   private long nextRequestNanos;
@@ -143,12 +151,13 @@ final class GroupSession implements Ticker.Listener {
   }
 
   /** Completes {@code future} once the cluster has the present progress of {@code workerId}. */
-  void commitProgress(long workerId, CompletableFuture<Boolean> future) {
+  void commitProgress(long workerId, long outputCount, CompletableFuture<Boolean> future) {
     if (stopReason != null) {
       future.completeExceptionally(stopReason);
       return;
     }
-    queuedCommits.add(new Commit(workerId, future));
+    queuedCommits.add(new Commit(workerId, outputCount, future));
+    stageOutputs();
     sendNextRequest();
   }
 
@@ -164,6 +173,7 @@ final class GroupSession implements Ticker.Listener {
   void stop(RangelogException reason) {
     context.loopContext().ticker().removeListener(this);
     watcher.stop();
+    closeOutbox();
     worker.stop(reason);
     stopReason = stopReason == null ? reason : stopReason;
     stopFuture.complete(null);
@@ -176,7 +186,43 @@ final class GroupSession implements Ticker.Listener {
     if (worker.isJoined() && lastLatencyNanos < MAX_LATENCY_WITH_WATCH_NANOS) {
       watcher.watchGeneration(membership.getWorkerId(), membership.getGeneration());
     }
+    // The application may have cancelled the future of a commit before its call has run.
+    stageOutputs();
+    if (outbox != null) {
+      outbox.getWriter().onTick();
+    }
     sendNextRequest();
+  }
+
+  private void stageOutputs() {
+    List<OutputBlock> blocks = worker.takeNewBlocks();
+    if (!blocks.isEmpty()) {
+      if (outbox == null) {
+        outbox =
+            new SessionOutbox(context, control, group, worker, membership, this::sendNextRequest);
+      }
+      outbox.getWriter().addBlocks(blocks);
+    }
+  }
+
+  /** Drops the worker's keys. A broker publishes the outputs that the group has committed. */
+  private void endSession() {
+    worker.endSession();
+    for (Commit commit : List.copyOf(queuedCommits)) {
+      RangelogException refusal = outbox == null ? null : outbox.findRefusal(commit.outputCount());
+      if (refusal != null) {
+        queuedCommits.remove(commit);
+        loop.execute(() -> commit.future().completeExceptionally(refusal));
+      }
+    }
+    closeOutbox();
+  }
+
+  private void closeOutbox() {
+    if (outbox != null) {
+      outbox.getWriter().stop();
+      outbox = null;
+    }
   }
 
   private void onGenerationEnded(long generation) {
@@ -199,16 +245,18 @@ final class GroupSession implements Ticker.Listener {
       } else if (isDue && !worker.mustLeave()) {
         joinGroup(ByteString.EMPTY, /* guard= */ null, () -> {}, this::stopUnlessTimeout);
       }
-    } else if (closing || worker.mustLeave()) {
-      if (!closing) {
-        LOG.warn(
-            "A worker leaves {}: it exceeded its processing timeout of {} ms",
-            group,
-            options.processingTimeout().toMillis());
-      }
-      worker.endSession();
+    } else if ((closing && !worker.hasUnpublishedOutputs())
+        || (outbox != null && outbox.hasFailed())) {
       sendHeartbeat(progress, /* leave= */ true);
-    } else if (isDue || worker.needsHeartbeat() || !queuedCommits.isEmpty()) {
+    } else if (!closing && worker.mustLeave()) {
+      LOG.warn(
+          "A worker leaves {}: it exceeded its processing timeout of {} ms",
+          group,
+          options.processingTimeout().toMillis());
+      sendHeartbeat(progress, /* leave= */ true);
+    } else if (isDue
+        || (!closing && worker.needsHeartbeat())
+        || queuedCommits.stream().anyMatch(commit -> isStaged(commit, progress))) {
       sendHeartbeat(progress, /* leave= */ false);
     }
   }
@@ -219,12 +267,19 @@ final class GroupSession implements Ticker.Listener {
         commit -> {
           boolean isSameSession = commit.workerId() == progress.assignment().workerId();
           boolean isSettled =
-              !isSameSession || progress.committedPositions().equals(storedPositions);
+              !isSameSession
+                  || (progress.committedPositions().equals(storedPositions)
+                      && (commit.outputCount() == 0
+                          || (outbox != null && outbox.isCommitted(commit.outputCount()))));
           if (isSettled) {
             loop.execute(() -> commit.future().complete(isSameSession));
           }
           return isSettled;
         });
+  }
+
+  private static boolean isStaged(Commit commit, Worker.Progress progress) {
+    return commit.outputCount() <= progress.outputs().getCommittedCount();
   }
 
   private void sendHeartbeat(Worker.Progress progress, boolean leave) {
@@ -241,7 +296,16 @@ final class GroupSession implements Ticker.Listener {
             .setStoreId(progress.storeId())
             .setRelease(progress.canRelease())
             .setSupportsSkips(membership.getSupportsSkips())
+            .setReportedLossNumber(progress.reportedLossNumber())
             .setLeave(leave);
+    if (outbox != null) {
+      outbox.addProgress(heartbeat, progress);
+    }
+    queuedCommits.stream().filter(commit -> isStaged(commit, progress)).forEach(sentCommits::add);
+    queuedCommits.removeIf(commit -> isStaged(commit, progress));
+    if (leave) {
+      endSession();
+    }
     BatchFailures.Report failures = worker.takeFailureReport();
     if (failures != null && membership.getSupportsSkips()) {
       heartbeat
@@ -270,8 +334,6 @@ final class GroupSession implements Ticker.Listener {
           progress.assignment().generation(),
           progress.maxSeenGeneration());
     }
-    sentCommits.addAll(queuedCommits);
-    queuedCommits.clear();
     Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(
         GroupRequest.newBuilder().setHeartbeat(heartbeat),
@@ -285,12 +347,15 @@ final class GroupSession implements Ticker.Listener {
           storedPositions = progress.committedPositions();
           if (isAccepted && !leave) {
             renewSession(response, sendTime, progress);
+            if (outbox != null) {
+              outbox.confirmProgress(heartbeat);
+            }
           } else {
             if (!leave) {
               LOG.warn("A worker of {} was replaced after its session timeout", group);
             }
             storedPositions = new IntervalMap<>();
-            worker.endSession();
+            endSession();
             // The coordinator has counted the expiry as a failure.
             var unused = worker.takeFailureReport();
           }
@@ -428,11 +493,17 @@ final class GroupSession implements Ticker.Listener {
   }
 
   private void stopUnlessTimeout(RangelogException error) {
-    if (error.getCode() == ErrorCode.TIMEOUT) {
+    if (error.getCode() != ErrorCode.TIMEOUT) {
+      stop(error);
+    } else if (outbox == null
+        && sentCommits.stream().allMatch(commit -> commit.outputCount() == 0)) {
       failCommits(sentCommits, error);
       failCommits(queuedCommits, error);
     } else {
-      stop(error);
+      // An application that repeats a commit after an exception would store its outputs twice.
+      storedPositions = new IntervalMap<>();
+      endSession();
+      takeCommits(sentCommits).forEach(commit -> commit.future().complete(false));
     }
   }
 

@@ -4,11 +4,17 @@ import io.rangelog.client.Checkpoint;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
+import io.rangelog.client.outbox.OutputBlock;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
+import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
 import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +37,8 @@ final class Worker {
    * @param maxSeenGeneration of all assignments, and of the checkpoints that refused a claim
    * @param hasReadToEnd the answer will tell whether keys were moving when the end was reached
    * @param correctionCount as in {@link Worker#correctionCount}
+   * @param committedPositions of the commits whose outputs are staged
+   * @param outputs has the counts that belong to {@code committedPositions}, and the input position
    */
   record Progress(
       Assignment assignment,
@@ -43,7 +51,9 @@ final class Worker {
       long replacedCursorHash,
       long storeId,
       boolean hasReadToEnd,
-      long correctionCount) {}
+      long correctionCount,
+      OutboxProgress outputs,
+      long reportedLossNumber) {}
 
   /** The monotonic clock stops while the machine is suspended, and the wall clock may step back. */
   record ClockReading(long monotonicNanos, long wallClockNanos) {
@@ -58,12 +68,14 @@ final class Worker {
   }
 
   private final EventLoop loop;
+  private final GroupId group;
   private final SliceReader reader;
   private final boolean hasListener;
   private final long leaseNanos;
   private final long processingTimeoutNanos;
   private final BatchSizeLimit batchSizeLimit;
   private final BatchFailures batchFailures = new BatchFailures();
+  private final OutputLossReport lossReport = new OutputLossReport();
 
   /** Of rows in the store. No claim is made until the topic's timeline has been looked up. */
   private final Set<Timeline> unknownTimelines = new HashSet<>();
@@ -106,7 +118,16 @@ final class Worker {
   /** The coordinator has said, after the reader reached its end, that no key is moving here. */
   private boolean endConfirmed;
 
-  Worker(EventLoop loop, SliceReader reader, GroupOptions options) {
+  private PendingOutputs outputs = new PendingOutputs();
+
+  /** Keys are released or assigned only once the outputs below this index are published. */
+  private long moveOutputCount;
+
+  /** The generation whose revoked keys {@link #moveOutputCount} covers, or 0. */
+  private long releaseGeneration;
+
+  Worker(EventLoop loop, GroupId group, SliceReader reader, GroupOptions options) {
+    this.group = group;
     this.loop = loop;
     this.reader = reader;
     this.hasListener = options.assignmentListener() != null;
@@ -158,21 +179,31 @@ final class Worker {
   synchronized AnnouncedKeys.@Nullable ListenerCall startListenerCall() {
     checkFailure();
     AnnouncedKeys.ListenerCall call = findListenerCall();
-    if (call != null) {
-      reader.getAnnouncedKeys().startCall(call);
-      suspendProcessingTimeout();
+    if (call == null || awaitsOutputs(call)) {
+      return null;
     }
+    reader.getAnnouncedKeys().startCall(call);
+    suspendProcessingTimeout();
     return call;
   }
 
   synchronized void finishListenerCall(AnnouncedKeys.ListenerCall call, boolean hasReturned) {
     resumeProcessingTimeout();
     reader.getAnnouncedKeys().finishCall(call, hasReturned);
+    if (!call.isAssignment()) {
+      moveOutputCount = outputs.getAcceptedCount();
+    }
   }
 
   synchronized WorkerBatch readBatch(int maxRecordCount) {
     checkFailure();
-    if (!hasLease() || hasUnreportedCorrection() || findListenerCall() != null) {
+    if (mustReportLoss()) {
+      throw lossReport.createException(
+          group,
+          group.toCursor(reader.getCommittedPositions(), reader.getTimeline()),
+          loop.getWallClockNanos());
+    }
+    if (!hasLease() || isReadSuspended()) {
       return reader.createEmptyBatch();
     }
     int limit = Math.min(maxRecordCount, batchSizeLimit.getMaxRecordCount());
@@ -205,15 +236,44 @@ final class Worker {
     return failure == null && reader.isCurrent(batch) && hasLease();
   }
 
-  /** Adds {@code batch} to the next heartbeat, unless it is outdated. */
-  synchronized boolean markCommitted(WorkerBatch batch) {
-    boolean isCurrent = isCurrent(batch);
-    if (isCurrent) {
-      reader.markCommitted(reader.computePositions(batch));
-      recordCommit();
-      watchReadiness();
+  /**
+   * Adds {@code batch} to the first heartbeat after {@code blocks} and all earlier ones are staged.
+   * Returns the session's count of outputs, or nothing if the batch is outdated.
+   */
+  synchronized OptionalLong markCommitted(WorkerBatch batch, List<OutputBlock> blocks) {
+    if (!isCurrent(batch) || (!blocks.isEmpty() && !isJoined())) {
+      return OptionalLong.empty();
     }
-    return isCurrent;
+    IntervalMap<Long> positionMap = reader.computePositions(batch);
+    if (!blocks.isEmpty()) {
+      IntervalMap<Long> previous = reader.getCommittedPositions();
+      // A restore may have erased all records of a batch.
+      if (!batch.isEmpty()
+          && batch.getOrigin().timeline().equals(reader.getTimeline())
+          && PositionMaps.raisePositions(previous, positionMap).equals(previous)) {
+        throw new IllegalStateException(
+            "an earlier commit has covered this batch, so its outputs would not be stored exactly once; commit each batch once, and in order");
+      }
+      outputs.addCommit(blocks, group.toTopicCursor(previous, reader.getTimeline()));
+    }
+    reader.markCommitted(positionMap);
+    lossReport.markCommitted();
+    recordCommit();
+    watchReadiness();
+    return OptionalLong.of(outputs.getAcceptedCount());
+  }
+
+  synchronized List<OutputBlock> takeNewBlocks() {
+    return outputs.takeNewBlocks();
+  }
+
+  synchronized void setOutputCounts(long stagedCount, long publishedCount) {
+    outputs.setCounts(stagedCount, publishedCount);
+    watchReadiness();
+  }
+
+  synchronized boolean hasUnpublishedOutputs() {
+    return outputs.getPublishedCount() < outputs.getAcceptedCount();
   }
 
   synchronized void markStoreUncertain(WorkerBatch batch) {
@@ -291,9 +351,12 @@ final class Worker {
   }
 
   synchronized Progress getProgress() {
+    TopicCursor staged = outputs.findStagedCursor();
     return new Progress(
         reader.getAssignment(),
-        reader.getCommittedPositions(),
+        staged == null
+            ? reader.getCommittedPositions()
+            : reader.getTimeline().rebasePositions(staged.positions(), staged.timeline()),
         reader.getTimeline(),
         canRelease(),
         maxSeenGeneration,
@@ -302,7 +365,13 @@ final class Worker {
         replacedCursorHash,
         storeId,
         reader.isAtEnd(),
-        correctionCount);
+        correctionCount,
+        OutboxProgress.newBuilder()
+            .setCommittedCount(outputs.getStagedCount())
+            .setPublishedCount(outputs.getPublishedCount())
+            .setInputPosition(outputs.findInputPosition())
+            .build(),
+        lossReport.findAcknowledgedNumber());
   }
 
   /** Returns whether the worker waits for the answer to a heartbeat that is not yet due. */
@@ -341,6 +410,7 @@ final class Worker {
   synchronized void renewSession(
       WorkerAssignment assignment, ClockReading sendTime, Progress sent) {
     leaseStart = sendTime;
+    lossReport.update(assignment);
     awaitsKeys = assignment.getAwaitsKeys();
     maxSeenGeneration = Math.max(maxSeenGeneration, assignment.getGeneration());
     resetApplied &= !sent.resetApplied();
@@ -372,6 +442,9 @@ final class Worker {
     claimRefused = false;
     resetApplied = false;
     storeId = 0;
+    outputs = new PendingOutputs();
+    moveOutputCount = 0;
+    releaseGeneration = 0;
     reader.setAssignment(Assignment.NONE);
     watchReadiness();
   }
@@ -395,12 +468,29 @@ final class Worker {
    * The keys may return unnoticed once a release is sent, so the listener must have dropped them.
    */
   private boolean canRelease() {
-    return reader.canRelease()
-        && reader
-            .getAnnouncedKeys()
-            .getKeys()
-            .intersect(reader.getAssignment().revokedKeys())
-            .isEmpty();
+    Assignment assignment = reader.getAssignment();
+    if (!reader.canRelease()
+        || !reader.getAnnouncedKeys().getKeys().intersect(assignment.revokedKeys()).isEmpty()) {
+      return false;
+    }
+    if (releaseGeneration != assignment.generation()) {
+      releaseGeneration = assignment.generation();
+      moveOutputCount = outputs.getAcceptedCount();
+    }
+    return outputs.getPublishedCount() >= moveOutputCount;
+  }
+
+  /** The listener may rebuild its state from this session's outputs. */
+  private boolean awaitsOutputs(AnnouncedKeys.ListenerCall call) {
+    return call.isAssignment() && outputs.getPublishedCount() < moveOutputCount;
+  }
+
+  private boolean isReadSuspended() {
+    return hasUnreportedCorrection() || outputs.isFull() || findListenerCall() != null;
+  }
+
+  private boolean mustReportLoss() {
+    return lossReport.isDue() && !reader.getCommittedPositions().isEmpty();
   }
 
   private boolean isPollOverdue() {
@@ -431,8 +521,12 @@ final class Worker {
     if (readiness == null) {
       return;
     }
-    Consumer consumer = hasUnreportedCorrection() ? null : reader.getReadableConsumer();
-    if (canClaim() || reader.needsRewind() || findListenerCall() != null) {
+    Consumer consumer = isReadSuspended() ? null : reader.getReadableConsumer();
+    AnnouncedKeys.ListenerCall call = findListenerCall();
+    if (canClaim()
+        || reader.needsRewind()
+        || mustReportLoss()
+        || (call != null && !awaitsOutputs(call))) {
       loop.execute(this::signalReadiness);
     } else if (consumer != null && hasLease() && (isAtEnd() || !consumer.isAtEnd())) {
       // A consumer at its end is always ready, which would make a waiting application spin.

@@ -1,9 +1,11 @@
 package io.rangelog.broker.security;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.protocol.Tokens;
+import io.rangelog.protocol.outbox.DelegatedToken;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Failure;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The entry point of every connection to a broker that has tokens. Thread-safe. */
 public final class AccessControl {
@@ -30,6 +33,7 @@ public final class AccessControl {
   private final TokenTraffic traffic = new TokenTraffic();
   private final Set<GuardedConnection> connections = new LinkedHashSet<>();
   private volatile TokenTable tokens;
+  private volatile Set<ByteString> delegationSecretHashes = Set.of();
 
   /**
    * Creates the access control of one broker.
@@ -61,6 +65,15 @@ public final class AccessControl {
   /** Returns a value that is equal on brokers with the same tokens and rights. */
   public long getTokensHash() {
     return tokens.getHash();
+  }
+
+  public static ByteString hashDelegationSecret(String secret) {
+    return ByteString.fromHex(Tokens.hashToken(secret).substring("sha256:".length()));
+  }
+
+  /** Accepts the delegated tokens of the brokers that have gossiped {@code hashes}. */
+  public void setDelegationSecretHashes(Set<ByteString> hashes) {
+    delegationSecretHashes = hashes;
   }
 
   public List<Grant> listGrants() {
@@ -128,9 +141,9 @@ public final class AccessControl {
     if (hello.getToken().isEmpty()) {
       return createRefusal("the broker requires a token, but the client sent none");
     }
-    String tokenHash = Tokens.hashToken(hello.getToken());
-    Grant grant = tokens.findGrant(tokenHash);
-    if (grant == null) {
+    String tokenHash = findTokenHash(hello.getToken());
+    Grant grant = tokenHash == null ? null : tokens.findGrant(tokenHash);
+    if (tokenHash == null || grant == null) {
       return createRefusal("the token is not in the broker's tokens file");
     }
     // A produce connection supersedes others of its client ID, so IDs must differ between tokens.
@@ -144,6 +157,15 @@ public final class AccessControl {
         accept.loop(),
         connection -> guardConnection(tokenHash, grant, accept, connection),
         grant.name());
+  }
+
+  /** A broker's delegated token stands for a token of the name that it states. */
+  private @Nullable String findTokenHash(String token) {
+    DelegatedToken delegated = DelegatedToken.parse(token);
+    return delegated != null
+            && delegationSecretHashes.contains(hashDelegationSecret(delegated.secret()))
+        ? tokens.findHashOfOwner(delegated.ownerId())
+        : Tokens.hashToken(token);
   }
 
   private Network.Admission admitProducer(

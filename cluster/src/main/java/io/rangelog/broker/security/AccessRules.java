@@ -51,16 +51,16 @@ final class AccessRules {
           };
       case GROUP_REQUEST ->
           switch (request.getGroupRequest().getBodyCase()) {
-            case JOIN, HEARTBEAT, WATCH ->
+            case JOIN, HEARTBEAT, WATCH, OPEN_OUTBOX ->
                 new Requirement.InGroup(
                     request.getGroupRequest().getGroupName(),
                     requireOnTarget(request, Right.CONSUME));
             case DESCRIBE, LIST_GROUPS -> requireOnTarget(request, Right.CONSUME, Right.ADMIN);
-            case DELETE -> requireOnTarget(request, Right.ADMIN);
+            case DELETE, DISCARD_OUTPUT -> requireOnTarget(request, Right.ADMIN);
             case RESET, SKIP ->
                 new Requirement.Both(
                     requireOnTarget(request, Right.ADMIN), requireOnTarget(request, Right.CONSUME));
-            case BODY_NOT_SET -> new Requirement.NoRule();
+            case GET_STAGING_POSITION, BODY_NOT_SET -> new Requirement.NoRule();
           };
       case BODY_NOT_SET -> new Requirement.NoRule();
     };

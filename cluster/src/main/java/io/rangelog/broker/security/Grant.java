@@ -3,6 +3,7 @@ package io.rangelog.broker.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.outbox.StagingTopic;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +104,14 @@ public record Grant(
   }
 
   boolean allowsTopic(Right right, String topicName) {
-    return NamePatterns.matchesName(getPatterns(right), topicName);
+    StagingTopic staging = StagingTopic.parseName(topicName);
+    if (staging == null) {
+      return NamePatterns.matchesName(getPatterns(right), topicName);
+    }
+    // It holds outputs that were never committed, so no pattern applies to its own name.
+    return right == Right.ADMIN
+        ? allowsTopic(Right.ADMIN, staging.inputTopic())
+        : allowsTopic(Right.CONSUME, staging.inputTopic())
+            && isolation.allowsGroup(staging.group());
   }
 }

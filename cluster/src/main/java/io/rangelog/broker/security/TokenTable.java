@@ -203,6 +203,15 @@ public final class TokenTable {
     return grantsByHash.get(tokenHash);
   }
 
+  /** Returns the hash of the last token whose name has {@code ownerId}. */
+  @Nullable String findHashOfOwner(long ownerId) {
+    return grantsByHash.entrySet().stream()
+        .filter(entry -> entry.getValue().computeOwnerId() == ownerId)
+        .map(Map.Entry::getKey)
+        .reduce((_, later) -> later)
+        .orElse(null);
+  }
+
   /** Throws if a token or a name of {@code previous} has another namespace in this table. */
   void requireNamespacesOf(TokenTable previous) {
     grantsByHash.forEach(

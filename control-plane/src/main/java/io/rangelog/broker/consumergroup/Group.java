@@ -9,6 +9,8 @@ import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.outbox.StagingTopic;
+import io.rangelog.protocol.proto.DrainResult;
 import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
@@ -74,6 +76,7 @@ final class Group {
   private final List<StoreRewind> rewinds = new ArrayList<>();
 
   final PendingSkips skips = new PendingSkips();
+  final Outboxes outboxes = new Outboxes();
 
   /** Lets a new coordinator return their slices to workers that have left. Empty without one. */
   List<GroupMember> workersBeforeLeave = List.of();
@@ -114,6 +117,7 @@ final class Group {
             worker -> group.workers.put(worker.getWorkerId(), GroupMember.fromSnapshot(worker)));
     group.workersBeforeLeave =
         snapshot.getWorkersBeforeLeaveList().stream().map(GroupMember::fromSnapshot).toList();
+    group.outboxes.loadSnapshot(snapshot.getOutboxes());
     group.updateNeedsTargets();
     return group;
   }
@@ -121,6 +125,7 @@ final class Group {
   GroupSnapshot.Group toSnapshot() {
     GroupSnapshot.Group.Builder snapshot = GroupSnapshot.Group.newBuilder();
     encodeFilter().ifPresent(snapshot::setFilter);
+    outboxes.toSnapshot().ifPresent(snapshot::setOutboxes);
     return snapshot
         .setAwaitsFilter(filter == null)
         .addAllSkips(skips.listSkips(IntervalSet.ALL))
@@ -139,6 +144,28 @@ final class Group {
         .addAllWorkers(workers.values().stream().map(GroupMember::toSnapshot).toList())
         .addAllWorkersBeforeLeave(workersBeforeLeave.stream().map(GroupMember::toSnapshot).toList())
         .build();
+  }
+
+  /** Returns the group as a restore finds it: all its sessions have ended. */
+  GroupSnapshot.Group toBackup() {
+    Group copy = fromSnapshot(toSnapshot(), generations);
+    workers
+        .values()
+        .forEach(worker -> copy.outboxes.endSession(worker.workerId(), worker.ownedKeys()));
+    return copy.toSnapshot().toBuilder().clearWorkers().clearWorkersBeforeLeave().build();
+  }
+
+  StagingTopic getStagingTopic() {
+    return new StagingTopic(key.topicName(), key.name(), getInstanceId());
+  }
+
+  /** Counts the workers and the orphaned outboxes, which share their limits. */
+  int getSessionCount() {
+    return workers.size() + outboxes.getOrphanCount();
+  }
+
+  void recordShardLoss() {
+    outboxes.recordShardLoss(PositionMaps.findMinPosition(positionMap));
   }
 
   GroupKey getKey() {
@@ -163,6 +190,11 @@ final class Group {
   @Nullable GroupMember findSender(GroupRequest.Heartbeat heartbeat) {
     GroupMember worker = workers.get(heartbeat.getWorkerId());
     long joinKey = heartbeat.getJoinKey();
+    if (heartbeat.hasOutbox()
+        && !outboxes.isOutboxOf(heartbeat.getWorkerId(), heartbeat.getOutbox().getOutboxId())) {
+      // A restore has erased the outbox, so its outputs could not be drained.
+      return null;
+    }
     return worker != null && (joinKey == 0 || joinKey == worker.joinKey()) ? worker : null;
   }
 
@@ -257,7 +289,12 @@ final class Group {
   }
 
   void removeWorker(long workerId) {
-    workers.remove(workerId);
+    outboxes.endSession(workerId, Objects.requireNonNull(workers.remove(workerId)).ownedKeys());
+    grantKeys(GroupMember::targetKeys);
+  }
+
+  void advanceOrphan(GroupSnapshot.Outbox orphan, DrainResult result) {
+    outboxes.advanceOrphan(orphan, result);
     grantKeys(GroupMember::targetKeys);
   }
 
@@ -308,6 +345,7 @@ final class Group {
             .setGeneration(worker.generation())
             .setTimeline(timeline.toBytes())
             .setAwaitsKeys(needsTargets || !worker.ownedKeys().containsAll(worker.targetKeys()));
+    outboxes.findUnreportedLoss().ifPresent(assignment::setOutputLoss);
     if (knownGeneration != worker.generation()) {
       assignment
           .setCursor(
@@ -329,7 +367,7 @@ final class Group {
     return assignment;
   }
 
-  GroupSummary createSummary() {
+  GroupSummary.Builder createSummary() {
     GroupSummary.Builder summary =
         GroupSummary.newBuilder()
             .setName(key.name())
@@ -346,13 +384,17 @@ final class Group {
           .setKeyShare(SliceLayout.computeKeyShare(worker.ownedKeys()))
           .addAllOwnedKeys(worker.ownedKeys().toProto());
     }
-    return summary.build();
+    return summary;
   }
 
-  /** Sets each worker's target, and gives it the keys of that target that nobody owns. */
+  /**
+   * Sets each worker's target, and gives it the keys of that target that are neither owned nor
+   * held.
+   */
   private void grantKeys(Function<GroupMember, IntervalSet> getTarget) {
     keyChangeCount++;
-    IntervalSet freeKeys = uniteKeys(GroupMember::ownedKeys).getComplement();
+    IntervalSet freeKeys =
+        uniteKeys(GroupMember::ownedKeys).union(outboxes.computeHeldKeys()).getComplement();
     for (GroupMember worker : List.copyOf(workers.values())) {
       IntervalSet target = workers.size() == 1 ? IntervalSet.ALL : getTarget.apply(worker);
       if (target.equals(worker.targetKeys())

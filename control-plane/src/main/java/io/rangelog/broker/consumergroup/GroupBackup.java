@@ -14,12 +14,7 @@ record GroupBackup(ShardContext<?> context, GroupTable table, UnaryOperator<byte
   ByteString exportGroups() {
     GroupSnapshot.Builder snapshot =
         GroupSnapshot.newBuilder().setLastGeneration(table.getGenerations().getLastGeneration());
-    table
-        .getGroups()
-        .forEach(
-            group ->
-                snapshot.addGroups(
-                    group.toSnapshot().toBuilder().clearWorkers().clearWorkersBeforeLeave()));
+    table.getGroups().forEach(group -> snapshot.addGroups(group.toBackup()));
     return snapshot.build().toByteString();
   }
 

@@ -7,6 +7,7 @@ import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
+import io.rangelog.protocol.outbox.OutboxDrainer;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupRequest;
@@ -34,6 +35,7 @@ final class GroupCoordinator {
   private final SessionTracker sessions;
   private final TopicWatcher topics;
   private final SlicePlanner planner;
+  private final OutboxCoordinator outboxes;
   private final FailureTracker failures = new FailureTracker();
   private final TimedOutBatches timedOutBatches = new TimedOutBatches();
 
@@ -44,6 +46,7 @@ final class GroupCoordinator {
       ShardContext<List<Outcome>> context,
       GroupTable table,
       RequestSender sender,
+      OutboxDrainer drainer,
       LongSupplier getMaxStateBytes) {
     this.loop = context.getLoop();
     this.table = table;
@@ -52,6 +55,7 @@ final class GroupCoordinator {
     this.sessions = new SessionTracker(loop, proposer, TICK_INTERVAL_NANOS);
     this.topics = new TopicWatcher(loop, sender);
     this.planner = new SlicePlanner(loop, table, proposer, topics);
+    this.outboxes = new OutboxCoordinator(loop, table, proposer, sender, drainer);
   }
 
   void start() {
@@ -66,6 +70,7 @@ final class GroupCoordinator {
 
   void stop() {
     proposer.stop();
+    outboxes.stop();
     if (tickTimer != null) {
       tickTimer.cancel();
     }
@@ -99,8 +104,7 @@ final class GroupCoordinator {
             request,
             table.getGenerations().getLastGeneration(),
             TimeUnit.NANOSECONDS.toMillis(loop.getWallClockNanos())),
-        response ->
-            responder.accept(ControlResponse.newBuilder().setGroupResponse(response).build()));
+        responder);
   }
 
   /** Adds the groups' part to the topics' response, and then passes it to {@code responder}. */
@@ -108,10 +112,12 @@ final class GroupCoordinator {
     if (response.hasLossAcknowledged()) {
       proposer.proposeChange(
           GroupChange.newBuilder().setAcknowledgeLoss(true), _ -> responder.accept(response));
-    } else if (response.getHealth().getShardsCount() > 0
-        && table.getLoss().awaitsAcknowledgement()) {
+    } else if (response.getHealth().getShardsCount() > 0) {
       ControlResponse.Builder builder = response.toBuilder();
-      builder.getHealthBuilder().getShardsBuilder(0).setLossUnacknowledged(true);
+      if (table.getLoss().awaitsAcknowledgement()) {
+        builder.getHealthBuilder().getShardsBuilder(0).setLossUnacknowledged(true);
+      }
+      outboxes.addAdvisories(builder.getHealthBuilder());
       responder.accept(builder.build());
     } else {
       responder.accept(response);
@@ -140,7 +146,11 @@ final class GroupCoordinator {
   }
 
   private void handleRequest(
-      GroupKey key, ControlRequest request, Consumer<GroupResponse.Builder> responder) {
+      GroupKey key, ControlRequest request, Consumer<ControlResponse> controlResponder) {
+    Consumer<GroupResponse.Builder> responder =
+        response ->
+            controlResponder.accept(
+                ControlResponse.newBuilder().setGroupResponse(response).build());
     GroupRequest body = request.getGroupRequest();
     GroupChange.Builder change = key.createChange().setIdempotencyKey(request.getIdempotencyKey());
     if (body.hasJoin() || body.hasReset()) {
@@ -179,6 +189,14 @@ final class GroupCoordinator {
       case SKIP -> handleSkip(key, change.setSkip(body.getSkip()), responder);
       case DESCRIBE -> proposer.confirmLeadership(() -> responder.accept(describeGroup(key)));
       case LIST_GROUPS -> proposer.confirmLeadership(() -> responder.accept(listGroups(key)));
+      case OPEN_OUTBOX -> outboxes.openOutbox(key, body, controlResponder);
+      case DISCARD_OUTPUT -> outboxes.discardOutput(key, request, responder);
+      case GET_STAGING_POSITION ->
+          proposer.confirmLeadership(
+              () ->
+                  responder.accept(
+                      outboxes.describeStagingPosition(
+                          key, body.getGetStagingPosition().getInstanceId())));
       case BODY_NOT_SET -> throw new IllegalStateException("the group request has no body");
     }
   }
@@ -255,6 +273,8 @@ final class GroupCoordinator {
   private boolean changesState(GroupKey key, GroupRequest.Heartbeat heartbeat) {
     GroupMember worker = findSender(key, heartbeat);
     return !heartbeat.getCursor().isEmpty()
+        || heartbeat.hasOutbox()
+        || heartbeat.getReportedLossNumber() != 0
         || heartbeat.getRelease()
         || heartbeat.getLeave()
         || heartbeat.getResetApplied()
@@ -337,7 +357,15 @@ final class GroupCoordinator {
   private GroupResponse.Builder summarizeGroups(List<Group> groups) {
     return GroupResponse.newBuilder()
         .setWallClockNanos(loop.getWallClockNanos())
-        .addAllGroups(groups.stream().map(Group::createSummary).toList());
+        .addAllGroups(
+            groups.stream()
+                .map(
+                    group ->
+                        group
+                            .createSummary()
+                            .addAllBlockedOutboxes(outboxes.listBlockedOutboxes(group))
+                            .build())
+                .toList());
   }
 
   private void scheduleTick() {
@@ -350,6 +378,7 @@ final class GroupCoordinator {
     tickTimer = null;
     sessions.expireSessions(this::recordExpiry);
     planner.planGroups();
+    outboxes.onTick();
     scheduleTick();
   }
 }

@@ -9,8 +9,10 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.RecordSkip;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -33,9 +35,14 @@ final class GroupRequestValidator {
   static Optional<String> findError(ControlRequest request) {
     GroupRequest body = request.getGroupRequest();
     GroupKey key = GroupKey.fromRequest(request);
+    if (body.hasListGroups() && StagingTopic.parseName(key.topicName()) != null) {
+      // A listing of all groups asks for those of each topic.
+      return Optional.empty();
+    }
     return findNameError("topic", key.topicName())
         .or(() -> body.hasListGroups() ? Optional.empty() : findNameError("group", key.name()))
         .or(() -> findBodyError(key, body))
+        .or(() -> findOutboxError(body.getHeartbeat().getOutbox()))
         .or(() -> findTimelineError(body.getHeartbeat().getCurrentTimeline()));
   }
 
@@ -66,9 +73,30 @@ final class GroupRequestValidator {
               .findFirst();
       case SKIP -> findSkipError(body.getSkip());
       case RESET -> findCursorError(key, body.getReset().getCursor(), /* needsAllKeys= */ true);
-      case DESCRIBE, LIST_GROUPS, DELETE, WATCH -> Optional.empty();
+      case OPEN_OUTBOX -> findStagingNameError(key);
+      case DESCRIBE, LIST_GROUPS, DELETE, WATCH, DISCARD_OUTPUT, GET_STAGING_POSITION ->
+          Optional.empty();
       case BODY_NOT_SET -> Optional.of("the group request has no body that this broker knows");
     };
+  }
+
+  private static Optional<String> findStagingNameError(GroupKey key) {
+    int nameLength = key.topicName().length() + key.name().length();
+    int maxLength = MAX_NAME_LENGTH - new StagingTopic("", "", 0).formatName().length();
+    return nameLength <= maxLength
+        ? Optional.empty()
+        : Optional.of(
+            "the names of the topic and the group have %d characters; the limit for a group with outputs is %d"
+                .formatted(nameLength, maxLength));
+  }
+
+  private static Optional<String> findOutboxError(OutboxProgress progress) {
+    return progress.getPublishedCount() >= 0
+            && progress.getPublishedCount() <= progress.getCommittedCount()
+        ? Optional.empty()
+        : Optional.of(
+            "published_count must be from 0 to committed_count %d, but is %d"
+                .formatted(progress.getCommittedCount(), progress.getPublishedCount()));
   }
 
   private static Optional<String> findSkipError(RecordSkip skip) {

@@ -14,6 +14,7 @@ import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.RaftNode;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.outbox.OutboxDrainer;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.version.FeatureVersion;
@@ -60,6 +61,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
 
   private final ShardStateMachine<R> topics;
   private final RequestSender sender;
+  private final OutboxDrainer drainer;
   private final LongSupplier getMaxStateBytes;
   private GroupTable table = new GroupTable(GroupSnapshot.getDefaultInstance());
 
@@ -70,7 +72,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
    * {@code getMaxStateBytes} limits the heap of the groups while this member is the coordinator.
    */
   public GroupShard(
-      ShardStateMachine<R> topics, RequestSender sender, LongSupplier getMaxStateBytes) {
+      ShardStateMachine<R> topics,
+      RequestSender sender,
+      OutboxDrainer drainer,
+      LongSupplier getMaxStateBytes) {
+    this.drainer = drainer;
     this.getMaxStateBytes = getMaxStateBytes;
     this.topics = topics;
     this.sender = sender;
@@ -83,7 +89,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     }
     GroupCommand groupCommand =
         Messages.parse(GroupCommand.parser(), command, HEADER_BYTES, readLength(command));
-    groupVersion = FeatureVersion.selectNewer(groupVersion, readFeatureVersion(command));
+    setGroupVersion(FeatureVersion.selectNewer(groupVersion, readFeatureVersion(command)));
     if (groupVersion.isAtLeast(FeatureVersion.V0_3)) {
       table.getLoss().requireAcknowledgement();
     }
@@ -102,6 +108,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     if (table.getGenerations().skipTo(watermarks.getGeneration())) {
       table.getLoss().recordLoss();
     }
+    table.recordOutputLosses();
     topics.onClusterRestored(watermarks);
   }
 
@@ -125,6 +132,7 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     // Generations and worker IDs fence commits, so those of the lost entries are skipped.
     table.getGenerations().skipLostGenerations(RaftNode.countElections(term));
     table.getLoss().recordLoss();
+    table.recordOutputLosses();
     topics.onEntriesLost(term);
   }
 
@@ -146,8 +154,8 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
       return;
     }
     int length = readLength(snapshot);
-    groupVersion = readFeatureVersion(snapshot);
     table = new GroupTable(Messages.parse(GroupSnapshot.parser(), snapshot, HEADER_BYTES, length));
+    setGroupVersion(readFeatureVersion(snapshot));
     topics.loadSnapshot(Arrays.copyOfRange(snapshot, HEADER_BYTES + length, snapshot.length));
   }
 
@@ -164,9 +172,17 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
             result -> Objects.requireNonNull(result.topicResult));
     ShardContext<List<Outcome>> groupContext =
         new PartContext<>(context, backup, wrapGroupCommand, result -> result.groupOutcomes);
-    GroupCoordinator groups = new GroupCoordinator(groupContext, table, sender, getMaxStateBytes);
+    GroupCoordinator groups =
+        new GroupCoordinator(groupContext, table, sender, drainer, getMaxStateBytes);
     groups.start();
     return new Coordinators(topics.startCoordinator(topicContext), groups);
+  }
+
+  private void setGroupVersion(FeatureVersion version) {
+    groupVersion = version;
+    if (version.isAtLeast(FeatureVersion.V0_5)) {
+      table.trackOutputLosses();
+    }
   }
 
   private static byte[] createEnvelope(

@@ -49,6 +49,9 @@ final class GroupTable {
   /** Of the command that is being applied. */
   private boolean remembersSlices;
 
+  /** Whether all members of the shard have feature version 0.5. */
+  private boolean tracksOutputLosses;
+
   GroupTable(GroupSnapshot snapshot) {
     generations = new GenerationCounter(snapshot);
     loss = new GroupLoss(snapshot);
@@ -89,6 +92,17 @@ final class GroupTable {
     return loss;
   }
 
+  void trackOutputLosses() {
+    tracksOutputLosses = true;
+  }
+
+  /** The shard may have forgotten commits of any group. */
+  void recordOutputLosses() {
+    if (tracksOutputLosses) {
+      groups.values().forEach(Group::recordShardLoss);
+    }
+  }
+
   List<Outcome> applyCommand(GroupCommand command) {
     remembersSlices = command.getRemembersSlices();
     // Every command of feature version 0.4 has that flag, and no earlier one has.
@@ -127,6 +141,8 @@ final class GroupTable {
           case IMPORT_GROUPS -> importGroups(change.getImportGroups());
           case DROP -> dropGroup(group);
           case TARGETS -> setTargets(group, change.getTargets());
+          case OPEN_OUTBOX, DISCARD_OUTPUT, DRAIN ->
+              OutboxChanges.applyChange(group, change, usage);
           // Skipping it would let this member diverge from those that know the change.
           case KIND_NOT_SET -> throw new MalformedDataException("unknown group change: " + change);
         };
@@ -153,7 +169,7 @@ final class GroupTable {
     source.getGroupsList().stream()
         .map(group -> Group.fromSnapshot(group, generations::createGeneration))
         .filter(group -> !groups.containsKey(group.getKey()))
-        .forEach(this::addGroup);
+        .forEach(this::addPossiblyErasedGroup);
     return Outcome.OK;
   }
 
@@ -189,7 +205,7 @@ final class GroupTable {
       return admission;
     }
     if (existing == null) {
-      addGroup(group);
+      addPossiblyErasedGroup(group);
     }
     group.usesCheckpointStore = join.getUsesCheckpointStore();
     group.filter = HeaderFilter.fromProto(join.getFilter());
@@ -210,7 +226,7 @@ final class GroupTable {
   }
 
   private static Outcome checkNewWorker(Group group, GroupRequest.Join join) {
-    if (group.getWorkers().size() >= GroupLimits.MAX_WORKERS_PER_GROUP) {
+    if (group.getSessionCount() >= GroupLimits.MAX_WORKERS_PER_GROUP) {
       return Outcome.createLimitExceeded(GroupLimits.MAX_WORKERS_PER_GROUP, "workers per group");
     }
     if (!group.getWorkers().isEmpty()
@@ -260,6 +276,13 @@ final class GroupTable {
         return outcome;
       }
     }
+    if (heartbeat.hasOutbox()) {
+      group.outboxes.advanceOutbox(heartbeat.getOutbox());
+    }
+    if (heartbeat.getReportedLossNumber() != 0
+        && heartbeat.getEpochId() == generations.getEpochId()) {
+      group.outboxes.markLossReported(heartbeat.getReportedLossNumber());
+    }
     if (heartbeat.getResetApplied()) {
       group.completeReset(heartbeat.getReplacedCursorHash());
     }
@@ -277,8 +300,7 @@ final class GroupTable {
     if (remembersSlices && group.getWorkers().size() > 1 && !worker.targetKeys().isEmpty()) {
       usage.rememberWorkers(group, group.getWorkers());
     }
-    group.removeWorker(worker.workerId());
-    usage.addWorkers(-1);
+    usage.changeSessions(group, () -> group.removeWorker(worker.workerId()));
   }
 
   /** The generation of another epoch may stand for other keys, or be below a previous owner's. */
@@ -374,7 +396,7 @@ final class GroupTable {
   }
 
   private Outcome resetGroup(@Nullable Group group, GroupRequest.Reset reset, long resetId) {
-    if (group == null || !group.getWorkers().isEmpty()) {
+    if (group == null || group.getSessionCount() > 0) {
       return refuseChange(group);
     }
     TopicCursor cursor = decodeCursor(reset.getCursor());
@@ -398,7 +420,7 @@ final class GroupTable {
     if (!admission.isOk()) {
       return admission;
     }
-    addGroup(group);
+    addPossiblyErasedGroup(group);
     group.filter = change.getAwaitsFilter() ? null : HeaderFilter.MATCH_ALL;
     return resetGroup(group, reset, change.getResetId());
   }
@@ -420,11 +442,15 @@ final class GroupTable {
   }
 
   private Outcome deleteGroup(@Nullable Group group) {
-    return group == null || !group.getWorkers().isEmpty() ? refuseChange(group) : dropGroup(group);
+    return group == null || group.getSessionCount() > 0 ? refuseChange(group) : dropGroup(group);
   }
 
   private Outcome dropGroup(@Nullable Group group) {
-    if (group != null) {
+    if (group != null && group.outboxes.hasOutputs()) {
+      List.copyOf(group.getWorkers()).forEach(worker -> removeWorker(group, worker));
+    }
+    // Committed outputs outlive their input topic.
+    if (group != null && group.outboxes.getOrphanCount() == 0) {
       groups.remove(group.getKey());
       usage.removeGroup(group);
     }
@@ -448,11 +474,22 @@ final class GroupTable {
   }
 
   private static Outcome refuseChange(@Nullable Group group) {
-    return group == null
-        ? Outcome.NOT_FOUND
-        : Outcome.createRefusal(
-            GroupStatus.GROUP_STATUS_NOT_EMPTY,
-            "its worker count is %d; stop the workers first".formatted(group.getWorkers().size()));
+    if (group == null) {
+      return Outcome.NOT_FOUND;
+    }
+    return Outcome.createRefusal(
+        GroupStatus.GROUP_STATUS_NOT_EMPTY,
+        group.getWorkers().isEmpty()
+            ? "it has committed outputs that are not published yet; 'group describe' lists the blocked ones"
+            : "its worker count is %d; stop the workers first"
+                .formatted(group.getWorkers().size()));
+  }
+
+  private void addPossiblyErasedGroup(Group group) {
+    addGroup(group);
+    if (tracksOutputLosses && loss.awaitsAcknowledgement()) {
+      group.recordShardLoss();
+    }
   }
 
   private void addGroup(Group group) {

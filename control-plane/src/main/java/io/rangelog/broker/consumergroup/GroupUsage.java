@@ -52,7 +52,7 @@ final class GroupUsage {
   void addGroup(Group group) {
     groupCount++;
     skipBytes += group.skips.estimateHeapBytes();
-    workerCount += group.getWorkers().size();
+    workerCount += group.getSessionCount();
     rememberedWorkerCount += group.workersBeforeLeave.size();
     stepCount += group.getStepCount();
   }
@@ -60,13 +60,20 @@ final class GroupUsage {
   void removeGroup(Group group) {
     groupCount--;
     skipBytes -= group.skips.estimateHeapBytes();
-    workerCount -= group.getWorkers().size();
+    workerCount -= group.getSessionCount();
     rememberedWorkerCount -= group.workersBeforeLeave.size();
     stepCount -= group.getStepCount();
   }
 
   void addWorkers(int count) {
     workerCount += count;
+  }
+
+  /** Runs {@code change}, which ends a session of {@code group} or drains its outbox. */
+  void changeSessions(Group group, Runnable change) {
+    workerCount -= group.getSessionCount();
+    change.run();
+    workerCount += group.getSessionCount();
   }
 
   void addSteps(int count) {

@@ -52,8 +52,10 @@ final class SlicePlanner {
   private void planGroup(Group group) {
     TopicWatcher.Topic topic = topics.watchTopic(group.getKey().topicId());
     if (topic.isMissing(group.getKey().topicName())) {
-      proposePlan(
-          group, group.getKey().createChange().setDrop(GroupChange.Drop.getDefaultInstance()));
+      if (!group.getWorkers().isEmpty() || group.outboxes.getOrphanCount() == 0) {
+        proposePlan(
+            group, group.getKey().createChange().setDrop(GroupChange.Drop.getDefaultInstance()));
+      }
       return;
     }
     if (getBalancer(group).isSettled(loop.getMonotonicNanos())) {

@@ -12,6 +12,8 @@
  *       join key, and a generation counts only in the epoch that issued it.
  *   <li>A worker is removed no sooner than one session timeout after any heartbeat that a
  *       coordinator has answered.
+ *   <li>A heartbeat commits its cursor and its outbox together, or neither. The keys of an ended
+ *       session are granted only once its committed outputs are published or discarded.
  * </ul>
  */
 package io.rangelog.broker.consumergroup;

@@ -51,6 +51,14 @@ public final class GroupReports {
           .put(RecordJson.APPEND_TIME, record.appendTime().toString())
           .setAll(RecordJson.describeKey(record.key()));
     }
+    ArrayNode blockedRows = report.putArray("blockedOutputs");
+    for (GroupDescription.BlockedOutput output : group.blockedOutputs()) {
+      blockedRows
+          .addObject()
+          .put("id", output.id())
+          .put("waitingCount", output.waitingCount())
+          .put("error", output.error());
+    }
     return report;
   }
 
@@ -90,6 +98,9 @@ public final class GroupReports {
   }
 
   private static String getState(GroupDescription group) {
+    if (!group.blockedOutputs().isEmpty()) {
+      return "blocked";
+    }
     if (group.lag().expired()) {
       return "expired";
     }

@@ -73,6 +73,7 @@ public final class HealthReports {
       case LINK_SATURATED -> "link";
       case DELIVERY_SATURATED -> "delivery";
       case FILE_REFUSED -> "files";
+      case OUTBOX_BLOCKED -> "outbox";
       case DESCRIPTORS_LOW -> "descriptors";
       case PRODUCER_IDS_EXHAUSTED -> "producers";
       case KIND_UNSPECIFIED, UNRECOGNIZED -> "unknown";

@@ -6,6 +6,11 @@ import io.rangelog.broker.BrokerRuntime;
 import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.broker.security.TokenTable;
+import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ClientSecurity;
+import io.rangelog.client.assembly.OutboxDrainService;
+import io.rangelog.protocol.ClusterIds;
+import io.rangelog.protocol.outbox.DelegatedToken;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.runtime.EventLoop;
@@ -20,10 +25,14 @@ import io.rangelog.simulator.observation.ShardObserver;
 import io.rangelog.simulator.observation.StorageObserver;
 import io.rangelog.simulator.scenario.ArchivePlan;
 import io.rangelog.simulator.scenario.SimulationScenario;
+import io.rangelog.simulator.workload.TrustedNetwork;
 import io.rangelog.storage.engine.LogStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -177,6 +186,7 @@ public final class SimulatedCluster {
                 .map(present -> present.createRuntime(brokerId, process))
                 .orElse(null));
     LogStorage storage = LogStorage.open(config.storage(), disk, runtime.dataLoop());
+    AtomicReference<Broker> startedBroker = new AtomicReference<>();
     Broker broker =
         Broker.start(
             config,
@@ -187,11 +197,15 @@ public final class SimulatedCluster {
                     ? storage
                     : new ObservedStorage(storage, brokerId, storageObserver)),
             shard -> {
+              RangeBudget budget = RangeBudget.createDefault();
+              budget.setRequestSender(
+                  (request, responder) ->
+                      Objects.requireNonNull(startedBroker.get()).routeRequest(request, responder));
               TopicShard topicShard =
                   new TopicShard(
                       shard,
                       config.coordinator(),
-                      RangeBudget.createDefault(),
+                      budget,
                       runtime.controlLoop(),
                       runtime.findBackups());
               return observed
@@ -199,6 +213,8 @@ public final class SimulatedCluster {
                   : topicShard;
             },
             tokens);
+    startedBroker.set(broker);
+    startOutboxDrainer(broker, config, runtime);
     releases.onBrokerStarted(broker);
     // A restart forgets the request, so an operator repeats it until the cluster exists.
     if (brokerId < scenario.founderCount()
@@ -206,6 +222,27 @@ public final class SimulatedCluster {
       broker.requestFormation();
     }
     return new RunningBroker(broker, storage, runtime.dataLoop());
+  }
+
+  private void startOutboxDrainer(Broker broker, BrokerConfig config, BrokerRuntime runtime) {
+    String secret = "secret-of-broker-" + config.cluster().brokerId();
+    boolean usesTokens = tokens != null;
+    LongFunction<ClientConfig.Builder> configFactory =
+        ownerId ->
+            ClientConfig.createBuilder(List.of(config.cluster().advertisedAddress()))
+                .setClusterId(ClusterIds.formatId(broker.getClusterId()))
+                .setSecurity(
+                    usesTokens
+                        ? ClientSecurity.createTls(null)
+                            .withToken(new DelegatedToken(ownerId, secret).formatToken())
+                        : ClientSecurity.PLAINTEXT);
+    broker.setOutboxDrainer(
+        new OutboxDrainService(
+            runtime.deliveryLoops().getLast(),
+            usesTokens ? new TrustedNetwork(runtime.network()) : runtime.network(),
+            configFactory,
+            config.dataPlane().producerIdleTimeoutNanos()),
+        secret);
   }
 
   static boolean isInjected(Throwable failure) {

@@ -20,6 +20,7 @@ public final class History {
   private final List<SentRecord> records = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
   private final List<GroupHistory> groups = new ArrayList<>();
+  private final PipelineRecords pipelineRecords = new PipelineRecords();
   private final List<Impairment> impairments = new ArrayList<>();
   private final List<Reboot> reboots = new ArrayList<>();
   private final Map<String, Impairment> undeclaredLossesByHost = new LinkedHashMap<>();
@@ -50,6 +51,10 @@ public final class History {
       HistoryTopic topic, String name, boolean usesStore, Read.Start start, long nowNanos) {
     groups.add(new GroupHistory(topic, name, usesStore, start, nowNanos));
     return groups.getLast();
+  }
+
+  public PipelineRecords getPipelineRecords() {
+    return pipelineRecords;
   }
 
   public List<GroupHistory> getGroups() {

@@ -174,6 +174,10 @@ final class DiskLedger implements StorageObserver {
       int offset = encoded.getRecordOffset(index);
       view.read(
           new WireReader(encoded.getArray(), offset, encoded.getRecordOffset(index + 1) - offset));
+      if (history.getPipelineRecords().isPipelineRecord(view)) {
+        history.getPipelineRecords().recordAppend(view, encoded.getRecordPosition(index));
+        continue;
+      }
       addAppearance(
           history.getRecordByValue(view.getArray(), view.getValueOffset(), view.getValueLength()),
           encoded.getStreamId(),

@@ -13,6 +13,7 @@ import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.observation.ClusterModel;
+import io.rangelog.simulator.pipeline.Pipeline;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.trace.LogCapture;
@@ -21,6 +22,7 @@ import io.rangelog.simulator.trace.Tracer;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -103,6 +105,7 @@ public final class LossSimulation {
     for (int count = Draws.drawCount(random, 1, options.losesSites() ? 2 : 8); count > 0; count--) {
       workload.addTopic();
     }
+    Optional<Pipeline> pipeline = startPipeline();
     operator.waitForHealth();
     for (int count = Draws.drawCount(random, 1, 3); count > 0; count--) {
       waitUntil("topic creation", () -> !workload.hasPendingCreations());
@@ -118,6 +121,7 @@ public final class LossSimulation {
               random.split(),
               this::handleFault);
       if (options.losesSites() && random.nextInt(3) > 0) {
+        pipeline.ifPresent(Pipeline::suspendStarts);
         incidents.add(
             new SiteLoss(
                     scheduler,
@@ -128,6 +132,7 @@ public final class LossSimulation {
                     random.split(),
                     this::handleFault)
                 .loseAndRestoreSite());
+        pipeline.ifPresent(Pipeline::resumeStarts);
         operator =
             new RecoveryOperator(workload.getAdminSession(), cluster, history, random.split());
         operator.waitForHealth();
@@ -149,7 +154,22 @@ public final class LossSimulation {
     waitUntil("topic creation", () -> !workload.hasPendingCreations());
     scheduler.runFor(Draws.drawNanos(random, 3_000, 15_000));
     workload.stop();
+    pipeline.ifPresent(Pipeline::stop);
     waitUntil("sends", () -> !workload.hasPendingSends());
+    pipeline.ifPresent(present -> present.checkStages(/* mayLoseData= */ true, this::addCount));
+  }
+
+  /** The pipeline's checker relies on the times in the reports of a loss. */
+  private Optional<Pipeline> startPipeline() {
+    if (!scenario.runsPipeline() || options.usesClockSteps()) {
+      return Optional.empty();
+    }
+    Pipeline pipeline =
+        new Pipeline(
+            scheduler.splitRandom(), history, workload.getAdminHost(), workload.getClientHosts());
+    pipeline.start();
+    waitUntil("the pipeline's start", pipeline::isStarted);
+    return Optional.of(pipeline);
   }
 
   private boolean isArchived(long streamId) {

@@ -69,6 +69,10 @@ final class LossWorkload {
     return adminHost.getSession();
   }
 
+  ClientHost getAdminHost() {
+    return adminHost;
+  }
+
   List<ClientHost> getClientHosts() {
     return clientHosts;
   }

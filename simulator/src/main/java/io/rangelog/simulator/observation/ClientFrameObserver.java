@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows each produce and consume connection from the broker's side, and publishes its answers.
@@ -45,7 +46,7 @@ public final class ClientFrameObserver implements FrameObserver {
   private record Barrier(long topicId, long requestedNanos) {}
 
   private static final class ConnectionState {
-    final List<SentRecord> recordsBySerialNumber = new ArrayList<>();
+    final List<@Nullable SentRecord> recordsBySerialNumber = new ArrayList<>();
     final Map<Long, IntervalMap<StreamPosition>> subscriptionsBySessionId = new HashMap<>();
     final Map<Long, Barrier> barriersByRequestId = new HashMap<>();
     final Map<Long, Set<Long>> streamIdsBySessionId = new HashMap<>();
@@ -154,7 +155,7 @@ public final class ClientFrameObserver implements FrameObserver {
   }
 
   private void recordProduce(Frame frame) {
-    List<SentRecord> records = getState(frame).recordsBySerialNumber;
+    List<@Nullable SentRecord> records = getState(frame).recordsBySerialNumber;
     ProduceRequest request = new ProduceRequest(frame.payload());
     while (request.hasNextSection()) {
       request.readSection();
@@ -176,8 +177,8 @@ public final class ClientFrameObserver implements FrameObserver {
     while (request.hasNextSection()) {
       boolean isAutomatic = request.readSection().producerId().isAutomatic();
       while (request.readRecord()) {
-        if (isAutomatic) {
-          SentRecord record = model.resolveRecord(request.getRecord());
+        SentRecord record = isAutomatic ? model.resolveRecord(request.getRecord()) : null;
+        if (record != null) {
           model.publish(listener -> listener.onAutomaticTransmission(request.getTopicId(), record));
         }
       }
@@ -204,7 +205,7 @@ public final class ClientFrameObserver implements FrameObserver {
 
   private void publishOutcomes(Frame frame) {
     int brokerId = Hosts.parseBrokerId(frame.getSourceHost());
-    List<SentRecord> records = getState(frame).recordsBySerialNumber;
+    List<@Nullable SentRecord> records = getState(frame).recordsBySerialNumber;
     WireReader reader = new WireReader(frame.payload());
     ProduceOutcome outcome = ProduceOutcome.read(reader);
     SpanSet serialNumbers = SpanSet.read(reader);
@@ -213,7 +214,9 @@ public final class ClientFrameObserver implements FrameObserver {
           serial <= serialNumbers.getLast(span);
           serial++) {
         SentRecord record = records.get(Math.toIntExact(serial));
-        model.publish(listener -> listener.onOutcome(brokerId, record, outcome));
+        if (record != null) {
+          model.publish(listener -> listener.onOutcome(brokerId, record, outcome));
+        }
       }
     }
   }
@@ -244,7 +247,9 @@ public final class ClientFrameObserver implements FrameObserver {
     List<DeliveredRecord> records = new ArrayList<>();
     while (delivery.readRecord()) {
       SentRecord record = model.resolveRecord(delivery.getRecord());
-      records.add(new DeliveredRecord(record, delivery.getPosition()));
+      if (record != null) {
+        records.add(new DeliveredRecord(record, delivery.getPosition()));
+      }
     }
     ObservedDelivery whole = new ObservedDelivery(subscriptions, throughPosition, records);
     for (ObservedDelivery part : whole.splitByOwner(model, getSubscribedStreamIds(frame))) {

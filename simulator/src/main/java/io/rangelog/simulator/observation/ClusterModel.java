@@ -361,6 +361,10 @@ public final class ClusterModel implements StorageObserver {
       view.read(
           new WireReader(encoded.getArray(), offset, encoded.getRecordOffset(index + 1) - offset));
       SentRecord record = resolveRecord(view);
+      if (record == null) {
+        history.getPipelineRecords().recordAppend(view, encoded.getRecordPosition(index));
+        continue;
+      }
       Occurrence occurrence = new Occurrence(record, stream, encoded.getRecordPosition(index));
       blockOccurrences.add(occurrence);
       occurrences.computeIfAbsent(record, _ -> new ArrayList<>(1)).add(occurrence);
@@ -377,7 +381,10 @@ public final class ClusterModel implements StorageObserver {
     return block;
   }
 
-  SentRecord resolveRecord(RecordView view) {
-    return history.getRecordByValue(view.getArray(), view.getValueOffset(), view.getValueLength());
+  /** Returns null for a record of the pipeline, which has a checker of its own. */
+  @Nullable SentRecord resolveRecord(RecordView view) {
+    return history.getPipelineRecords().isPipelineRecord(view)
+        ? null
+        : history.getRecordByValue(view.getArray(), view.getValueOffset(), view.getValueLength());
   }
 }

@@ -165,6 +165,14 @@ public record SimulationScenario(
     return seed >= FIRST_UPGRADE_SEED && seed < FIRST_UPGRADE_SEED + 1_000_000;
   }
 
+  /** In the last tenth of each million seeds, a pipeline runs beside the other workloads. */
+  public boolean runsPipeline() {
+    return seed % 1_000_000 >= 900_000
+        && !mixesReleases()
+        && !expiresProducerIds()
+        && !expiresNamedProducers();
+  }
+
   public boolean expiresProducerIds() {
     return dataPlane.maxProducerCount() == SMALL_PRODUCER_LIMIT;
   }

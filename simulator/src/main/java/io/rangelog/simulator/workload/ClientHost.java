@@ -67,7 +67,7 @@ public final class ClientHost {
     applications.forEach(this::startApplication);
   }
 
-  void addApplication(Application application) {
+  public void addApplication(Application application) {
     applications.add(application);
     startApplication(application);
   }

@@ -8,7 +8,7 @@ import io.rangelog.runtime.Network;
 import java.util.function.Function;
 
 /** A simulated network that counts as encrypted, since a client sends its token over no other. */
-record TrustedNetwork(Network network) implements Network {
+public record TrustedNetwork(Network network) implements Network {
   @Override
   public Connection connect(
       EventLoop loop, String address, Hello hello, ConnectionHandler handler) {

@@ -85,6 +85,10 @@ public final class Workload {
     return clientHosts;
   }
 
+  public ClientHost getProbeHost() {
+    return probeHost;
+  }
+
   public ClientSession getProbeSession() {
     return probeHost.getSession();
   }

@@ -9,6 +9,7 @@ import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.TopicDefaults;
+import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Interval;
@@ -119,7 +120,8 @@ public final class RequestValidator {
   }
 
   private static Optional<String> findCreateError(ControlRequest request, int maxRangeCount) {
-    if (!NAME_PATTERN.matcher(request.getTopicName()).matches()) {
+    if (!NAME_PATTERN.matcher(request.getTopicName()).matches()
+        && StagingTopic.parseName(request.getTopicName()) == null) {
       return Optional.of(
           "topic name '%s' must consist of ASCII letters, digits, '.', '_' and '-', and must not be empty or start with '.' or '-'"
               .formatted(request.getTopicName()));

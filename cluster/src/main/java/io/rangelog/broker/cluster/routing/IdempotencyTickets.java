@@ -213,9 +213,16 @@ public final class IdempotencyTickets {
 
   private static boolean needsTicket(GroupRequest request) {
     return switch (request.getBodyCase()) {
-      case JOIN, RESET, DELETE, SKIP -> true;
+      case JOIN, RESET, DELETE, SKIP, DISCARD_OUTPUT -> true;
       // A heartbeat carries its worker's whole state, and is valid only while that is a member.
-      case HEARTBEAT, WATCH, DESCRIBE, LIST_GROUPS, BODY_NOT_SET -> false;
+      case HEARTBEAT,
+          OPEN_OUTBOX,
+          WATCH,
+          DESCRIBE,
+          LIST_GROUPS,
+          GET_STAGING_POSITION,
+          BODY_NOT_SET ->
+          false;
     };
   }
 }

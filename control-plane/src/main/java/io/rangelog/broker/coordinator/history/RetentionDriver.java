@@ -7,6 +7,7 @@ import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Retention;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
+import java.util.List;
 
 /** Proposes the deletion of expired streams, and commits the elapsed time that retention needs. */
 public final class RetentionDriver {
@@ -17,11 +18,13 @@ public final class RetentionDriver {
 
   private final CoordinatorContext services;
   private final AssignmentDriver assignments;
+  private final StagingRetention staging;
   private int proposalCount;
 
   public RetentionDriver(CoordinatorContext services, AssignmentDriver assignments) {
     this.services = services;
     this.assignments = assignments;
+    this.staging = new StagingRetention(services);
   }
 
   /** Returns the bytes of the topic's open streams, as their leaders last reported them. */
@@ -39,9 +42,10 @@ public final class RetentionDriver {
     for (Topic topic : services.metadata().getTopics()) {
       commitIntervalNanos =
           Math.min(commitIntervalNanos, topic.getRetentionNanos() / CLOCK_COMMITS_PER_RETENTION);
-      for (ClosedStream stream :
+      List<ClosedStream> expiredStreams =
           Retention.findExpiredStreams(
-              topic, elapsedNanos, wallClockNanos, this::getSizeBytes, MAX_DELETIONS_PER_TOPIC)) {
+              topic, elapsedNanos, wallClockNanos, this::getSizeBytes, MAX_DELETIONS_PER_TOPIC);
+      for (ClosedStream stream : staging.selectDeletableStreams(topic, expiredStreams)) {
         propose(
             Change.newBuilder()
                 .setExpireStream(

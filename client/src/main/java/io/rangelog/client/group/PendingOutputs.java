@@ -1,0 +1,84 @@
+package io.rangelog.client.group;
+
+import io.rangelog.client.outbox.OutputBlock;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.cursor.TopicCursor;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commits of one session whose outputs are not all published. The worker's lock guards it.
+ * Outputs are counted from the session's start.
+ */
+final class PendingOutputs {
+  /** Above this size, polls return nothing. */
+  private static final long MAX_UNPUBLISHED_BYTES = 16 << 20;
+
+  /** {@code previousCursor} is what the worker had committed before. */
+  record Commit(long firstIndex, long endIndex, long sizeBytes, TopicCursor previousCursor) {}
+
+  private final ArrayDeque<Commit> unstagedCommits = new ArrayDeque<>();
+  private final ArrayDeque<Commit> stagedCommits = new ArrayDeque<>();
+  private List<OutputBlock> newBlocks = new ArrayList<>();
+  private long acceptedCount;
+  private long publishedCount;
+  private long unpublishedBytes;
+
+  void addCommit(List<OutputBlock> blocks, TopicCursor previousCursor) {
+    long firstIndex = acceptedCount;
+    long sizeBytes = blocks.stream().mapToLong(block -> block.outputs().size()).sum();
+    acceptedCount += blocks.stream().mapToLong(OutputBlock::getOutputCount).sum();
+    unpublishedBytes += sizeBytes;
+    unstagedCommits.add(new Commit(firstIndex, acceptedCount, sizeBytes, previousCursor));
+    newBlocks.addAll(blocks);
+  }
+
+  List<OutputBlock> takeNewBlocks() {
+    List<OutputBlock> blocks = newBlocks;
+    newBlocks = new ArrayList<>();
+    return blocks;
+  }
+
+  void setCounts(long stagedCount, long newPublishedCount) {
+    publishedCount = newPublishedCount;
+    while (!unstagedCommits.isEmpty() && unstagedCommits.getFirst().endIndex() <= stagedCount) {
+      stagedCommits.add(unstagedCommits.removeFirst());
+    }
+    while (!stagedCommits.isEmpty() && stagedCommits.getFirst().endIndex() <= publishedCount) {
+      unpublishedBytes -= stagedCommits.removeFirst().sizeBytes();
+    }
+  }
+
+  long getAcceptedCount() {
+    return acceptedCount;
+  }
+
+  /** Counts the outputs of the commits that are staged in full. */
+  long getStagedCount() {
+    return unstagedCommits.isEmpty() ? acceptedCount : unstagedCommits.getFirst().firstIndex();
+  }
+
+  long getPublishedCount() {
+    return publishedCount;
+  }
+
+  boolean isFull() {
+    return unpublishedBytes > MAX_UNPUBLISHED_BYTES;
+  }
+
+  /** Returns the cursor that belongs to {@link #getStagedCount}, or null if that is the latest. */
+  @Nullable TopicCursor findStagedCursor() {
+    return unstagedCommits.isEmpty() ? null : unstagedCommits.getFirst().previousCursor();
+  }
+
+  /** Returns a position below the input of each staged, unpublished output, or 0 without one. */
+  long findInputPosition() {
+    return stagedCommits.stream()
+        .flatMap(commit -> commit.previousCursor().positions().getEntries().stream())
+        .mapToLong(IntervalMap.Entry::value)
+        .min()
+        .orElse(0);
+  }
+}
