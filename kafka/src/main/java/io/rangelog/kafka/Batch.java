@@ -5,6 +5,7 @@ package io.rangelog.kafka;
  *
  * @param producerId is negative unless the producer is idempotent
  * @param fingerprint a hash of its records, which is 0 unless {@code producerId} is fingerprinted
+ * @param sizeBytes of its uncompressed records
  * @param heapBytes an upper estimate of what its records occupy until they are acknowledged
  */
 record Batch(
@@ -13,4 +14,5 @@ record Batch(
     int baseSequence,
     int recordCount,
     long fingerprint,
+    int sizeBytes,
     long heapBytes) {}

@@ -128,6 +128,7 @@ final class BatchDecoder {
             batch.baseSequence(),
             recordCount,
             fingerprint,
+            bytes.remaining(),
             heapBytes),
         new RecordReader(bytes, batch.baseTimestamp()));
   }

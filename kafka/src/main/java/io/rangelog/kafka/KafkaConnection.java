@@ -279,7 +279,8 @@ final class KafkaConnection {
       case CreatePartitionsRequestData request -> openSession.topics().createPartitions(request);
       case DescribeConfigsRequestData request -> openSession.topics().describeConfigs(request);
       case InitProducerIdRequestData request -> createProducerId(request, openSession);
-      case FindCoordinatorRequestData request -> KafkaErrors.refuseCoordinator(request);
+      case FindCoordinatorRequestData request ->
+          openSession.metadata().findCoordinator(request, software);
       case FetchRequestData request -> KafkaErrors.refuseFetch(new FetchRequest(request, version));
       default -> throw new InvalidRequestException("API " + body.apiKey() + " has no handler");
     };

@@ -21,7 +21,7 @@ final class KafkaErrors {
   static final String NO_TRANSACTIONS_MESSAGE =
       "Rangelog has no transactions; remove transactional.id from the producer";
   private static final String NO_CONSUMERS_MESSAGE =
-      "Rangelog's Kafka listener only takes records in; read them with a Rangelog client";
+      "Rangelog's Kafka listener supports only producers; read the records with a Rangelog client";
 
   /** A message can quote the request, and its response has a reservation per field. */
   private static final int MAX_MESSAGE_LENGTH = 256;
@@ -34,7 +34,9 @@ final class KafkaErrors {
     return new FindCoordinatorResponseData()
         .setNodeId(-1)
         .setPort(-1)
-        .setErrorCode(Errors.INVALID_REQUEST.code())
+        // Some clients show only the text of the code, which for INVALID_REQUEST is "malformed".
+        .setErrorCode(
+            (isTransactional ? Errors.INVALID_REQUEST : Errors.UNSUPPORTED_VERSION).code())
         .setErrorMessage(isTransactional ? NO_TRANSACTIONS_MESSAGE : NO_CONSUMERS_MESSAGE);
   }
 

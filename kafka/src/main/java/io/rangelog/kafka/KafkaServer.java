@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts Kafka connections, and runs each on a virtual thread. Thread-safe. */
@@ -42,8 +43,13 @@ public final class KafkaServer implements AutoCloseable {
     socket.startAccepting();
   }
 
-  /** Requires SASL from now on, and closes the connections whose token is no longer known. */
-  public void replaceTokens(Predicate<String> isKnown) {
+  /**
+   * Requires SASL from now on, and closes the connections whose token is no longer known.
+   *
+   * @param getProduceRate returns a token's quota in bytes per second, or 0 if it has none
+   */
+  public void replaceTokens(Predicate<String> isKnown, ToLongFunction<String> getProduceRate) {
+    context.quotaBacklog().setRates(getProduceRate);
     isKnownToken = isKnown;
     connections.forEach(KafkaConnection::closeIfRevoked);
   }

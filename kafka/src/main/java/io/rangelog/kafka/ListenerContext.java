@@ -18,6 +18,7 @@ record ListenerContext(
     TopicEvents lateLookups,
     ActiveProducers activeProducers,
     BatchOutcomes batchOutcomes,
+    QuotaBacklog quotaBacklog,
     SequenceConflicts conflicts,
     Consumer<Errors> batchListener) {
   ListenerContext(
@@ -30,6 +31,7 @@ record ListenerContext(
         new TopicEvents(),
         new ActiveProducers(),
         new BatchOutcomes(),
+        new QuotaBacklog(),
         conflicts,
         batchListener);
   }

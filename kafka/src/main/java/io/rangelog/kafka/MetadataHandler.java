@@ -12,11 +12,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntUnaryOperator;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
@@ -103,6 +106,24 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
       response.topics().add(topic);
     }
     return response;
+  }
+
+  /**
+   * The Java consumer hides the message of a refusal. It gets this listener as its coordinator, and
+   * then reports that the node does not support joining a group.
+   */
+  FindCoordinatorResponseData findCoordinator(
+      FindCoordinatorRequestData request, ClientSoftware software) {
+    if (software != ClientSoftware.JAVA
+        || request.keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+      return KafkaErrors.refuseCoordinator(request);
+    }
+    MetadataResponseBroker broker =
+        describeBroker(context.config().brokerId(), context.config().brokerAddress());
+    return new FindCoordinatorResponseData()
+        .setNodeId(broker.nodeId())
+        .setHost(broker.host())
+        .setPort(broker.port());
   }
 
   long createProducerId(ClientSoftware software) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidRequestException;
@@ -37,6 +38,8 @@ final class ProduceHandler implements AutoCloseable {
   /** After a late lookup, a topic counts as slow rather than unavailable for this long. */
   private static final Duration SLOW_TOPIC_PERIOD = Duration.ofMinutes(5);
 
+  private static final CompletableFuture<?> COMPLETED = CompletableFuture.allOf();
+
   /** A valid batch on its way through one request. */
   private static final class ValidBatch {
     final TopicOwner owner;
@@ -51,6 +54,14 @@ final class ProduceHandler implements AutoCloseable {
     @Nullable PartitionProducer producer;
     @Nullable RuntimeException refusal;
     @Nullable CompletableFuture<?> earlierOutcome;
+
+    boolean startsRun;
+
+    /** Delays the answer of a refusal. */
+    CompletableFuture<?> refusalDelay = COMPLETED;
+
+    /** Fails early if its keys are unavailable, so that an outage leaves no backlog. */
+    CompletableFuture<?> sendOutcome = COMPLETED;
 
     ValidBatch(TopicOwner owner, PartitionProduceData data, Batch batch) {
       this.owner = owner;
@@ -78,6 +89,7 @@ final class ProduceHandler implements AutoCloseable {
   private final String token;
   private final MemoryPool payloads;
   private final BatchDecoder decoder;
+  private final QuotaAdmission quota;
 
   ProduceHandler(ListenerContext context, GatewayClient client, String token) {
     this.context = context;
@@ -85,6 +97,7 @@ final class ProduceHandler implements AutoCloseable {
     this.token = token;
     this.payloads = context.memory().payloads;
     this.decoder = new BatchDecoder(context.memory());
+    this.quota = new QuotaAdmission(context.quotaBacklog(), client::isThrottled);
   }
 
   /**
@@ -110,15 +123,19 @@ final class ProduceHandler implements AutoCloseable {
     }
     List<ValidBatch> batches = new ArrayList<>();
     CompletableFuture<Void> requestEnd = new CompletableFuture<>();
+    CompletableFuture<Void> sendEnd = new CompletableFuture<>();
     try {
       validateBatches(request, batches, outcomes);
-      admitBatches(batches, requestEnd, deadline);
+      findProducers(batches, requestEnd);
+      applyQuota(batches, sendEnd, deadline);
+      startRuns(batches, deadline);
       if (outcomes.getBatchCount() > 0 || batches.stream().anyMatch(b -> b.refusal != null)) {
         refuseRenumberedBatches(batches);
       }
       batches.forEach(batch -> sendBatch(batch, outcomes, deadline));
     } finally {
       batches.forEach(ValidBatch::releaseRecords);
+      sendEnd.complete(null);
     }
     return outcomes.createResponse().whenComplete((_, _) -> requestEnd.complete(null));
   }
@@ -163,17 +180,14 @@ final class ProduceHandler implements AutoCloseable {
     }
   }
 
-  private void admitBatches(
-      List<ValidBatch> batches, CompletableFuture<?> requestEnd, Deadline deadline) {
-    List<ValidBatch> firstBatches = new ArrayList<>();
+  private void findProducers(List<ValidBatch> batches, CompletableFuture<?> requestEnd) {
     for (ValidBatch valid : batches) {
       try {
         valid.producer = getOrCreateProducer(valid, requestEnd);
         if (!valid.producer.continuesRun(valid.batch)) {
           valid.earlierOutcome = valid.producer.findEarlierOutcome(valid.batch);
-          if (valid.earlierOutcome == null) {
-            firstBatches.add(valid);
-          } else {
+          valid.startsRun = valid.earlierOutcome == null;
+          if (!valid.startsRun) {
             valid.releaseRecords();
           }
         }
@@ -181,6 +195,51 @@ final class ProduceHandler implements AutoCloseable {
         valid.refusal = e;
       }
     }
+  }
+
+  /** Admits or refuses the batches of a topic together, since KafkaJS repeats them together. */
+  private void applyQuota(
+      List<ValidBatch> batches, CompletableFuture<?> sendEnd, Deadline deadline) {
+    long bytesPerSecond = context.quotaBacklog().getRate(token);
+    if (bytesPerSecond == 0) {
+      return;
+    }
+    Duration timeout = Duration.ofNanos(deadline.getRemainingNanos());
+    batches.stream()
+        .filter(valid -> valid.refusal == null && valid.earlierOutcome == null)
+        .collect(Collectors.groupingBy(valid -> valid.owner))
+        .forEach(
+            (owner, topicBatches) -> {
+              long sizeBytes =
+                  topicBatches.stream().mapToLong(valid -> valid.batch.sizeBytes()).sum();
+              switch (quota.admitBytes(owner, sizeBytes, bytesPerSecond, timeout)) {
+                case QuotaAdmission.Admitted(CompletableFuture<Void> end) -> {
+                  var _ =
+                      sendEnd
+                          .thenCompose(_ -> combineOutcomes(topicBatches))
+                          .whenComplete((_, _) -> end.complete(null));
+                }
+                case QuotaAdmission.Refused(CompletableFuture<?> delay) -> {
+                  for (ValidBatch valid : topicBatches) {
+                    valid.refusal =
+                        new NotEnoughReplicasException(
+                            "the token's produce quota would delay this batch beyond its timeout, so it was not sent");
+                    valid.refusalDelay = delay;
+                    valid.releaseRecords();
+                  }
+                }
+              }
+            });
+  }
+
+  private static CompletableFuture<Void> combineOutcomes(List<ValidBatch> batches) {
+    return CompletableFuture.allOf(
+        batches.stream().map(valid -> valid.sendOutcome).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void startRuns(List<ValidBatch> batches, Deadline deadline) {
+    List<ValidBatch> firstBatches =
+        batches.stream().filter(valid -> valid.startsRun && valid.refusal == null).toList();
     if (firstBatches.isEmpty()) {
       return;
     }
@@ -237,12 +296,12 @@ final class ProduceHandler implements AutoCloseable {
     }
     if (valid.refusal != null) {
       valid.releaseRecords();
-      outcomes.addRefusal(
-          valid.owner.topic(),
-          valid.partition,
+      CompletableFuture<?> outcome =
           valid.producer == null
               ? CompletableFuture.failedFuture(valid.refusal)
-              : valid.producer.refuseBatch(valid.batch, valid.refusal));
+              : valid.producer.refuseBatch(valid.batch, valid.refusal);
+      outcomes.addRefusal(
+          valid.owner.topic(), valid.partition, valid.refusalDelay.thenCompose(_ -> outcome));
       return;
     }
     PartitionProducer.Send send =
@@ -250,6 +309,7 @@ final class ProduceHandler implements AutoCloseable {
             .sendBatch(valid.batch, Objects.requireNonNull(valid.records), deadline);
     Reservation memory = Objects.requireNonNull(valid.memory);
     var _ = send.resolution().whenComplete((_, _) -> memory.close());
+    valid.sendOutcome = send.outcome();
     valid.memory = null;
     valid.records = null;
     outcomes.addSend(valid.owner.topic(), valid.partition, valid.batch, send);

@@ -10,7 +10,7 @@ import java.util.List;
 public record KafkaListener(KafkaServer server) implements Listener {
   @Override
   public void replaceTokens(TokenTable tokens) {
-    server.replaceTokens(tokens::containsToken);
+    server.replaceTokens(tokens::containsToken, tokens::getProduceRate);
   }
 
   @Override

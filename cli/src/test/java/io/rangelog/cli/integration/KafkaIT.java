@@ -50,7 +50,6 @@ import org.apache.kafka.clients.producer.internals.TransactionManager;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -299,12 +298,26 @@ class KafkaIT {
           .hasMessageContaining("does not compact");
       assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("has no transactions");
       assertThatThrownBy(admin.describeConsumerGroups(List.of("group")).all()::get)
-          .hasCauseInstanceOf(InvalidRequestException.class);
+          .hasMessageContaining("does not support");
       TopicPartition partition = new TopicPartition("unreadable", 0);
       consumer.assign(List.of(partition));
       consumer.seek(partition, 0);
       assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(60)))
           .hasMessageContaining("error code " + Errors.UNSUPPORTED_VERSION.code());
+    }
+  }
+
+  @Test
+  void consumerOfAGroupLearnsThatGroupsAreUnsupported() {
+    client.getAdmin().createTopic("subscribed");
+    Map<String, Object> settings = new HashMap<>(createSettings(readerToken));
+    settings.put("group.id", "billing");
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+      consumer.subscribe(List.of("subscribed"));
+
+      assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(60)))
+          .hasMessageContaining("does not support JOIN_GROUP");
     }
   }
 

@@ -184,6 +184,12 @@ public final class TokenTable {
     return !token.isEmpty() && grantsByHash.containsKey(Tokens.hashToken(token));
   }
 
+  /** Returns 0 for a token that is unknown or has no produce quota. */
+  public long getProduceRate(String token) {
+    Grant grant = token.isEmpty() ? null : findGrant(Tokens.hashToken(token));
+    return grant == null ? 0 : grant.quotas().produceRate();
+  }
+
   /** Returns null for an unknown token, and the empty string for one without a namespace. */
   public @Nullable String findNamespaceFingerprint(String token) {
     Grant grant = token.isEmpty() ? null : findGrant(Tokens.hashToken(token));
