@@ -27,6 +27,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,12 +59,7 @@ class SecureHttpIT {
     String writerToken = createToken("writer", "--produce=parcels");
     CLUSTER.startCluster(
         directory, 1, "--secure", "--set=warm-up=0s", "--set=cluster.shardCount=1");
-    var context =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(credentials.getCertificateFile().toFile())
-            .build();
-    client = HttpClient.newBuilder().sslContext(((JdkSslContext) context).context()).build();
+    client = HttpClient.newBuilder().sslContext(createTlsContext()).build();
     url = CLUSTER.getBroker(0).findHttpUrl().orElseThrow();
     admin = new HttpCaller(client, url, credentials.readClientSecurity().token());
     reader = new HttpCaller(client, url, readerToken);
@@ -80,6 +76,37 @@ class SecureHttpIT {
     CLUSTER.killBrokers();
     client.shutdownNow();
     assertThat(CLUSTER.getBroker(0).getLogFile()).content().doesNotContain(reader.token());
+  }
+
+  /** A client checks no certificate when it resumes, so it would miss a revocation or an expiry. */
+  @Test
+  void sessionIsNotResumedAfterItsTimeout() throws Exception {
+    SSLContext context = createTlsContext();
+    long creationMillis = readSessionCreationMillis(context);
+    Thread.sleep(Duration.ofSeconds(3));
+
+    assertThat(readSessionCreationMillis(context)).isGreaterThan(creationMillis);
+  }
+
+  private static SSLContext createTlsContext() throws IOException {
+    var context =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(credentials.getCertificateFile().toFile())
+            .build();
+    return ((JdkSslContext) context).context();
+  }
+
+  /** A resumed session keeps its creation time. A ticket arrives before the response. */
+  private static long readSessionCreationMillis(SSLContext context) throws Exception {
+    try (HttpClient caller = HttpClient.newBuilder().sslContext(context).build()) {
+      HttpRequest request = HttpRequest.newBuilder(URI.create(url).resolve("/healthz")).build();
+      return caller
+          .send(request, HttpResponse.BodyHandlers.discarding())
+          .sslSession()
+          .orElseThrow()
+          .getCreationTime();
+    }
   }
 
   @Test
