@@ -13,9 +13,10 @@ Independent model testers found this (`contracts/07`, `contracts/08`, `trial/04`
 **Accepted losses.** The loss of archived records is followed by a new upload of their stream. The first query now skips each upload that has a later manifest of the same stream and generation.
 `DuckDbQueryTest#omitsTheRecordsThatAnAcceptedLossHasGivenUp` fails without that. The query lists the manifests of all topics.
 
-**Still open.** No file tells which objects the metadata names. The queries return expired records for a day, and records that a rebuild or a restore of data directories has given up, or whose upload has no manifest any more.
-The second can omit a stream that was closed and archived in the seconds between the printed time and its own shard's point. `DuckDbQueryTest#omitsTheRecordsThatARestoreOfDataDirectoriesHasGivenUp` is expected to fail.
-Its files are the same whether generation 1 is a real restore or a drill, so no query of them can be right in both cases.
+**Restores and rebuilds.** No file tells which objects the metadata names. The queries returned expired records for a day, and records that a rebuild or a restore of data directories had given up.
+The files are the same whether a generation is a real restore or a drill, so no query of them alone can be right in both cases.
+
+`topic uploads` now lists the uploads that the metadata names, each with the end of its runs, and one query replaces both. `UploadListTest` checks the list after both kinds of restore, and `DuckDbQueryTest` the query.
+An upload has one end for all its keys, because the files have no key hash. By reading, a stream whose keys a restore or a rebuild has cut at different positions can thus still show records between those positions.
 
 **Rejected designs.** A tombstone beside each discarded upload would cover expiry and most accepted losses. It cannot cover a restore, which must change nothing in the prefix of an original that may still run, or a rebuild that has never seen the upload.
-An exact answer needs a catalog of each topic's objects in a format that DuckDB reads, which is a new feature.

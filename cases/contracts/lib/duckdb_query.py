@@ -25,13 +25,13 @@ def copy_duckdb_driver(directory):
     shutil.copy(jar_path, directory / "duckdb.jar")
 
 
-def run_manual_query(directory, archive_directory, placeholders, query_index=0):
-    """Returns the column key of each row, and DuckDB's error. placeholders replaces upper-case words of the query."""
-    query = read_code_blocks("docs/operate/archive.md", "sql")[query_index].replace(
-        "/mnt/archive", str(archive_directory)
-    )
-    for name, value in placeholders.items():
-        query = re.sub(rf"\b{name}\b", value, query)
+def run_manual_query(directory, archive_directory, cluster):
+    """Returns the column key of each row, and DuckDB's error."""
+    list_path = directory / "uploads.csv"
+    list_path.write_text(cluster.run_command("topic", "uploads", "parcels").stdout)
+    query = read_code_blocks("docs/operate/archive.md", "sql")[0]
+    query = query.replace("/mnt/archive", str(archive_directory))
+    query = query.replace("uploads.csv", str(list_path))
     (directory / "RunQuery.java").write_text(RUNNER_SOURCE)
     result = subprocess.run(
         [
@@ -51,14 +51,3 @@ def run_manual_query(directory, archive_directory, placeholders, query_index=0):
         result.returncode == 0 or "SQLException" in result.stderr
     ), f"RunQuery failed: {result.stderr[-600:]}"
     return result.stdout.splitlines(), "".join(re.findall(r"SQLException: (.*)", result.stderr)[:1])
-
-
-def find_placeholders(archive_directory, cluster):
-    """Returns the values that the query asks the reader to fill in."""
-    cluster_id = json.loads(cluster.run_command("cluster", "status", "--json").stdout)["clusterId"]
-    return {
-        "CLUSTER_ID": cluster_id,
-        "TOPIC_ID": json.loads(
-            cluster.run_command("topic", "describe", "parcels", "--json").stdout
-        )["id"],
-    }

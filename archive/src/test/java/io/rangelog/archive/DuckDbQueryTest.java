@@ -9,20 +9,16 @@ import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.ObjectStore;
 import io.rangelog.runtime.file.DirectoryObjectStore;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.Statement;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the query of the manual. */
 class DuckDbQueryTest {
@@ -38,7 +34,9 @@ class DuckDbQueryTest {
     Block marker = new BlockBuilder(ParcelBlocks.STREAM_ID).buildMarkerBlock(1, List.of());
     fixture.uploadBlocks("cluster/0/topics/parcels/01/08-a", List.of(marker), SIZES);
 
-    assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks)).hasSize(5_000);
+    assertThat(runQuery(directory, Long.MAX_VALUE, "07-a", "08-a"))
+        .isEqualTo(formatRecords(blocks))
+        .hasSize(5_000);
   }
 
   @Test
@@ -47,48 +45,39 @@ class DuckDbQueryTest {
     fixture.uploadBlocks("cluster/0/topics/parcels/02/06-a", blocks, SIZES);
     fixture.uploadBlocks("drill/0/topics/parcels/01/08-a", blocks, SIZES);
 
-    assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks.subList(0, 5)));
+    assertThat(runQuery(directory, Long.MAX_VALUE, "07-a"))
+        .isEqualTo(formatRecords(blocks.subList(0, 5)));
   }
 
   @Test
   void omitsTheRecordsThatARestoreHasLost(@TempDir Path directory) throws Exception {
-    fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", blocks.subList(0, 5), SIZES);
     fixture.uploadBlocks("source/0/topics/parcels/01/06-a", blocks, SIZES);
 
-    assertThat(runQuery(1, directory)).isEqualTo(formatRecords(blocks.subList(0, 10)));
+    assertThat(runQuery(directory, blocks.get(10).getRecordPosition(0) - 1, "06-a"))
+        .isEqualTo(formatRecords(blocks.subList(0, 10)));
   }
 
-  /** The second upload replaces the first, whose objects a restore point keeps for a day. */
+  /**
+   * The second upload replaces the first, whose damaged objects a restore point keeps for a day.
+   */
   @Test
   void omitsTheRecordsThatAnAcceptedLossHasGivenUp(@TempDir Path directory) throws Exception {
-    fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", blocks, SIZES);
+    fixture.store.putObject("cluster/0/topics/parcels/01/07-a/00000.parquet", new byte[1]);
     fixture.uploadBlocks("cluster/0/topics/parcels/01/07-b", blocks.subList(0, 5), SIZES);
-    writeManifests(directory, "0/manifests/00/07-a", "0/manifests/00/07-b");
 
-    assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks.subList(0, 5)));
-  }
-
-  /** A drill on copies of the data directories uploads to a generation of its own. */
-  @Test
-  void uploadOfAnotherStreamOrGenerationReplacesNone(@TempDir Path directory) throws Exception {
-    fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", blocks, SIZES);
-    writeManifests(directory, "0/manifests/00/07-a", "0/manifests/00/08-b", "1/manifests/00/07-c");
-
-    assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks));
+    assertThat(runQuery(directory, Long.MAX_VALUE, "07-b"))
+        .isEqualTo(formatRecords(blocks.subList(0, 5)));
   }
 
   /** Stream 08 followed the backup, and the restore has started generation 1. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/duckdb-query-returns-foreign-records.md",
-      withExceptions = AssertionError.class)
   void omitsTheRecordsThatARestoreOfDataDirectoriesHasGivenUp(@TempDir Path directory)
       throws Exception {
     fixture.uploadBlocks("cluster/0/topics/parcels/01/08-a", blocks, SIZES);
     fixture.uploadBlocks("cluster/1/topics/parcels/01/07-b", blocks.subList(0, 5), SIZES);
-    writeManifests(directory, "0/manifests/00/08-a", "1/manifests/00/07-b");
 
-    assertThat(runQuery(0, directory)).isEqualTo(formatRecords(blocks.subList(0, 5)));
+    assertThat(runQuery(directory, Long.MAX_VALUE, "07-b"))
+        .isEqualTo(formatRecords(blocks.subList(0, 5)));
   }
 
   @Test
@@ -98,21 +87,16 @@ class DuckDbQueryTest {
     Block block = builder.buildRecordBlock(1_000, List.of());
     fixture.uploadBlocks("cluster/0/topics/parcels/01/07-a", List.of(block), SIZES);
 
-    assertThat(runQuery(0, directory)).singleElement().asString().endsWith("kZ\\xFC");
+    assertThat(runQuery(directory, Long.MAX_VALUE, "07-a"))
+        .singleElement()
+        .asString()
+        .endsWith("kZ\\xFC");
   }
 
-  /** The query reads only their names and their times, which rise by a minute each. */
-  private static void writeManifests(Path directory, String... names) throws IOException {
-    for (int index = 0; index < names.length; index++) {
-      Path file = directory.resolve("cluster").resolve(names[index]);
-      Files.createDirectories(file.getParent());
-      Files.write(file, new byte[1]);
-      Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH.plusSeconds(60L * index)));
-    }
-  }
-
-  /** The restore's time is that of the first record of block 10. */
-  private List<String> runQuery(int queryIndex, Path directory) throws Exception {
+  private List<String> runQuery(Path directory, long endNanos, String... uploads) throws Exception {
+    StringBuilder list = new StringBuilder("upload,end_time_nanos\n");
+    List.of(uploads).forEach(upload -> list.append(upload + "," + endNanos + "\n"));
+    Path listFile = Files.writeString(directory.resolve("uploads.csv"), list);
     ObjectStore files = new DirectoryObjectStore(directory);
     for (String prefix : List.of("cluster/", "drill/", "source/")) {
       for (String key : fixture.store.listKeys(prefix)) {
@@ -124,15 +108,10 @@ class DuckDbQueryTest {
             .matcher(Files.readString(Path.of("../docs/operate/archive.md")))
             .results()
             .toList()
-            .get(queryIndex)
+            .get(0)
             .group(1)
             .replace("/mnt/archive", directory.toString())
-            .replace("CLUSTER_ID", "cluster")
-            .replace("SOURCE_ID", "source")
-            .replace("TOPIC_ID", "01")
-            .replace(
-                "RESTORE_TIME",
-                Instant.EPOCH.plusNanos(blocks.get(10).getRecordPosition(0)).toString());
+            .replace("uploads.csv", listFile.toString());
     List<String> actual = new ArrayList<>();
     try (java.sql.Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {

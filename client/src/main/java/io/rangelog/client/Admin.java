@@ -12,6 +12,7 @@ import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.protocol.proto.UploadList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -240,6 +241,13 @@ public interface Admin {
   }
 
   CompletableFuture<TopicState> forceOperationsAsync(String topic, ForceOperations operations);
+
+  /** Returns the uploads in the archive that hold records of the topic, by ascending stream ID. */
+  default List<UploadList.Upload> listUploads(String topic) {
+    return awaitResult(listUploadsAsync(topic));
+  }
+
+  CompletableFuture<List<UploadList.Upload>> listUploadsAsync(String topic);
 
   /** Returns retained seals whose number is above {@code afterSealNumber}, oldest first. */
   default List<SealList.Seal> listSeals(String topic, long afterSealNumber) {

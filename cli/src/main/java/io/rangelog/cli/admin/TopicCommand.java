@@ -13,6 +13,7 @@ import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.protocol.proto.UploadList;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -88,6 +89,18 @@ public final class TopicCommand {
       throws IOException {
     try (RangelogClient client = clientOptions.connectClient()) {
       report.printReport(HotKeyReport.createReport(client, name), streams);
+    }
+  }
+
+  @Command(
+      name = "uploads",
+      description = "Prints the uploads in the archive that hold a topic's records, as CSV.")
+  void listUploads(@Parameters(paramLabel = "NAME") String name, @Mixin ClientOptions client)
+      throws IOException {
+    List<UploadList.Upload> uploads = callAdmin(client, admin -> admin.listUploads(name));
+    streams.printLine("upload,end_time_nanos");
+    for (UploadList.Upload upload : uploads) {
+      streams.printLine(upload.getName() + "," + upload.getEndPosition());
     }
   }
 

@@ -23,13 +23,16 @@ import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.InitCluster;
 import io.rangelog.protocol.proto.ListSeals;
 import io.rangelog.protocol.proto.ListTopics;
+import io.rangelog.protocol.proto.ListUploads;
 import io.rangelog.protocol.proto.RestoreCluster;
 import io.rangelog.protocol.proto.RestoreFromArchive;
 import io.rangelog.protocol.proto.RestoreProgress;
 import io.rangelog.protocol.proto.SealList;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.protocol.proto.UploadList;
 import io.rangelog.runtime.Backoff;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -259,6 +262,27 @@ public final class AdminClient implements Admin {
         createRequest(topic)
             .setListSeals(ListSeals.newBuilder().setAfterSealNumber(afterSealNumber)),
         response -> response.getSealList().getSealsList());
+  }
+
+  @Override
+  public CompletableFuture<List<UploadList.Upload>> listUploadsAsync(String topic) {
+    return collectUploads(createRequest(topic), /* afterStreamId= */ 0, new ArrayList<>());
+  }
+
+  /** Later pages name the topic's ID, so that they are not those of a successor with its name. */
+  private CompletableFuture<List<UploadList.Upload>> collectUploads(
+      ControlRequest.Builder request, long afterStreamId, List<UploadList.Upload> uploads) {
+    return submitRequest(
+            request.setListUploads(ListUploads.newBuilder().setAfterStreamId(afterStreamId)),
+            ControlResponse::getUploadList)
+        .thenCompose(
+            page ->
+                uploads.addAll(page.getUploadsList())
+                    ? collectUploads(
+                        ControlRequest.newBuilder().setTopicId(page.getTopicId()),
+                        uploads.get(uploads.size() - 1).getStreamId(),
+                        uploads)
+                    : CompletableFuture.completedFuture(uploads));
   }
 
   private void collectTopicNames(

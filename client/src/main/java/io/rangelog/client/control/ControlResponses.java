@@ -30,6 +30,7 @@ final class ControlResponses {
           case LOCATE -> answersLocate(request, response.getLocations());
           case FORCE_OPERATIONS -> response.hasForcedProgress();
           case LIST_SEALS -> response.hasSealList();
+          case LIST_UPLOADS -> response.hasUploadList();
           case SET_BROKER_MODE -> response.hasBrokerMode();
           case DECLARE_BROKER_LOST -> response.hasBrokerLost();
           case RESTORE_CLUSTER -> response.getRestoreApplied();

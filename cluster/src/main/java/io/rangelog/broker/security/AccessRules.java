@@ -38,7 +38,7 @@ final class AccessRules {
               : new Requirement.AnyToken();
       case CREATE_TOPIC, ALTER_TOPIC, DELETE_TOPIC, FORCE_OPERATIONS ->
           requireOnTarget(request, Right.ADMIN);
-      case DESCRIBE_TOPIC, LIST_SEALS -> requireOnTarget(request, Right.values());
+      case DESCRIBE_TOPIC, LIST_SEALS, LIST_UPLOADS -> requireOnTarget(request, Right.values());
       case LOCATE ->
           request.getLocate().getPositionsOnly()
               ? requireOnTarget(request, Right.CONSUME, Right.ADMIN)
@@ -95,6 +95,7 @@ final class AccessRules {
           LOCATIONS,
           FORCED_PROGRESS,
           SEAL_LIST,
+          UPLOAD_LIST,
           GROUP_RESPONSE,
           BODY_NOT_SET ->
           response;

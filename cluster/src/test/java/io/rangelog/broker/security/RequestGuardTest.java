@@ -45,6 +45,7 @@ class RequestGuardTest {
     "GET_ROUTES, PRODUCE CONSUME ADMIN",
     "DESCRIBE_TOPIC, PRODUCE CONSUME ADMIN",
     "LIST_SEALS, PRODUCE CONSUME ADMIN",
+    "LIST_UPLOADS, PRODUCE CONSUME ADMIN",
     "BODY_NOT_SET, none",
   })
   void forwardsOnlyWithTheRightOnTheTarget(BodyCase body, String allowedRights) {

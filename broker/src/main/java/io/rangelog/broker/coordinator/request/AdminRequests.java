@@ -71,6 +71,8 @@ public final class AdminRequests {
       case FORCE_OPERATIONS -> forceOperations(request, responder);
       case DESCRIBE_TOPIC -> responder.accept(describeTopic(request));
       case LIST_SEALS -> responder.accept(readTopic(request, topic -> listSeals(topic, request)));
+      case LIST_UPLOADS ->
+          responder.accept(readTopic(request, topic -> listUploads(topic, request)));
       case GET_ROUTES,
           LOCATE,
           GET_CLUSTER_STATUS,
@@ -108,6 +110,12 @@ public final class AdminRequests {
   private ControlResponse describeTopic(ControlRequest request) {
     boolean includeRanges = request.getDescribeTopic().getIncludeRanges();
     return readTopic(request, topic -> describer.describeTopic(topic, includeRanges));
+  }
+
+  private static ControlResponse listUploads(Topic topic, ControlRequest request) {
+    return ControlResponse.newBuilder()
+        .setUploadList(UploadLister.listUploads(topic, request.getListUploads()))
+        .build();
   }
 
   private static ControlResponse listSeals(Topic topic, ControlRequest request) {

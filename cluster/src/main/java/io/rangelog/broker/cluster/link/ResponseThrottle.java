@@ -76,6 +76,7 @@ public final class ResponseThrottle {
   private static boolean isExpensive(ControlRequest request) {
     return request.getDescribeTopic().getIncludeRanges()
         || request.hasListSeals()
+        || request.hasListUploads()
         || request.getLocate().getPositionsCount() > MAX_CHEAP_POSITION_COUNT;
   }
 

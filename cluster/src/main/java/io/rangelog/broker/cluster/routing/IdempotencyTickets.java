@@ -203,6 +203,7 @@ public final class IdempotencyTickets {
           GET_ROUTES,
           LOCATE,
           LIST_SEALS,
+          LIST_UPLOADS,
           GET_HEALTH,
           INIT_CLUSTER,
           RESTORE_FROM_ARCHIVE,
