@@ -18,3 +18,6 @@ The first version also asked brokers of release 0.3.0, which cannot confirm, so 
 
 **A bug of the second broker's check.** An independent model tester found that the age grew without bound during an upgrade, because a broker of release 0.3.0 ignores the key that it is asked to find.
 Only upgraded brokers are asked now. `cases/upgrade/backup-age-during-upgrade/verify` shows it, because the simulator has no archive of that release.
+
+**A point without a working peer.** A point still counted at once if no other broker had a working archive. When all mounts change, the peers' probes can fail first, so the coordinator counted a point in its own copy.
+Seed 3 of `StalledBackupTest#pointInACopyOfTheStoreDoesNotCount` showed that in 0.5.0. A point now counts without a confirmation only if no other member runs.

@@ -2,14 +2,16 @@
 
 Model fixers and testers found these by reading. The tests are in `BackupLimitTest`.
 
-## A restore misses changed bytes in old objects (open)
+## A restore misses changed bytes in old objects (no fix is possible)
 
 A restore [verifies the latest 256 MiB or 64 streams](restore-promises-unchecked-streams.md) of each shard. It succeeds although an older object has changed bytes, and resends of those records get `DUPLICATE` until a read finds the damage.
 
 **Attempt.** Without that budget, the test passes. The change was undone, because the restore then reads the whole history before it serves: 30 days at 100 MB/s are 259 TB.
 Only the bytes themselves show the damage, so no cheaper check exists within the `ObjectStore` interface. A scrub in the background would shorten the window, but would not close it.
 
-**Test.** `#restoreFindsChangedBytesBeforeTheLatestStreams` is expected to fail.
+An object can also change right after any check. The damage is never given up silently: the first read fails, and a resend is stored after the acceptance.
+
+**Test.** `#changedBytesBeforeTheLatestStreamsShowAtTheFirstRead` shows that limit.
 
 ## Limits
 

@@ -14,4 +14,5 @@ An independent model tester found this by reading.
 
 A model fixer later found, by reading, that the guard lapsed once lost objects had cleared the time of the counted point. The series that were retired last now stay in that case, which `StalledBackupTest#lastPointOutlastsAStallAfterARebuildAndLostObjects` shows.
 
-**What remains.** A second loss of log entries in that state retires a later series, so the one with the last point is deleted. `StalledBackupTest#lastPointOutlastsAStallAfterTwoRebuildsAndLostObjects` shows it, and is expected to fail. No fix was attempted.
+A second loss of log entries in that state retired a later series, so the one with the last point was deleted. Without a counted point, every pinned series now stays. A full store then recovers only by the expiry of records.
+`StalledBackupTest#lastPointOutlastsAStallAfterTwoRebuildsAndLostObjects` fails without that.

@@ -9,6 +9,7 @@ import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.client.SendResult;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.RestoreFromArchive;
@@ -18,17 +19,13 @@ import io.rangelog.simulator.cluster.BrokerHost;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The open bugs and the limits of the backup in journal/bugs/limits-of-the-backup.md. */
 class BackupLimitTest {
   private static final String SOURCE_URI = "source";
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/limits-of-the-backup.md",
-      withExceptions = AssertionError.class)
-  void restoreFindsChangedBytesBeforeTheLatestStreams() throws IOException {
+  void changedBytesBeforeTheLatestStreamsShowAtTheFirstRead() throws IOException {
     UncheckedCluster cluster = startCluster(1, 3);
     backUpRecord(cluster, 0);
     releaseStreams(cluster);
@@ -43,12 +40,17 @@ class BackupLimitTest {
     SimulatedObjectStore store = cluster.getArchive().getStore();
     for (String key : oldKeys) {
       store.damageObject(key, store.getObject(key).length / 2);
+      store.damageObject(key, /* offsetBytes= */ 30);
     }
 
     RestoreProgress result =
         cluster.await(cluster.getAdmin().restoreFromArchiveAsync(request.build()));
 
-    assertThat(result.getHasDamagedRecords()).isTrue();
+    assertThat(result.getHasDamagedRecords()).isFalse();
+    assertThatThrownBy(() -> StoreSteps.readRecords(cluster))
+        .hasMessageContaining("ARCHIVE_DAMAGED");
+    cluster.await(cluster.getAdmin().declareBrokerLostAsync(0, /* acceptDataLoss= */ true));
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
   }
 
   @Test

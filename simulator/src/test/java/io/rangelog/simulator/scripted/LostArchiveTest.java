@@ -2,6 +2,7 @@ package io.rangelog.simulator.scripted;
 
 import static io.rangelog.simulator.scripted.UncheckedCluster.startSend;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.client.Admin;
 import io.rangelog.client.SendResult;
@@ -14,9 +15,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store loses more released streams than the health lists at once. */
 class LostArchiveTest {
@@ -62,12 +63,39 @@ class LostArchiveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lost-archive-reported-in-part.md",
-      withExceptions = AssertionError.class)
   void acceptanceCoversTheStreamsThatAnEarlierCoordinatorLeftUnchecked() {
     assertThat(resendAfterEarlyAcceptance(/* restartsCoordinator= */ true))
         .doesNotContain(SendResult.DUPLICATE);
+
+    List.of(0, 1, 2)
+        .forEach(id -> cluster.getArchive().setView(id, cluster.getArchive().getStore()));
+
+    assertResendsAreStoredAfterAnAcceptance();
+  }
+
+  /** The other shards have made their last audit before the loss. */
+  @Test
+  void acceptanceOfWhatAReadHasFoundCoversTheOtherShards() {
+    StoreSteps.closeRecord(cluster, 0);
+    listEarlyTopics().forEach(topic -> createClosedStreams(topic, /* streamCount= */ 1));
+    cluster.runForSeconds(90);
+    waitForAudits();
+    cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
+    assertThatThrownBy(() -> StoreSteps.readRecords(cluster))
+        .hasMessageContaining("ARCHIVE_DAMAGED");
+
+    assertResendsAreStoredAfterAnAcceptance();
+  }
+
+  private void assertResendsAreStoredAfterAnAcceptance() {
+    assertThat(IntStream.range(0, MAX_ACCEPTANCE_COUNT).anyMatch(_ -> acceptLoss())).isTrue();
+    assertThat(listEarlyTopics())
+        .map(topic -> cluster.await(startSend(createProducer(topic), 0, Keys.LOWER)))
+        .containsOnly(SendResult.APPENDED);
+  }
+
+  private static List<String> listEarlyTopics() {
+    return IntStream.range(0, EARLY_TOPIC_COUNT).mapToObj(index -> "parcels" + index).toList();
   }
 
   /**
@@ -75,8 +103,7 @@ class LostArchiveTest {
    * Returns the results that arrive within 10 s, or none if no acceptance has exited with 0.
    */
   private List<SendResult> resendAfterEarlyAcceptance(boolean restartsCoordinator) {
-    List<String> topics =
-        IntStream.range(0, EARLY_TOPIC_COUNT).mapToObj(index -> "parcels" + index).toList();
+    List<String> topics = listEarlyTopics();
     topics.forEach(this::createClosedStreams);
     cluster.runForSeconds(90);
     cluster.getArchive().listStreamKeys().forEach(cluster.getArchive().getStore()::deleteObject);
@@ -115,12 +142,34 @@ class LostArchiveTest {
     List.of(0, 1, 2).forEach(id -> cluster.getArchive().setView(id, view));
   }
 
+  /** The shards have started together, so their audits are within seconds of each other. */
+  private void waitForAudits() {
+    AtomicBoolean isListed = new AtomicBoolean();
+    RoutedObjectStore view =
+        new RoutedObjectStore(
+            (call, key) -> {
+              if (call == RoutedObjectStore.Call.LIST && key.contains("/manifests/")) {
+                isListed.set(true);
+              }
+              return cluster.getArchive().getStore();
+            });
+    List.of(0, 1, 2).forEach(id -> cluster.getArchive().setView(id, view));
+    while (!isListed.get()) {
+      cluster.runForSeconds(1);
+    }
+    cluster.runForSeconds(5);
+  }
+
   private void createClosedStreams(String topic) {
+    createClosedStreams(topic, STREAMS_PER_TOPIC);
+  }
+
+  private void createClosedStreams(String topic, int streamCount) {
     TopicSettings settings =
         TopicSettings.newBuilder().setAutoscale(false).setLocalRetentionMillis(2_000).build();
     cluster.await(admin.createTopicAsync(topic, 1, settings));
     SequencedProducer producer = createProducer(topic);
-    for (int sequence = 0; sequence < STREAMS_PER_TOPIC; sequence++) {
+    for (int sequence = 0; sequence < streamCount; sequence++) {
       cluster.await(startSend(producer, sequence, Keys.LOWER));
       cluster.await(admin.forceOperationsAsync(topic, ForceOperations.Kind.HANDOFF, 1));
     }

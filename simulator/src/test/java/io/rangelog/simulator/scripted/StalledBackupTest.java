@@ -113,9 +113,6 @@ class StalledBackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stalled-backup-deletes-last-point.md",
-      withExceptions = AssertionError.class)
   void lastPointOutlastsAStallAfterTwoRebuildsAndLostObjects() {
     assertLastPointOutlastsStall(/* rebuildCount= */ 2);
   }

@@ -192,6 +192,9 @@ public final class ArchiveDriver {
     verifier.findError().ifPresent(findings::addJobError);
     audit.flatMap(ManifestAudit::findError).ifPresent(findings::addJobError);
     findings.addDamage(verifier);
+    if (audit.filter(this::mayHideLostStreams).isPresent()) {
+      findings.delayAcceptances();
+    }
     findings.addUncheckedStreams(releases.listUncheckedStreams());
     findings.addRestorePointAge(backupAge);
     return response.toBuilder().setHealth(findings.health()).build();
@@ -232,6 +235,12 @@ public final class ArchiveDriver {
     if (!stream.isReleased()) {
       backupAge.onPointsLost();
     }
+  }
+
+  private boolean mayHideLostStreams(ManifestAudit present) {
+    return present.missesAcceptedLoss()
+        ? present.hasOwnArchivedStreams()
+        : present.getMissingArchives().stream().anyMatch(verifier::isUndecided);
   }
 
   private boolean mayLackObjects() {

@@ -90,6 +90,16 @@ record ArchiveFindings(CoordinatorContext services, Health.Builder health) {
     }
   }
 
+  /**
+   * Keeps an acceptance from reporting that resending is safe. A finding that needs a further
+   * acceptance does that too, and lets the command end at once.
+   */
+  void delayAcceptances() {
+    if (health.getFindingsList().stream().noneMatch(each -> each.getWait().getNeedsDataLoss())) {
+      health.getShardsBuilder(0).getLossProgressBuilder().setPending(true);
+    }
+  }
+
   /** The health is ok only once the archive is known to replace the lost copies. */
   void addUncheckedStreams(List<ClosedStream> streams) {
     streams.stream()

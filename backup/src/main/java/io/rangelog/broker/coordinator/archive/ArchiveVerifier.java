@@ -62,6 +62,10 @@ final class ArchiveVerifier {
   private final Map<ArchiveRef, Backoff> backoffsByArchive = new LinkedHashMap<>();
 
   private final Set<ArchiveRef> suspectedArchives = new LinkedHashSet<>();
+
+  /** The damaged archives whose damage is proposed and not yet committed. */
+  private final Set<ArchiveRef> unrecordedArchives = new LinkedHashSet<>();
+
   private Function<ArchiveRef, CompletableFuture<Boolean>> manifestRepair =
       _ -> CompletableFuture.completedFuture(false);
 
@@ -123,6 +127,16 @@ final class ArchiveVerifier {
   /** Returns whether the objects of {@code stream} are damaged, missing or unreadable. */
   boolean isDamaged(ClosedStream stream) {
     return damageByArchive.containsKey(stream.getArchive());
+  }
+
+  /** Returns whether the archive is in use, and its first check since a request has no result. */
+  boolean isUndecided(ArchiveRef archive) {
+    return !damageByArchive.containsKey(archive)
+        && findStream(archive).isPresent()
+        && (waitingArchives.contains(archive)
+            || jobs.isRunning(archive)
+            || backoffsByArchive.containsKey(archive)
+            || unrecordedArchives.contains(archive));
   }
 
   boolean isUnreadable(ClosedStream damagedStream) {
@@ -306,7 +320,11 @@ final class ArchiveVerifier {
   /** Reports the damage only once it is committed. */
   private void recordDamage(ArchiveRef archive, ArchiveStatus status) {
     Runnable reportDamage =
-        () -> findStream(archive).ifPresent(stream -> addDamage(stream, status));
+        () -> {
+          unrecordedArchives.remove(archive);
+          findStream(archive).ifPresent(stream -> addDamage(stream, status));
+        };
+    unrecordedArchives.add(archive);
     if (!getRecordedDamage().containsKey(archive)) {
       proposeDamage(
           archive, SetDamage.newBuilder().setError(status.getError()).build(), reportDamage);

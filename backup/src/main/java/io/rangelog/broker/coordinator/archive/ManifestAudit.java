@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Compares the archived streams of a shard with the manifests in the store, at the start of a term
- * and periodically. Metadata from restored directories, or a store that is an older copy, can name
- * objects that are gone.
+ * Compares the archived streams of a shard with the manifests in the store, at the start of a term,
+ * after an acceptance of damage, and periodically. Metadata from restored directories, or a store
+ * that is an older copy, can name objects that are gone.
  */
 final class ManifestAudit {
   /** An audit says nothing about another generation or store. */
@@ -31,6 +31,13 @@ final class ManifestAudit {
   private Optional<Subject> auditedSubject = Optional.empty();
   private Backoff backoff = Backoff.NONE;
   private long nextAuditNanos;
+
+  /** The number of accepted damages when the latest successful audit began. */
+  private int auditedAcceptanceCount;
+
+  /** The result of that audit. */
+  private List<ArchiveRef> missingArchives = List.of();
+
   private boolean running;
 
   ManifestAudit(
@@ -45,6 +52,26 @@ final class ManifestAudit {
     return !auditedSubject.equals(Optional.of(getSubject()));
   }
 
+  /**
+   * Returns whether an operator has accepted some damage, and the store may have lost further
+   * streams of this shard with it. Any shard may have found that damage, in any term. An audit
+   * covers the loss if it follows the acceptance, or has seen missing manifests itself.
+   */
+  boolean missesAcceptedLoss() {
+    return getAcceptanceCount() > 0
+        && (isPending()
+            || (missingArchives.isEmpty() && auditedAcceptanceCount != getAcceptanceCount()));
+  }
+
+  boolean hasOwnArchivedStreams() {
+    return !listOwnArchivedStreams().isEmpty();
+  }
+
+  /** Returns the archives that had no manifest in the latest audit. */
+  List<ArchiveRef> getMissingArchives() {
+    return missingArchives;
+  }
+
   Optional<String> findError() {
     return Optional.of(backoff).filter(Backoff::isRepeated).map(Backoff::error);
   }
@@ -54,11 +81,12 @@ final class ManifestAudit {
     if (running
         || !backups.getArchive().permitsDeletions()
         || nowNanos < backoff.retryNanos()
-        || (!isPending() && nowNanos < nextAuditNanos)) {
+        || (!isPending() && !missesAcceptedLoss() && nowNanos < nextAuditNanos)) {
       return;
     }
     running = true;
     Subject subject = getSubject();
+    int acceptanceCount = getAcceptanceCount();
     List<ClosedStream> streams = listOwnArchivedStreams();
     ArchiveStore.deliverOutcome(
         backups.runTask(
@@ -68,6 +96,8 @@ final class ManifestAudit {
           running = false;
           backoff = Backoff.NONE;
           auditedSubject = Optional.of(subject);
+          auditedAcceptanceCount = acceptanceCount;
+          missingArchives = missingStreams.stream().map(ClosedStream::getArchive).toList();
           nextAuditNanos = nowNanos + backups.getSeriesNanos();
           missingStreams.stream().filter(each -> !each.isReleased()).forEach(onManifestMissing);
           missingStreams.stream().filter(ClosedStream::isReleased).forEach(onManifestMissing);
@@ -80,6 +110,10 @@ final class ManifestAudit {
                   "the manifests cannot be listed: " + ArchiveStore.describeFailure(failure),
                   services.getElapsedNanos());
         });
+  }
+
+  private int getAcceptanceCount() {
+    return services.brokers().getLosses().declarations().getAcceptedDamageIdsCount();
   }
 
   private Subject getSubject() {

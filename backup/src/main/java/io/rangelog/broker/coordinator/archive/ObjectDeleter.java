@@ -138,7 +138,8 @@ final class ObjectDeleter {
 
   /**
    * The latest point may need the replaced archive of a stream that still exists, and any series
-   * that a later loss of log entries has retired.
+   * that a later loss of log entries has retired. Without a counted point, any series may have the
+   * only usable one.
    */
   private boolean isDeletableWhilePinned(ArchiveDeletion deletion, ArchiveRef archive) {
     ArchiveLedger ledger = services.metadata().getArchiveLedger();
@@ -149,18 +150,9 @@ final class ObjectDeleter {
         ? ledger
             .findBackupTime()
             .map(time -> time.getElapsedNanos() >= deletion.getElapsedNanos())
-            .orElseGet(() -> hasLaterRetirement(deletion))
+            .orElse(false)
         : services.metadata().findClosedStream(archive.streamId()) == null
             && !archivesWithoutRecords.contains(archive);
-  }
-
-  /** Without a counted point, the series that were retired last may have the only usable one. */
-  private boolean hasLaterRetirement(ArchiveDeletion deletion) {
-    return services.metadata().getArchiveLedger().getDeletions().stream()
-        .anyMatch(
-            other ->
-                other.getTopicName().isEmpty()
-                    && other.getElapsedNanos() > deletion.getElapsedNanos());
   }
 
   private boolean hasFreeSlot(int generation) {

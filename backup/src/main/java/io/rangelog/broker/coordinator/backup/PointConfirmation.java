@@ -7,6 +7,7 @@ import io.rangelog.broker.metadata.proto.BackupTime;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.proto.ArchiveStatus;
 import io.rangelog.broker.proto.BackupJob;
+import io.rangelog.protocol.proto.BrokerMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,21 +36,24 @@ final class PointConfirmation {
 
   /**
    * Counts {@code time}, if present, for the age once another broker has read the point {@code
-   * key}, or at once if no other has a working archive.
+   * key}, or at once if no other runs.
    */
   void confirmPoint(String key, Optional<BackupTime> time) {
     PlacementView view = services.brokers().getView();
-    List<Integer> brokerIds =
+    List<Integer> peerIds =
         view.getBrokerIds().stream()
             .filter(id -> id != backups.getBrokerId() && view.isAlive(id))
-            .filter(id -> view.getLoad(id).checks().getArchive().getWorking())
+            .filter(id -> view.getMode(id) != BrokerMode.DECOMMISSIONED)
             .toList();
-    if (brokerIds.isEmpty() || isConfirmed(key)) {
+    if (peerIds.isEmpty() || isConfirmed(key)) {
       confirmedKey = key;
       time.ifPresent(this::countPoint);
       return;
     }
-    if (trackers.size() == MAX_RUNNING_COUNT) {
+    List<Integer> brokerIds =
+        peerIds.stream().filter(id -> view.getLoad(id).checks().getArchive().getWorking()).toList();
+    // If no peer works, their probes may only have been the first to notice that the stores differ.
+    if (brokerIds.isEmpty() || trackers.size() == MAX_RUNNING_COUNT) {
       return;
     }
     JobTracker tracker = new JobTracker(services);

@@ -50,6 +50,7 @@ public final class RecordedHistory {
   private final ByteString groups;
   private final long committedElapsedNanos;
   private final Map<Long, Entry> entriesByStreamId = new LinkedHashMap<>();
+  private final Map<Long, TopicRecord> topicsById = new LinkedHashMap<>();
   private final Set<Long> deletedTopicIds = new HashSet<>();
   private final Map<ArchiveRef, ArchiveDeletion> expiriesByArchive = new LinkedHashMap<>();
 
@@ -68,6 +69,7 @@ public final class RecordedHistory {
       deletedTopicIds.remove(topicId);
       // Every feature version with an archive has the same record.
       TopicRecord record = SnapshotDecoder.createRecord(topic.getHeader(), FeatureVersion.V0_3);
+      topicsById.put(topicId, record);
       IntervalMap<Long> cut = PositionMaps.decodePositions(topic.getCutList());
       Stream.concat(
               topic.getBaseStreamsList().stream()
@@ -176,6 +178,13 @@ public final class RecordedHistory {
    */
   public Optional<ByteString> findGroupsAfter(long elapsedNanos) {
     return Optional.of(groups).filter(_ -> committedElapsedNanos > elapsedNanos);
+  }
+
+  /** Returns the point's topics by ID, under the condition of {@link #findGroupsAfter}. */
+  public Map<Long, TopicRecord> getTopicsAfter(long elapsedNanos) {
+    return committedElapsedNanos > elapsedNanos
+        ? Collections.unmodifiableMap(topicsById)
+        : Map.of();
   }
 
   public Optional<Entry> findEntry(long streamId) {

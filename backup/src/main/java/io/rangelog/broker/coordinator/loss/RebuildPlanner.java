@@ -177,8 +177,13 @@ public final class RebuildPlanner {
         .toList();
   }
 
-  /** Returns the changes in the order in which they must apply. It may be called once. */
-  List<Change.Builder> planChanges() {
+  /**
+   * Returns the changes in the order in which they must apply. It may be called once.
+   *
+   * @param backedUpTopics those of a restore point that is later than the surviving log, by ID
+   */
+  List<Change.Builder> planChanges(Map<Long, TopicRecord> backedUpTopics) {
+    backedUpTopics.forEach(this::addTopicWithoutCopies);
     Set<Long> liveTopicIds = new HashSet<>(topicIdsByName.values());
     liveTopicIds.removeAll(deletedTopicIds);
     for (Topic topic : metadata.getTopics()) {
@@ -196,6 +201,19 @@ public final class RebuildPlanner {
           }
         });
     return changes;
+  }
+
+  /** No copy and no manifest names a topic whose streams were empty in the restore point. */
+  private void addTopicWithoutCopies(long topicId, TopicRecord record) {
+    Long namesakeId = topicIdsByName.get(record.getName());
+    if (!recordsByTopicId.containsKey(topicId)
+        && !deletedTopicIds.contains(topicId)
+        && metadata.getDeletedTopics().stream().noneMatch(topic -> topic.getTopicId() == topicId)
+        // A topic that only the backup knows must not replace one of the disks.
+        && (namesakeId == null || deletedTopicIds.contains(namesakeId))) {
+      recordsByTopicId.put(topicId, record);
+      topicIdsByName.put(record.getName(), topicId);
+    }
   }
 
   private long getLastStreamId(long topicId) {

@@ -298,7 +298,12 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
         .ifPresent(groups -> context.importGroups(groups, () -> {}));
     Stream.of(
             archives.planLosses(brokerIds.getFirst()),
-            createPlanner(brokerIds).planChanges(),
+            createPlanner(brokerIds)
+                .planChanges(
+                    archives
+                        .findRecordedHistory()
+                        .map(point -> point.getTopicsAfter(survivingElapsedNanos))
+                        .orElse(Map.of())),
             archives.planAdoptions())
         .flatMap(List::stream)
         .forEach(services.proposer()::propose);
