@@ -21,3 +21,7 @@
 | `FinalizationTest#nestedFieldThatNeedsTheFinalization...` and `occurrenceOfARestoreWaits...` | `eachFieldThatNeedsTheFinalizationIsRefusedUntilThen` finds all fields with the option by reflection. |
 | `FinalizationTest#newBrokerRefusesToJoinAClusterOfFeatureVersion02` | The handshake now refuses the broker, so `newBrokerCannotJoinBrokersOfRelease03` checks that it does not join. |
 | Two tests of `GroupShardTest` at feature version 0.3 | Their assertions are unchanged. The test converts each command to the form of 0.3.0, which no coordinator writes any more. |
+| Expected failures of `LostArchiveTest`, `EmptyTopicRebuildTest` and `StalledBackupTest`, and the case `quota-repeats-kafka-batches` | They must pass. Their steps and assertions stay, and the first also checks the resends after the listings work again. |
+| `BackupLimitTest#restoreFindsChangedBytesBeforeTheLatestStreams`, an expected failure | No fix exists. `changedBytesBeforeTheLatestStreamsShowAtTheFirstRead` has the same steps, and states the limit. |
+| `KafkaIT#refusesCompactionTransactionsAndConsumers` | The description of a group fails as unsupported, instead of as an invalid request. |
+| `DuckDbQueryTest` | The manual has one query, which takes the list of `topic uploads`. The tests pass that list, and `UploadListTest` checks it. The expected failure must pass. The test of the manifests' times is gone with that rule. |
