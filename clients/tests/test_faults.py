@@ -574,6 +574,7 @@ class RevocationTest(FaultTestCase):
             (comment + ca_text, "APPENDED"),
             (comment + ca_text + list_text, "TLS_FAILED NOT_STORED"),
             (ca_text + "# no final newline" + list_text, "TLS_FAILED NOT_STORED"),
+            (ca_text + "# x" + list_text.replace("\n", " \n"), "TLS_FAILED NOT_STORED"),
             ("\ufeff" + ca_text.replace("\n", "\r\n"), "APPENDED"),
             ("\ufeff" + (list_text + ca_text).replace("\n", "\r\n"), "TLS_FAILED NOT_STORED"),
         ]:

@@ -16,3 +16,4 @@ They still match elsewhere in a line, so that an indented list is applied or ref
 
 **A regression of this fix.** An independent model tester appended a revocation list to a file whose last line was a comment without a newline. The list's first line then counted as a comment, and all three clients trusted the revoked broker.
 A comment that ends with the start of an uncommented list is now kept. `RevocationTest.listThatIsAppendedToACommentWithoutANewlineApplies` and a further input of the clients' test of comments show it.
+Such a list was still ignored if its lines were indented or ended in spaces. The pattern now permits both, which `RevocationTest.reformattedListBehindACommentWithoutANewlineIsNotIgnored` shows.

@@ -11,3 +11,5 @@ An independent model tester found this on real processes, with an S3 server that
 **Test.** `RestoreCheckTest#sourceThatRefusesAllReadsIsNotDamaged`.
 
 **Cost.** One more small read per guard.
+
+**Closed connections.** A connection that closed without a response, or within a body, still gave `INVALID_ARGUMENT`. Both now count as an outage, which two tests of `S3ResponseTest` show.

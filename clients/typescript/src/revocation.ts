@@ -9,7 +9,7 @@ import { Certificate, CertificateList, type Name } from "@peculiar/asn1-x509";
 // It also matches an incomplete list, which must not be ignored.
 const PEM_LIST = /-----BEGIN X509 CRL-----([^-]*)/g;
 // A list that is appended to a comment without a final newline starts in that comment's line.
-const COMMENT_LINE = /^[\uFEFF \t]*#(?!.*BEGIN X509 CRL-----\r?\n\w).*/gm;
+const COMMENT_LINE = /^[\uFEFF \t]*#(?!.*BEGIN X509 CRL-----[ \t]*\r?\n[ \t]*\w).*/gm;
 
 /**
  * Returns the options that refuse a server if a revocation list of `ca` names any certificate of its

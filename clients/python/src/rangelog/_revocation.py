@@ -13,7 +13,8 @@ from cryptography import x509
 _PEM_LIST = re.compile(rb"-----BEGIN X509 CRL-----[^-]*(?:-----END X509 CRL-----)?")
 # A list that is appended to a comment without a final newline starts in that comment's line.
 _COMMENT_LINE = re.compile(
-    rb"^(?:\xef\xbb\xbf)?[ \t]*#(?![^\r\n]*BEGIN X509 CRL-----\r?\n\w)[^\r\n]*", re.MULTILINE
+    rb"^(?:\xef\xbb\xbf)?[ \t]*#(?![^\r\n]*BEGIN X509 CRL-----[ \t]*\r?\n[ \t]*\w)[^\r\n]*",
+    re.MULTILINE,
 )
 
 

@@ -120,6 +120,28 @@ class S3ResponseTest {
   }
 
   @Test
+  void connectionThatClosesWithoutAResponseIsAnOutage() {
+    ObjectStore store = openStore(HttpExchange::close);
+
+    assertThatThrownBy(() -> store.listKeys("")).isInstanceOf(StoreUnavailableException.class);
+  }
+
+  @Test
+  void truncatedBodyIsAnOutage() {
+    ObjectStore store =
+        openStore(
+            exchange -> {
+              exchange.sendResponseHeaders(200, 100);
+              exchange.getResponseBody().write(0);
+              exchange.getResponseBody().flush();
+              exchange.close();
+            });
+
+    assertThatThrownBy(() -> store.getObject("object"))
+        .isInstanceOf(StoreUnavailableException.class);
+  }
+
+  @Test
   void refusedListingIsNoOutage() {
     ObjectStore store = openStore(exchange -> sendError(exchange, 403, "AccessDenied"));
 

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.hc.core5.http.ConnectionClosedException;
+import org.apache.hc.core5.http.NoHttpResponseException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
@@ -178,7 +180,10 @@ public final class S3ObjectStore implements ObjectStore {
         || Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
             .anyMatch(
                 cause ->
-                    cause instanceof SocketException || cause instanceof InterruptedIOException);
+                    cause instanceof SocketException
+                        || cause instanceof InterruptedIOException
+                        || cause instanceof NoHttpResponseException
+                        || cause instanceof ConnectionClosedException);
   }
 
   private String describeResponse(S3Exception response) {

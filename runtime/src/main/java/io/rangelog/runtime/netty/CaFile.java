@@ -39,7 +39,7 @@ final class CaFile {
 
   /** A list that is appended to a comment without a final newline starts in that comment's line. */
   private static final Pattern COMMENT_LINE =
-      Pattern.compile("(?m)^[\\uFEFF \\t]*#(?!.*BEGIN X509 CRL-----\\r?\\n\\w).*");
+      Pattern.compile("(?m)^[\\uFEFF \\t]*#(?!.*BEGIN X509 CRL-----[ \\t]*\\r?\\n[ \\t]*\\w).*");
 
   private record CertificateId(X500Principal issuer, BigInteger serialNumber) {}
 

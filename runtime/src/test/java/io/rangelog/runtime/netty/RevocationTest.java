@@ -263,6 +263,22 @@ class RevocationTest {
     assertRevocation(new Node("broker"), new Node("revoked"), "revoked", "is revoked");
   }
 
+  @Test
+  void reformattedListBehindACommentWithoutANewlineIsNotIgnored() throws Exception {
+    Path caFile = directory.resolve("ca.pem");
+    String caText = Files.readString(caFile);
+    var _ = new Node("broker");
+    revokeCertificate("broker");
+    String list = Files.readString(directory.resolve("crl"));
+
+    for (String lineBreak : List.of(" \n", "\n  ")) {
+      Files.writeString(caFile, caText + "# no final newline" + list.replace("\n", lineBreak));
+
+      assertThatThrownBy(() -> createContext("broker"))
+          .hasMessageMatching("(?s).*is (revoked|invalid).*");
+    }
+  }
+
   /** The list's next update is overdue, which must neither void it nor refuse other brokers. */
   private void revokeCertificate(String name) throws Exception {
     String command = "ca -config ca.cnf -cert ca.pem -keyfile ca.key ";
