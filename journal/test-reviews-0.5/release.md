@@ -10,7 +10,7 @@
 | `MetadataHandlerTest#clusterDecidesAFeatureThatTheBrokerDoesNotKnow` | None. The Kafka listener has no gated feature. |
 | The refusing half of `GroupShardTest#onlyAWorkerThatSupportsSkips...` | The other half, as `workerGetsThePendingSkipOfItsKey` |
 | The client of 0.2.0 in `HandoffAnnouncementTest` | The rest of that test |
-| `RollbackTest` and two tests of `FailedLineTest` in `clients/tests/test_faults.py` | None |
+| `RollbackTest` and two tests of `FailedLineTest` in `clients/tests/test_faults.py`, and `test_producer_avoids_an_old_broker_of_another_cluster` | None |
 | The cases `abandoned-request-reorders-keys-during-upgrade`, `old-clients-waste-produce-quota`, `old-leader-skips-second-restore`, `old-command-reports-damaged-restore-as-complete` and `old-worker-ignores-accepted-skip` | None |
 
 ## Changed

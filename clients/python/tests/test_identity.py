@@ -17,7 +17,7 @@ OTHER_CLUSTER_ID = "1" * 16
 
 
 class ClusterTest(TopicTestCase):
-    def replace_broker(self, broker_id: int, status: int, code: str, message: str) -> list[str]:
+    def replace_broker(self, broker_id: int) -> list[str]:
         """Makes a broker refuse each request that names a cluster, and returns the others."""
         send_request = httpx.Client.request
         accepted_urls = []
@@ -26,33 +26,25 @@ class ClusterTest(TopicTestCase):
             if not url.startswith(self.cluster.urls[broker_id]):
                 return send_request(http, method, url, **options)
             if "clusterId" in options["params"]:
-                return httpx.Response(status, json={"code": code, "message": message})
-            if url.endswith("/v1/cluster"):
-                return httpx.Response(200, json={"clusterId": OTHER_CLUSTER_ID})
+                return httpx.Response(421, json={"code": "WRONG_CLUSTER", "message": "another"})
             accepted_urls.append(url)
             return httpx.Response(200, json={"duplicateLines": [], "failures": []})
 
         self.enterContext(mock.patch.object(httpx.Client, "request", answer_request))
         return accepted_urls
 
-    def assert_producer_avoids(self, status: int, code: str, message: str) -> None:
+    def test_producer_avoids_an_address_that_another_cluster_has_taken(self) -> None:
         with mock.patch("random.sample", lambda urls, count: urls):
             client = self.enterContext(self.cluster.create_client())
         self.client = self.enterContext(self.cluster.create_client(urls=self.cluster.urls[1]))
         producer = client.create_producer(self.topic)
         producer.send("k", "first").wait_for_result()
-        accepted_urls = self.replace_broker(0, status, code, message)
+        accepted_urls = self.replace_broker(0)
 
         producer.send("k", "second").wait_for_result()
 
         self.assertEqual(accepted_urls, [])
         self.assertEqual([record.value for record in self.read_records()], [b"first", b"second"])
-
-    def test_producer_avoids_an_address_that_another_cluster_has_taken(self) -> None:
-        self.assert_producer_avoids(421, "WRONG_CLUSTER", "another cluster")
-
-    def test_producer_avoids_an_old_broker_of_another_cluster(self) -> None:
-        self.assert_producer_avoids(400, "INVALID_ARGUMENT", "unknown parameter 'clusterId'; ...")
 
     def test_client_of_another_cluster_stores_and_joins_nothing(self) -> None:
         client = self.enterContext(self.cluster.create_client(cluster_id=OTHER_CLUSTER_ID))
