@@ -267,7 +267,7 @@ class RevocationTest {
   void reformattedListBehindACommentWithoutANewlineIsNotIgnored() throws Exception {
     Path caFile = directory.resolve("ca.pem");
     String caText = Files.readString(caFile);
-    var _ = new Node("broker");
+    new Node("broker");
     revokeCertificate("broker");
     String list = Files.readString(directory.resolve("crl"));
 
