@@ -8,7 +8,6 @@ import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.WireReader;
-import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.simulated.CpuModel;
 import io.rangelog.simulated.Frame;
 
@@ -29,10 +28,20 @@ public final class BrokerCosts {
   private static final long FOLLOWED_RECORD_NANOS = 100;
   private static final long RANGE_NANOS = 5_000;
 
-  private final int recordWeight;
+  // With 2,000 clients and 500,000 named IDs, each record is a request of its own, and each replica
+  // updates a large producer table (journal/placement-planner.md).
+  private static final long FLEET_LED_RECORD_NANOS = 6_500;
+  private static final long FLEET_FOLLOWED_RECORD_NANOS = 2_250;
+  private static final long FLEET_TRANSFER_FRAME_NANOS = 20_000_000;
 
-  private BrokerCosts(int recordWeight) {
-    this.recordWeight = recordWeight;
+  private final long ledRecordNanos;
+  private final long followedRecordNanos;
+  private final long transferFrameNanos;
+
+  private BrokerCosts(long ledRecordNanos, long followedRecordNanos, long transferFrameNanos) {
+    this.ledRecordNanos = ledRecordNanos;
+    this.followedRecordNanos = followedRecordNanos;
+    this.transferFrameNanos = transferFrameNanos;
   }
 
   /**
@@ -41,7 +50,21 @@ public final class BrokerCosts {
    * @param recordWeight how many real records one simulated record stands for
    */
   public static CpuModel createModel(int coreCount, long writeNanos, int recordWeight) {
-    BrokerCosts costs = new BrokerCosts(recordWeight);
+    return new BrokerCosts(
+            LED_RECORD_NANOS * recordWeight, FOLLOWED_RECORD_NANOS * recordWeight, FRAME_NANOS)
+        .createCpuModel(coreCount, writeNanos);
+  }
+
+  /** Like {@link #createModel}, with the costs of many clients and of copying producer state. */
+  public static CpuModel createFleetModel(int coreCount, long writeNanos, int recordWeight) {
+    return new BrokerCosts(
+            FLEET_LED_RECORD_NANOS * recordWeight,
+            FLEET_FOLLOWED_RECORD_NANOS * recordWeight,
+            FLEET_TRANSFER_FRAME_NANOS)
+        .createCpuModel(coreCount, writeNanos);
+  }
+
+  private CpuModel createCpuModel(int coreCount, long writeNanos) {
     return new CpuModel(
         coreCount,
         PASS_NANOS,
@@ -49,28 +72,30 @@ public final class BrokerCosts {
         READ_NANOS,
         NANOS_PER_BYTE,
         frame ->
-            frame.connection().hello().getKind() == ConnectionKind.CLIENT_FORWARDING
-                ? FRAME_NANOS
-                : costs.computeFrameNanos(frame.type(), frame.payload()),
-        costs::computeSendNanos);
+            switch (frame.connection().hello().getKind()) {
+              case CLIENT_FORWARDING -> FRAME_NANOS;
+              case PEER_TRANSFER -> transferFrameNanos;
+              default -> computeFrameNanos(frame.type(), frame.payload());
+            },
+        this::computeSendNanos);
   }
 
   /** A record may wait for admission, so it is charged with its block, half for each follower. */
   private long computeSendNanos(Frame frame) {
     return frame.type() == FrameType.STREAM_APPEND
-        ? LED_RECORD_NANOS / 2 * countWeightedRecords(frame.payload())
+        ? ledRecordNanos / 2 * countRecords(frame.payload())
         : 0;
   }
 
-  private long countWeightedRecords(byte[] block) {
-    return (long) recordWeight * Block.read(new WireReader(block)).getRecordCount();
+  private static int countRecords(byte[] block) {
+    return Block.read(new WireReader(block)).getRecordCount();
   }
 
   private long computeFrameNanos(FrameType type, byte[] payload) {
     return FRAME_NANOS
         + switch (type) {
           case CHANNEL_BATCH -> computeBatchNanos(new ChannelBatch(payload));
-          case STREAM_APPEND -> BLOCK_NANOS + FOLLOWED_RECORD_NANOS * countWeightedRecords(payload);
+          case STREAM_APPEND -> BLOCK_NANOS + followedRecordNanos * countRecords(payload);
           case PEER_CONTROL ->
               RANGE_NANOS * countRanges(Messages.parse(PeerFrame.parser(), payload));
           default -> 0;

@@ -70,6 +70,7 @@ final class PeriodMeter {
         new PeriodReport(
             name,
             seconds,
+            Math.round(delaysNanos.length / seconds),
             getPercentileMillis(delaysNanos, 50),
             getPercentileMillis(delaysNanos, 99),
             getPercentileMillis(delaysNanos, 100),

@@ -24,6 +24,7 @@ import java.util.Map;
 record PeriodReport(
     String name,
     double seconds,
+    long deliveriesPerSecond,
     long p50DelayMillis,
     long p99DelayMillis,
     long maxDelayMillis,
@@ -51,18 +52,20 @@ record PeriodReport(
     long cpuMicros,
     Map<PeerFrame.BodyCase, Long> controlBytesByBody) {
   private static final String ROW_FORMAT =
-      "%-12s %6s %6s %6s %7s %8s %8s %8s %5s %5s %6s %6s %7s %7s %6s %5s %7s %7s %6s %6s %5s %6s %7s %7s %7s %5s %6s";
+      "%-12s %6s %7s %6s %6s %7s %8s %8s %8s %5s %5s %6s %6s %7s %7s %6s %5s %7s %7s %6s %6s %5s %6s %7s %7s %7s %5s %6s";
 
   static final String HEADER =
       ROW_FORMAT.formatted(
-          "period", "s", "p50Ms", "p99Ms", "delayMs", "ctlB/s", "maxCtl", "dataB/s", "links",
-          "elect", "split", "merge", "handoff", "recover", "ranges", "runs", "streams", "leaders",
-          "maxLed", "maxRep", "load", "cursor", "resent%", "lookups", "batches", "tasks", "cpuUs");
+          "period", "s", "deliv/s", "p50Ms", "p99Ms", "delayMs", "ctlB/s", "maxCtl", "dataB/s",
+          "links", "elect", "split", "merge", "handoff", "recover", "ranges", "runs", "streams",
+          "leaders", "maxLed", "maxRep", "load", "cursor", "resent%", "lookups", "batches", "tasks",
+          "cpuUs");
 
   String formatRow() {
     return ROW_FORMAT.formatted(
         name,
         String.format(Locale.ROOT, "%.1f", seconds),
+        deliveriesPerSecond,
         p50DelayMillis,
         p99DelayMillis,
         maxDelayMillis,

@@ -21,6 +21,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ScaleCommand {
   private static final int MIN_OUTAGE_SECONDS = 16;
+  private static final int MAX_BUFFER_SIZE_DIVISOR = 100;
 
   @Spec private CommandSpec spec;
 
@@ -132,6 +133,25 @@ public final class ScaleCommand {
     printLine("Records verified: " + createRun().runSlowBrokers(slowCount, speed));
   }
 
+  @Command(name = "overload", description = "Overloads unequal brokers that have a fleet's costs.")
+  void measureOverload(
+      @Option(names = "--min-speed", defaultValue = "0.5", description = "Of the slowest broker.")
+          double minSpeed,
+      @Option(names = "--factor", defaultValue = "2.5", description = "Multiplies the peak.")
+          double overloadFactor) {
+    if (coreCount == 0 || !(minSpeed > 0 && minSpeed <= 1) || !(overloadFactor > 0)) {
+      throw new CommandLine.ParameterException(
+          spec.commandLine(),
+          "overload needs --cores, a --min-speed above 0 and up to 1, and a positive --factor");
+    }
+    SimulatedHardware hardware =
+        new SimulatedHardware(
+            BrokerCosts.createFleetModel(coreCount, writeNanos, rateDivisor),
+            networkBytesPerSecond,
+            /* bufferSizeDivisor= */ Math.min(rateDivisor, MAX_BUFFER_SIZE_DIVISOR));
+    printLine("Records verified: " + createRun(hardware).runOverload(minSpeed, overloadFactor));
+  }
+
   @Command(name = "rolling-restart", description = "Restarts one broker after another at the peak.")
   void measureRollingRestart(
       @Option(names = "--count", defaultValue = "9", description = "Restarts.") int restartCount) {
@@ -179,6 +199,15 @@ public final class ScaleCommand {
   }
 
   private ScaleRun createRun() {
+    return createRun(
+        new SimulatedHardware(
+            coreCount == 0
+                ? CpuModel.UNLIMITED
+                : BrokerCosts.createModel(coreCount, writeNanos, rateDivisor),
+            networkBytesPerSecond));
+  }
+
+  private ScaleRun createRun(SimulatedHardware hardware) {
     ClusterShape shape;
     try {
       shape =
@@ -192,11 +221,7 @@ public final class ScaleCommand {
               peakRecordsPerSecond,
               splitRecordsPerSecond,
               rateDivisor,
-              new SimulatedHardware(
-                  coreCount == 0
-                      ? CpuModel.UNLIMITED
-                      : BrokerCosts.createModel(coreCount, writeNanos, rateDivisor),
-                  networkBytesPerSecond));
+              hardware);
     } catch (IllegalArgumentException e) {
       throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
     }

@@ -119,6 +119,32 @@ final class ScaleRun {
     return load.finishLoad();
   }
 
+  /**
+   * Gives each broker a random speed from {@code minSpeed} to 1. It runs the peak, {@code
+   * overloadFactor} times the peak for 20 s, and the peak again. Returns the count of verified
+   * records.
+   */
+  long runOverload(double minSpeed, double overloadFactor) {
+    startCluster(DEFAULT_RETENTION);
+    IntStream.range(0, shape.brokerCount())
+        .forEach(id -> cluster.setCpuSpeed(id, minSpeed + (1 - minSpeed) * random.nextDouble()));
+    load.startLoad();
+    rampLoad(BASE_PEAK_FRACTION, 1, 10);
+    meter.endPeriod("surge");
+    runPeriod("settle", 30);
+    runPeriod("peak", 60);
+    load.setPeakFraction(overloadFactor);
+    runPeriod("overload-1", 10);
+    runPeriod("overload-2", 10);
+    load.setPeakFraction(BASE_PEAK_FRACTION);
+    for (int index = 1; index <= 6; index++) {
+      runPeriod("drain-" + index, 5);
+    }
+    load.setPeakFraction(1);
+    runPeriod("peak-again", 30);
+    return load.finishLoad();
+  }
+
   /** Restarts each broker gracefully at the peak. Returns the count of verified records. */
   long runRollingRestart(int restartCount) {
     runSurge();
