@@ -17,7 +17,6 @@ import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
-import io.rangelog.broker.policy.LeaderWeightController;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTable;
@@ -388,8 +387,7 @@ public final class Broker {
 
   /** Moves the control plane's calls to the data loop. */
   private final class DataLoopAdapter implements DataPlane {
-    private final LeaderWeightController leaderWeight =
-        new LeaderWeightController(runtime.controlLoop());
+    private final PlannerClient planner = new PlannerClient();
 
     @Override
     public void start(long clusterId, BrokerIdentity identity, ControlPlane controlPlane) {
@@ -430,6 +428,9 @@ public final class Broker {
 
     @Override
     public void onCommands(StreamCommands commands) {
+      if (commands.hasShare()) {
+        planner.setShare(commands.getShare());
+      }
       runtime
           .dataLoop()
           .execute(
@@ -454,7 +455,6 @@ public final class Broker {
       delivery.setPeerSaturation(
           peers.size(),
           peers.stream().filter(peer -> peer.load().checks().getDeliverySaturated()).count());
-      leaderWeight.setPeerLoads(peers.stream().map(BrokerInfo::load).toList());
       runtime.dataLoop().execute(() -> Objects.requireNonNull(dataNode).onBrokers(brokers));
     }
 
@@ -473,14 +473,16 @@ public final class Broker {
     @Override
     public BrokerLoad getLoad(int failedBandwidthCheckCount) {
       DataNode node = dataNode;
-      return node == null
-          ? BrokerLoad.NONE
-          : leaderWeight.addLeaderWeight(
-              node.getLoad()
-                  .withDelays(delays)
-                  .withMemory(memory.describeOwnLimits())
-                  .withChecks(createChecks(node, failedBandwidthCheckCount)),
-              node.hasBacklog());
+      if (node == null) {
+        return BrokerLoad.NONE;
+      }
+      BrokerLoad load =
+          node.getLoad()
+              .withDelays(delays)
+              .withMemory(memory.describeOwnLimits())
+              .withChecks(createChecks(node, failedBandwidthCheckCount));
+      planner.sendReport(node.getContext(), node.getBrokerReport(), load);
+      return planner.addLeaderWeight(load);
     }
 
     private BrokerChecks createChecks(DataNode node, int failedBandwidthCheckCount) {

@@ -30,6 +30,7 @@ import io.rangelog.broker.dataplane.replica.StreamReplica;
 import io.rangelog.broker.dataplane.replica.TransferScheduler;
 import io.rangelog.broker.dataplane.replica.TransferServer;
 import io.rangelog.broker.proto.BackupTail;
+import io.rangelog.broker.proto.BrokerReport;
 import io.rangelog.broker.proto.ReplicaStatus;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamDescriptor;
@@ -111,7 +112,9 @@ final class DataNode {
             selectParser(ConnectionKind.CLIENT_PRODUCE),
             context.sharedHeap(),
             produceService.getProcessId());
-    loadSampler = new LoadSampler(context, totals, replicas, delivery, producerStates.getBudget());
+    loadSampler =
+        new LoadSampler(
+            context, ioLoops.getLoops(), totals, replicas, delivery, producerStates.getBudget());
   }
 
   /** Must precede {@link #start}. */
@@ -150,6 +153,15 @@ final class DataNode {
   /** Any thread may call this. */
   BrokerLoad getLoad() {
     return loadSampler.getLoad();
+  }
+
+  /** Any thread may call this. */
+  BrokerReport getBrokerReport() {
+    return loadSampler.getReport();
+  }
+
+  DataContext getContext() {
+    return context;
   }
 
   /** Any thread may call this. */
@@ -356,6 +368,6 @@ final class DataNode {
     produceService.onTick();
     producerStates.onTick();
     transferClient.onTick();
-    loadSampler.onTick(produceService.hasQueuedRecords());
+    loadSampler.onTick(produceService.takeAdmissionDelays());
   }
 }

@@ -7,15 +7,20 @@ import io.rangelog.broker.cluster.proto.MemoryLimits;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
+import io.rangelog.broker.dataplane.produce.AdmissionDelays;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerBudget;
 import io.rangelog.broker.dataplane.replica.ReplicaStore;
 import io.rangelog.broker.dataplane.replica.repair.RepairBudget;
+import io.rangelog.broker.proto.BrokerReport;
 import io.rangelog.protocol.proto.BrokerDelays;
+import io.rangelog.protocol.proto.Placement;
+import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
-/** Turns the data plane's counters into the load that the broker gossips. */
+/** Turns the data plane's counters into the broker's gossiped load and its planner report. */
 final class LoadSampler {
   /** The rates are means over this many ticks. */
   private static final int WINDOW_TICKS = 10;
@@ -26,38 +31,60 @@ final class LoadSampler {
   private static final int MIN_BACKLOG_TICKS = 2;
   private static final long BACKLOG_DELAY_NANOS = 40_000_000;
 
-  /** Totals since the start of the process. */
+  /** A client states the age of its records from 200 ms on. */
+  private static final long MIN_WAIT_NANOS = 200_000_000;
+
+  /** The last two components are of one tick. The others are totals since the process started. */
   private record Sample(
       long timeNanos,
       long recordCount,
       long appendedBytes,
       long deliveredBytes,
       LoopUsage usage,
+      List<LoopUsage> ioUsages,
       long writeDelayNanos,
-      long backlogTickCount) {}
+      long backlogTickCount,
+      double ledLoad,
+      AdmissionDelays.Tick admission,
+      long commitDelayNanos) {}
 
   private final DataContext context;
+  private final List<EventLoop> ioLoops;
   private final LeaderTotals totals;
   private final ReplicaStore replicas;
   private final DeliveryService delivery;
   private final ProducerBudget producerBudget;
   private final List<Sample> samples = new ArrayList<>();
   private volatile boolean hasBacklog;
+  private volatile BrokerReport report = BrokerReport.getDefaultInstance();
   private volatile BrokerLoad load = BrokerLoad.NONE;
 
   LoadSampler(
       DataContext context,
+      List<EventLoop> ioLoops,
       LeaderTotals totals,
       ReplicaStore replicas,
       DeliveryService delivery,
       ProducerBudget producerBudget) {
     this.producerBudget = producerBudget;
     this.context = context;
+    this.ioLoops = ioLoops;
     this.totals = totals;
     this.replicas = replicas;
     this.delivery = delivery;
     samples.add(
-        new Sample(context.loop().getMonotonicNanos(), 0, 0, 0, context.loop().getUsage(), 0, 0));
+        new Sample(
+            context.loop().getMonotonicNanos(),
+            0,
+            0,
+            0,
+            context.loop().getUsage(),
+            readIoUsages(),
+            0,
+            0,
+            0,
+            new AdmissionDelays.Tick(-1, false, false),
+            0));
   }
 
   /** Any thread may call this. */
@@ -70,10 +97,17 @@ final class LoadSampler {
     return hasBacklog;
   }
 
-  /** {@code hasQueuedRecords} is whether records wait for their admission. */
-  void onTick(boolean hasQueuedRecords) {
+  /** Any thread may call this. */
+  BrokerReport getReport() {
+    return report;
+  }
+
+  void onTick(AdmissionDelays.Tick admission) {
     Sample last = samples.getLast();
-    Sample current = takeSample(last, hasQueuedRecords);
+    Sample current = takeSample(last, admission);
+    if (admission.medianNanos() >= MIN_WAIT_NANOS) {
+      totals.addBacklogTick();
+    }
     totals.getCommitDelays().onTick();
     Sample previous = samples.size() < WINDOW_TICKS ? samples.getFirst() : samples.removeFirst();
     Sample recent = samples.get(Math.max(0, samples.size() - RECENT_TICKS));
@@ -92,10 +126,56 @@ final class LoadSampler {
             context.storage().getDiskSpace(),
             context.network().isShortOfDescriptors(),
             BrokerDelays.getDefaultInstance(),
-            BrokerUtilization.fromUsage(current.usage().subtract(recent.usage())),
+            computeUtilization(recent, current),
             BrokerChecks.getDefaultInstance(),
             MemoryLimits.getDefaultInstance());
+    report = createReport(recent, samples.subList(samples.indexOf(recent) + 1, samples.size()));
     updateRepairBudget(last, current);
+  }
+
+  private List<LoopUsage> readIoUsages() {
+    return ioLoops.stream().map(EventLoop::getUsage).toList();
+  }
+
+  /** Every record passes the data loop and an I/O loop, so the busiest one is the limit. */
+  private static BrokerUtilization computeUtilization(Sample start, Sample end) {
+    BrokerUtilization highest = BrokerUtilization.fromUsage(end.usage().subtract(start.usage()));
+    for (int index = 0; index < end.ioUsages().size(); index++) {
+      BrokerUtilization utilization =
+          BrokerUtilization.fromUsage(
+              end.ioUsages().get(index).subtract(start.ioUsages().get(index)));
+      highest = utilization.percent() > highest.percent() ? utilization : highest;
+    }
+    return highest;
+  }
+
+  private BrokerReport createReport(Sample start, List<Sample> ticks) {
+    Sample end = ticks.getLast();
+    double seconds = Math.max(1, end.timeNanos() - start.timeNanos()) / 1e9;
+    long admissionNanos = computeMedian(ticks, sample -> sample.admission().medianNanos());
+    List<AdmissionDelays.Tick> queuedTicks =
+        ticks.stream().map(Sample::admission).filter(AdmissionDelays.Tick::isQueued).toList();
+    boolean isQueued = 2 * queuedTicks.size() > ticks.size();
+    Placement.Resource bottleneck = Placement.Resource.NONE;
+    if (load.utilization().isSaturated()) {
+      bottleneck = Placement.Resource.CPU;
+    } else if (isQueued) {
+      bottleneck =
+          queuedTicks.getLast().isDiskLimited() ? Placement.Resource.DISK : Placement.Resource.CPU;
+    }
+    return BrokerReport.newBuilder()
+        .setLedLoad((end.ledLoad() - start.ledLoad()) / seconds)
+        .setDelayNanos(admissionNanos + computeMedian(ticks, Sample::commitDelayNanos))
+        .setBottleneck(bottleneck)
+        .setUtilizationPercent(load.utilization().percent())
+        .build();
+  }
+
+  /** Returns the median of the values that are not negative, or 0. */
+  private static long computeMedian(List<Sample> ticks, ToLongFunction<Sample> getValue) {
+    long[] values =
+        ticks.stream().mapToLong(getValue).filter(value -> value >= 0).sorted().toArray();
+    return values.length == 0 ? 0 : values[values.length / 2];
   }
 
   private void updateRepairBudget(Sample last, Sample current) {
@@ -113,7 +193,7 @@ final class LoadSampler {
     }
   }
 
-  private Sample takeSample(Sample last, boolean hasQueuedRecords) {
+  private Sample takeSample(Sample last, AdmissionDelays.Tick admission) {
     LoopUsage usage = context.loop().getUsage();
     long delayNanos =
         usage.subtract(last.usage()).getQueueingDelayNanos()
@@ -127,7 +207,12 @@ final class LoadSampler {
         replicas.getAppendedBytes(),
         delivery.getDeliveredBytes(),
         usage,
+        readIoUsages(),
         last.writeDelayNanos() + writeDelayNanos,
-        last.backlogTickCount() + (hasQueuedRecords || delayNanos >= BACKLOG_DELAY_NANOS ? 1 : 0));
+        last.backlogTickCount()
+            + (admission.isQueued() || delayNanos >= BACKLOG_DELAY_NANOS ? 1 : 0),
+        totals.getAppendedLoad(),
+        admission,
+        delayNanos);
   }
 }

@@ -16,6 +16,7 @@ import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.metadata.ShardMetadata;
 import io.rangelog.broker.metadata.proto.Command;
 import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
@@ -647,6 +648,9 @@ class GroupShardTest {
         loop.execute(callback);
       }
     }
+
+    @Override
+    public void sendReports(int targetShard, StreamReports reports) {}
 
     @Override
     public void sendCommands(int brokerId, StreamCommands commands) {}

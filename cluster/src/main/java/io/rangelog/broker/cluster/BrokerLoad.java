@@ -82,16 +82,9 @@ public record BrokerLoad(
     return checks.getFailedBandwidthCheckCount() >= SATURATED_LINK_CHECK_COUNT;
   }
 
-  /** Returns whether the broker has given up its keys, and its link is saturated all the same. */
+  /** Returns whether the broker has a reduced share, and its link is saturated all the same. */
   public boolean hasSlowLink() {
-    return isLinkSaturated() && utilization.leaderWeightPercent() == 0;
-  }
-
-  /**
-   * Returns whether there is any evidence, however brief, that the CPU or the link is saturated.
-   */
-  public boolean mayBeSaturated() {
-    return utilization.isSaturated() || checks.getFailedBandwidthCheckCount() > 0;
+    return isLinkSaturated() && utilization.leaderWeightPercent() < 100;
   }
 
   public BrokerLoad withDraining() {

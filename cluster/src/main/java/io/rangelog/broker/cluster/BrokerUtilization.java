@@ -3,11 +3,11 @@ package io.rangelog.broker.cluster;
 import io.rangelog.runtime.LoopUsage;
 
 /**
- * How close a broker is to its limit, and how much leadership it asks for in consequence.
+ * How close a broker is to its limit, and the share that the planner has given it.
  *
- * @param percent the utilization of its data loop, from its busy time and its queueing delay
- * @param leaderWeightPercent its share of a topic's load, relative to a broker that is not slow. At
- *     0, the broker should follow no stream either.
+ * @param percent the utilization of its data loop or its busiest I/O loop, from the busy time and
+ *     the queueing delay
+ * @param leaderWeightPercent its share of a topic's load, relative to a broker that is not slow
  */
 public record BrokerUtilization(int percent, int leaderWeightPercent) {
   public static final BrokerUtilization IDLE = new BrokerUtilization(0, 100);

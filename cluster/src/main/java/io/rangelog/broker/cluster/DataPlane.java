@@ -15,7 +15,7 @@ public interface DataPlane {
   /** Called only after {@link #start}. */
   void onCommands(StreamCommands commands);
 
-  /** Returns the load, whose leader weight allows for {@code failedBandwidthCheckCount}. */
+  /** Returns the load, and reports it to the placement planner. Called twice a second. */
   BrokerLoad getLoad(int failedBandwidthCheckCount);
 
   /** Returns whether records have lately waited for their admission or commit. */

@@ -2,6 +2,7 @@ package io.rangelog.broker.cluster;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
@@ -41,6 +42,9 @@ public interface ShardContext<R> {
 
   /** Sends to a broker's data plane, this broker's included. Delivery is best effort. */
   void sendCommands(int brokerId, StreamCommands commands);
+
+  /** Sends to the coordinator of {@code shard}, this one included. Delivery is best effort. */
+  void sendReports(int shard, StreamReports reports);
 
   /** Returns the count of the cluster's topic shards. */
   default int getShardCount() {

@@ -411,12 +411,18 @@ final class SealChanges {
       Topic topic, PendingOperation operation, ForceOperations.Kind kind, int count) {
     ForcedRequest request = topic.findForcedRequest(operation.getForcedKey());
     if (request != null && request.getOperations().getKind() == kind && count > 0) {
-      topic.forcedRequests.put(
-          request.getIdempotencyKey(),
+      ForcedRequest.Builder progress =
           request.toBuilder()
               .setRemainingCount(Math.max(0, request.getRemainingCount() - count))
-              .setProgressElapsedNanos(metadata.elapsedNanos)
-              .build());
+              .setProgressElapsedNanos(metadata.elapsedNanos);
+      if (kind == ForceOperations.Kind.HANDOFF
+          && metadata.getFeatureVersion().isAtLeast(FeatureVersion.V0_5)) {
+        IntervalSet movedKeys =
+            IntervalSet.fromProto(request.getMovedIntervalsList())
+                .union(IntervalSet.of(HashInterval.fromProto(operation.getInterval())));
+        progress.clearMovedIntervals().addAllMovedIntervals(movedKeys.toProto());
+      }
+      topic.forcedRequests.put(request.getIdempotencyKey(), progress.build());
     }
   }
 

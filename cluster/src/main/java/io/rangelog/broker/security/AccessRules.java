@@ -5,6 +5,7 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Placement;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.protocol.proto.TopicList;
 import java.util.List;
@@ -168,6 +169,22 @@ final class AccessRules {
         .addAllFindings(filterFindings(grant, health.getFindingsList()))
         .clearAdvisories()
         .addAllAdvisories(filterFindings(grant, health.getAdvisoriesList()))
+        .setPlacement(filterPlacement(grant, health.getPlacement()))
+        .build();
+  }
+
+  private static Placement filterPlacement(Grant grant, Placement placement) {
+    return placement.toBuilder()
+        .clearHotKeys()
+        .addAllHotKeys(
+            placement.getHotKeysList().stream()
+                .filter(key -> isVisible(grant, key.getTopicName()))
+                .toList())
+        .clearMoves()
+        .addAllMoves(
+            placement.getMovesList().stream()
+                .filter(move -> isVisible(grant, move.getTopicName()))
+                .toList())
         .build();
   }
 

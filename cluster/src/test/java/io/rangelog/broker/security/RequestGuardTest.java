@@ -150,6 +150,8 @@ class RequestGuardTest {
         .forEach(
             name -> {
               health.addFindingsBuilder().setTopicName(name);
+              health.getPlacementBuilder().addMovesBuilder().setTopicName(name);
+              health.getPlacementBuilder().addHotKeysBuilder().setTopicName(name);
               health
                   .addAdvisoriesBuilder()
                   .setKind(Health.Finding.Kind.ARCHIVE_FAILING)
@@ -164,6 +166,10 @@ class RequestGuardTest {
         .hasSize(2)
         .asString()
         .contains("topics/parcels")
+        .doesNotContain("orders");
+    assertThat(responses.getLast().getHealth().getPlacement())
+        .asString()
+        .contains("parcels")
         .doesNotContain("orders");
   }
 

@@ -288,6 +288,11 @@ public final class GroupShard<R> implements ShardStateMachine<GroupShard.Result<
     }
 
     @Override
+    public void sendReports(int targetShard, StreamReports reports) {
+      shard.sendReports(targetShard, reports);
+    }
+
+    @Override
     public void sendCommands(int brokerId, StreamCommands commands) {
       shard.sendCommands(brokerId, commands);
     }

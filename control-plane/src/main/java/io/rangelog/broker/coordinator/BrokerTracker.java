@@ -145,8 +145,7 @@ public final class BrokerTracker {
                 getDownNanos(entry)));
       }
       view = new PlacementView(states, replicaSets, config.placement());
-      drainedIds =
-          entries.keySet().stream().filter(view::requiresDrain).collect(Collectors.toSet());
+      drainedIds = entries.keySet().stream().filter(view::isDraining).collect(Collectors.toSet());
     }
     return view;
   }

@@ -91,7 +91,7 @@ public final class ForcedPolicy {
       List<Integer> targetBrokerIds,
       PlacementView cluster,
       RandomGenerator random) {
-    List<List<RangeLoad>> runs = LayoutPolicy.groupRuns(ranges);
+    List<List<RangeLoad>> runs = Runs.groupRuns(ranges, RangeLoad::streamId);
     if (runs.isEmpty()) {
       return Plan.EMPTY;
     }

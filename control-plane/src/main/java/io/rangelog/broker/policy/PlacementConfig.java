@@ -10,9 +10,9 @@ import io.rangelog.broker.cluster.BrokerLoad;
  * @param recordsPerSecondPerLeader the load per leader at which a topic takes another broker
  * @param createdRangesPerLeader a topic has at least one leader per this many created ranges
  * @param imbalanceTolerance the fraction by which a leader's load may exceed the mean
- * @param layoutIntervalNanos the least time between two load-driven layouts of one topic
- * @param balanceIntervalNanos the time between a topic's comparisons of broker loads, which must
- *     exceed the time that gossip takes to reflect a move
+ * @param layoutIntervalNanos for how long a topic must be imbalanced before its keys move, unless
+ *     records wait
+ * @param balanceIntervalNanos the same for the sum of all topics on one broker
  * @param followerChoiceCount the number of random brokers of which the least used one becomes a
  *     temporary follower
  * @param slowWriteDelayNanos the write delay below which no disk counts as slow
@@ -25,6 +25,15 @@ public record PlacementConfig(
     long balanceIntervalNanos,
     int followerChoiceCount,
     long slowWriteDelayNanos) {
+  public int getMinLeaderCount(int createdRangeCount) {
+    return Math.ceilDiv(createdRangeCount, createdRangesPerLeader);
+  }
+
+  /** Returns the load that is too small to affect the balance between leaders. */
+  public double getNoiseLoad() {
+    return recordsPerSecondPerLeader / 10;
+  }
+
   public static PlacementConfig createDefault() {
     return new PlacementConfig(
         5_000,

@@ -1,7 +1,6 @@
 package io.rangelog.broker.policy;
 
 import io.rangelog.broker.cluster.BrokerLoad;
-import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.replicaset.BrokerLocation;
 import io.rangelog.broker.cluster.replicaset.ReplicaSetPlanner;
 import io.rangelog.broker.cluster.replicaset.ReplicaSets;
@@ -12,14 +11,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 
 /** An immutable classification of the registered brokers. */
 public final class PlacementView {
@@ -30,18 +27,13 @@ public final class PlacementView {
   private static final double DELIVERED_BYTE_COST = 1.0 / 4096;
   private static final double LED_STREAM_COST = 10;
 
-  /** For a saturated broker that has to lead all the same. */
-  private static final double MIN_LEADER_WEIGHT = 0.25;
+  /** A broker below this weight leads a recovered stream only if no other can. */
+  private static final double SLOW_WEIGHT = 0.5;
 
   private final Map<Integer, BrokerState> brokers = new LinkedHashMap<>();
   private final TreeMap<String, List<Integer>> usableIdsByRack = new TreeMap<>();
   private final List<Integer> leaderCandidateIds = new ArrayList<>();
   private final Set<Integer> shortOfSpaceIds;
-  private final Set<Integer> sheddingIds;
-
-  /** The saturated brokers whose rack has others to follow in their stead. */
-  private final Set<Integer> excludedIds = new HashSet<>();
-
   private final long slowWriteDelayNanos;
   private final double busyStreamRecordsPerSecond;
 
@@ -69,13 +61,6 @@ public final class PlacementView {
             config.slowWriteDelayNanos());
     busyStreamRecordsPerSecond = config.recordsPerSecondPerLeader() / 2;
     shortOfSpaceIds = DiskSpacePolicy.findAvoidedBrokers(brokerStates, getReplicationFactor());
-    List<Integer> workingIds = brokers.keySet().stream().filter(this::isUsable).toList();
-    sheddingIds = findSheddingBrokers(workingIds);
-    if (!sheddingIds.isEmpty()) {
-      workingIds.stream()
-          .collect(Collectors.groupingBy(this::getRack))
-          .forEach((_, rackIds) -> excludedIds.addAll(findSheddingBrokers(rackIds)));
-    }
     for (BrokerState broker : brokers.values()) {
       if (isUsable(broker.brokerId())) {
         usableIdsByRack
@@ -94,8 +79,6 @@ public final class PlacementView {
     usableIdsByRack.putAll(original.usableIdsByRack);
     leaderCandidateIds.addAll(original.leaderCandidateIds);
     leaderCandidateIds.remove(Integer.valueOf(suspectedId));
-    excludedIds.addAll(original.excludedIds);
-    sheddingIds = original.sheddingIds;
     shortOfSpaceIds = original.shortOfSpaceIds;
     slowWriteDelayNanos = original.slowWriteDelayNanos;
     busyStreamRecordsPerSecond = original.busyStreamRecordsPerSecond;
@@ -159,49 +142,13 @@ public final class PlacementView {
   }
 
   public boolean isSlow(int brokerId) {
-    return hasSlowDisk(brokerId) || isShedding(brokerId);
-  }
-
-  /** Returns whether the broker asks to lead nothing, and enough others can take its load. */
-  public boolean isShedding(int brokerId) {
-    return sheddingIds.contains(brokerId);
-  }
-
-  /** Returns whether the broker's streams move to others without delay or pacing. */
-  public boolean requiresDrain(int brokerId) {
-    return isDraining(brokerId) || isShedding(brokerId);
+    return hasSlowDisk(brokerId) || getLeaderWeight(brokerId) < SLOW_WEIGHT;
   }
 
   /** Returns the broker's share of a topic's load, relative to a broker that is not slow. */
   public double getLeaderWeight(int brokerId) {
-    return Math.max(
-        MIN_LEADER_WEIGHT, getLoad(brokerId).utilization().leaderWeightPercent() / 100.0);
-  }
-
-  /**
-   * Returns those of {@code brokerIds} that ask for no load, unless the others would be saturated
-   * by it. The estimate is the same before and after the load has moved, so it does not oscillate.
-   */
-  private Set<Integer> findSheddingBrokers(List<Integer> brokerIds) {
-    Set<Integer> ids = new HashSet<>();
-    double totalBytesPerSecond = 0;
-    double otherBytesPerSecond = 0;
-    double otherPercentSum = 0;
-    for (int brokerId : brokerIds) {
-      BrokerLoad load = getLoad(brokerId);
-      totalBytesPerSecond += load.replicatedBytesPerSecond();
-      if (load.utilization().leaderWeightPercent() == 0) {
-        ids.add(brokerId);
-      } else {
-        otherBytesPerSecond += load.replicatedBytesPerSecond();
-        otherPercentSum += load.utilization().percent();
-      }
-    }
-    int otherCount = brokerIds.size() - ids.size();
-    double growthFactor = otherBytesPerSecond == 0 ? 1 : totalBytesPerSecond / otherBytesPerSecond;
-    boolean hasRoom =
-        otherPercentSum * growthFactor <= otherCount * (double) BrokerUtilization.SATURATED_PERCENT;
-    return ids.size() <= otherCount && hasRoom ? ids : Set.of();
+    // A broker of release 0.4 may state 0.
+    return Math.max(1, getLoad(brokerId).utilization().leaderWeightPercent()) / 100.0;
   }
 
   private boolean hasSlowDisk(int brokerId) {
@@ -218,17 +165,11 @@ public final class PlacementView {
     return isAlive(brokerId)
         && !isDraining(brokerId)
         && !hasSlowDisk(brokerId)
-        && !excludedIds.contains(brokerId)
         && !isShortOfSpace(brokerId);
   }
 
-  /** Returns whether the broker should keep the streams that it leads. */
-  boolean mayLead(int brokerId) {
-    return isUsable(brokerId) && !isShedding(brokerId);
-  }
-
   public boolean isLeaderCandidate(int brokerId) {
-    return mayLead(brokerId) && !isSuspected(brokerId);
+    return isUsable(brokerId) && !isSuspected(brokerId);
   }
 
   public List<Integer> getLeaderCandidateIds() {
@@ -284,10 +225,12 @@ public final class PlacementView {
     return getCost(brokerId) / getLeaderWeight(brokerId);
   }
 
-  /** Returns {@code brokerIds} with those of a reduced leader weight last, for copying from. */
+  /** Returns {@code brokerIds} with the saturated and the slow ones last, for copying from. */
   public List<Integer> sortSlowLast(List<Integer> brokerIds) {
     return brokerIds.stream()
-        .sorted(Comparator.comparingDouble(id -> -getLeaderWeight(id)))
+        .sorted(
+            Comparator.<Integer, Boolean>comparing(id -> getLoad(id).utilization().isSaturated())
+                .thenComparingDouble(id -> -getLeaderWeight(id)))
         .toList();
   }
 

@@ -57,7 +57,7 @@ public final class ReplicaReplacementPolicy {
   /** A follower is the best new leader, since it has the producer state. A temporary one is not. */
   private int selectLeader(List<Integer> brokerIds, List<Integer> failedIds) {
     int leaderId = brokerIds.getFirst();
-    if (cluster.mayLead(leaderId)) {
+    if (cluster.isUsable(leaderId)) {
       return leaderId;
     }
     List<Integer> followerIds =
@@ -79,7 +79,7 @@ public final class ReplicaReplacementPolicy {
     List<Integer> workingIds =
         brokerIds.stream().filter(id -> cluster.isUsable(id) && !failedIds.contains(id)).toList();
     return new Quality(
-        cluster.mayLead(brokerIds.getFirst()),
+        cluster.isUsable(brokerIds.getFirst()),
         workingIds.size(),
         cluster
             .getSpreadLimits()

@@ -28,10 +28,10 @@ public final class SlowStart {
   private final List<Integer> coldLeaderIds;
   private int remainingStepCount;
 
-  /** Takes one step only, unless {@code plan} gives a cold leader much of {@code ranges}. */
+  /** Takes one step only, unless {@code moves} give a cold leader much of {@code ranges}. */
   public SlowStart(
-      Plan plan, List<RangeLoad> ranges, PlacementConfig config, PlacementView cluster) {
-    this.moves = plan.moves();
+      List<Handoff> moves, List<RangeLoad> ranges, PlacementConfig config, PlacementView cluster) {
+    this.moves = moves;
     this.leaderCandidateIds = cluster.getLeaderCandidateIds();
     this.coldLeaderIds = findColdLeaderIds(indexRanges(ranges), config, cluster);
     this.remainingStepCount = coldLeaderIds.isEmpty() ? 1 : STEP_COUNT;
@@ -57,7 +57,7 @@ public final class SlowStart {
         if (!isAtTarget(range, move.target())) {
           Handoff.appendCoalesced(stepMoves, range.interval(), move.target());
         }
-        remainingRate -= range.recordsPerSecond();
+        remainingRate -= range.getLoad();
         if (remainingRate <= 0 && remainingStepCount > 1 && !isWarmNewLeader(move.target())) {
           break;
         }
@@ -112,6 +112,6 @@ public final class SlowStart {
   }
 
   private static double sumRates(List<RangeLoad> ranges) {
-    return ranges.stream().mapToDouble(RangeLoad::recordsPerSecond).sum();
+    return ranges.stream().mapToDouble(RangeLoad::getLoad).sum();
   }
 }

@@ -20,14 +20,14 @@ class SlowStartTest {
     List<RangeLoad> ranges =
         LongStream.range(0, 32)
             .mapToObj(index -> new HashInterval(index << 59, ((index + 1) << 59) - 1))
-            .map(interval -> new RangeLoad(interval, 1, 0, 1_000, 0, 1_000))
+            .map(interval -> new RangeLoad(interval, 1, 0, 1_000, 0, 1_000, 1))
             .toList();
     Handoff toWarm =
         new Handoff(HashInterval.ALL.getLowerHalf(), new Handoff.ToBrokers(List.of(1)));
     Handoff toCold =
         new Handoff(HashInterval.ALL.getUpperHalf(), new Handoff.ToBrokers(List.of(2)));
 
-    SlowStart steps = new SlowStart(Plan.ofMoves(List.of(toWarm, toCold)), ranges, config, cluster);
+    SlowStart steps = new SlowStart(List.of(toWarm, toCold), ranges, config, cluster);
 
     assertThat(steps.takeStep(ranges))
         .containsExactly(toWarm, new Handoff(ranges.get(16).interval(), toCold.target()));

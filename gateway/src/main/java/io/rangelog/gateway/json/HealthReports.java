@@ -1,10 +1,12 @@
 package io.rangelog.gateway.json;
 
 import io.rangelog.protocol.Findings;
+import io.rangelog.protocol.Placements;
 import io.rangelog.protocol.proto.DiskWait;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.protocol.proto.Interval;
+import io.rangelog.protocol.proto.Placement;
 import java.util.List;
 import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +49,20 @@ public final class HealthReports {
     }
     ArrayNode degraded = report.putArray("degraded");
     health.getAdvisoriesList().forEach(advisory -> degraded.add(describeFinding(advisory, waits)));
+    addPlacement(report, health.getPlacement());
     return report;
+  }
+
+  private static void addPlacement(ObjectNode report, Placement placement) {
+    ArrayNode warnings = report.putArray("loadWarnings");
+    Placements.listWarnings(placement).forEach(text -> warnings.addObject().put("warning", text));
+    ArrayNode moves = report.putArray("recentMoves");
+    for (Placement.Move move : placement.getMovesList()) {
+      moves
+          .addObject()
+          .put("ageSeconds", move.getAgeMillis() / 1000)
+          .put("move", Placements.describeMove(move));
+    }
   }
 
   /** Returns the highest age of the shards that have answered, if the cluster has an archive. */

@@ -25,7 +25,8 @@
  *   commandsIfLost: string[], error: string | null}} Finding
  * @typedef {{health: string, unavailable: Finding[], underReplicated: Finding[],
  *   lowResources: Finding[], degraded: Finding[], unacknowledgedLoss?: string,
- *   restorePointAgeSeconds?: number, repairRemainingSeconds?: number}} Health
+ *   restorePointAgeSeconds?: number, repairRemainingSeconds?: number,
+ *   loadWarnings: {warning: string}[], recentMoves: {ageSeconds: number, move: string}[]}} Health
  */
 
 const TOKEN_STORAGE_KEY = "rangelog-token";

@@ -21,6 +21,7 @@ import {
   createFindings,
   createGroupRows,
   createHotKeys,
+  createPlacementItems,
   createRacks,
   formatHealth,
 } from "./panels.js";
@@ -119,6 +120,7 @@ async function updateHealth(signal) {
   state.textContent = formatHealth(health);
   state.className = health.health === "ok" && !health.unacknowledgedLoss ? "" : "error";
   getElement("findings", HTMLElement).replaceChildren(...createFindings(health));
+  getElement("placement", HTMLElement).replaceChildren(...createPlacementItems(health));
 }
 
 /** @param {AbortSignal} signal */

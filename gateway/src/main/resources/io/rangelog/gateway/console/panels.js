@@ -103,6 +103,17 @@ export function createFindings(health) {
 }
 
 /**
+ * Returns one list item per warning of the placement planner, and per recent move.
+ * @param {Health} health
+ */
+export function createPlacementItems({ loadWarnings, recentMoves }) {
+  return [
+    ...loadWarnings.map(({ warning }) => `Load: ${warning}.`),
+    ...recentMoves.map(({ ageSeconds, move }) => `Moved ${formatSeconds(ageSeconds)} ago: ${move}.`),
+  ].map((text) => createElement("li", text));
+}
+
+/**
  * Subjects with the same topics share one list of them.
  * @param {Finding[]} findings
  */

@@ -99,6 +99,11 @@ record ObservedCoordinator(ClusterModel model, int brokerId, ShardCoordinator de
     }
 
     @Override
+    public void sendReports(int targetShard, StreamReports reports) {
+      delegate.sendReports(targetShard, reports);
+    }
+
+    @Override
     public void sendCommands(int brokerId, StreamCommands commands) {
       for (StreamCommand command : commands.getCommandsList()) {
         if (command.hasStream()) {

@@ -10,6 +10,7 @@ import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.broker.metadata.Effects;
 import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -142,6 +143,9 @@ final class HistoryRun {
     public void confirmLeadership(Runnable callback) {
       loop.schedule(TimeUnit.MILLISECONDS.toNanos(1), callback);
     }
+
+    @Override
+    public void sendReports(int targetShard, StreamReports reports) {}
 
     @Override
     public void sendCommands(int brokerId, StreamCommands commands) {}

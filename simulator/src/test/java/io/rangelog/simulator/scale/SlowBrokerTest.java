@@ -31,11 +31,14 @@ class SlowBrokerTest {
 
     new ScaleRun(shape, report -> reports.put(report.name(), report)).runSlowBrokers(1, 0.25);
 
-    long limitMillis = reports.get("peak").p99DelayMillis() * 3 / 2;
+    // The slow broker keeps some keys, whose records take four times as long on its CPU.
+    long limitMillis = 2 * reports.get("peak").p99DelayMillis();
     assertThat(reports.get("slowdown").p99DelayMillis()).isGreaterThan(limitMillis);
     assertThat(reports.get("slow").p99DelayMillis()).isLessThanOrEqualTo(limitMillis);
     assertThat(reports.get("still-slow").p99DelayMillis()).isLessThanOrEqualTo(limitMillis);
-    assertThat(reports.get("still-slow").leadingBrokerCount()).isEqualTo(5);
+    assertThat(reports.get("still-slow").leadingBrokerCount()).isEqualTo(6);
+    assertThat(reports.get("slow").handoffCount() + reports.get("still-slow").handoffCount())
+        .isZero();
     assertThat(reports.values()).allMatch(report -> report.recoveredRangeCount() == 0);
   }
 }

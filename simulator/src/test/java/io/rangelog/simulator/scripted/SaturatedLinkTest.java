@@ -85,9 +85,10 @@ class SaturatedLinkTest {
 
     startSaturatingProducers(run);
 
-    run.runFor(Duration.ofSeconds(DURATION_SECONDS));
+    run.runFor(Duration.ofSeconds(DURATION_SECONDS / 2));
+    assertThat(getLeaderWeightPercent(run, 0)).isBetween(1, 50);
+    run.runFor(Duration.ofSeconds(DURATION_SECONDS - DURATION_SECONDS / 2));
 
-    assertThat(getLeaderWeightPercent(run, 0)).isZero();
     assertThat(run.getReplicaIds(Keys.UPPER).getFirst()).isNotEqualTo(0);
   }
 
@@ -104,14 +105,15 @@ class SaturatedLinkTest {
     TestProducer producer = run.startProducer("producer");
     producer.setValueBytes(VALUE_BYTES);
     producer.startTraffic(List.of(Keys.UPPER), Duration.ofMillis(60));
-    run.pollUntil("the leader weight 0", () -> getLeaderWeightPercent(run, followerId) == 0);
+    run.pollUntil("a reduced leader weight", () -> getLeaderWeightPercent(run, followerId) <= 50);
 
     // The link now carries the load, but has little to spare.
     run.getNetwork().setIncomingBandwidth(host, LINK_BYTES_PER_SECOND);
     run.getNetwork().applyBandwidthsToOpenConnections();
     run.runFor(Duration.ofSeconds(15));
 
-    assertThat(getLeaderWeightPercent(run, followerId)).isZero();
+    assertThat(getLeaderWeightPercent(run, followerId)).isBetween(1, 50);
+    assertThat(run.getReplicaIds(Keys.UPPER).getFirst()).isNotEqualTo(followerId);
 
     run.getNetwork().setIncomingBandwidth(host, 50 * LINK_BYTES_PER_SECOND);
     run.getNetwork().applyBandwidthsToOpenConnections();

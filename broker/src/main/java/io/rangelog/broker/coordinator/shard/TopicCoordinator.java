@@ -22,6 +22,7 @@ import io.rangelog.broker.coordinator.placement.Autoscaler;
 import io.rangelog.broker.coordinator.placement.ForcedRequestDriver;
 import io.rangelog.broker.coordinator.placement.HandoffScheduler;
 import io.rangelog.broker.coordinator.placement.PlanSubmitter;
+import io.rangelog.broker.coordinator.placement.PlannerService;
 import io.rangelog.broker.coordinator.placement.StreamReplacer;
 import io.rangelog.broker.coordinator.request.AdminRequests;
 import io.rangelog.broker.coordinator.request.HealthRequests;
@@ -47,6 +48,7 @@ import io.rangelog.protocol.proto.AcknowledgeLoss;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Placement;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.List;
 import java.util.Optional;
@@ -77,6 +79,10 @@ final class TopicCoordinator implements ShardCoordinator {
   private final StreamReplacer replacer;
   private final ForcedRequestDriver forcedRequests;
   private final Autoscaler autoscaler;
+
+  /** It receives reports only on its own shard. */
+  private final PlannerService placement;
+
   private final RouteRequests routeRequests;
   private final AdminRequests adminRequests;
   private final HealthRequests healthRequests;
@@ -109,7 +115,8 @@ final class TopicCoordinator implements ShardCoordinator {
     scheduler = new HandoffScheduler(services, planner);
     replacer = new StreamReplacer(services, assignments, recoveries, detector, planner, scheduler);
     forcedRequests = new ForcedRequestDriver(services, planner);
-    autoscaler = new Autoscaler(services, planner, scheduler);
+    autoscaler = new Autoscaler(services, context, planner, scheduler);
+    placement = new PlannerService(services, context);
     archive = new ArchiveDriver(services, assignments, backups, context);
     repairs = new RepairDriver(services, scheduler, archive::replaceRepair);
     routeRequests = new RouteRequests(services, archive.createRoutes());
@@ -139,7 +146,9 @@ final class TopicCoordinator implements ShardCoordinator {
               ? response ->
                   responder.accept(
                       archive.addStopFindings(response, request.getGetHealth().getBrokerIdsList()))
-              : response -> responder.accept(archive.addFindings(deletions.addFindings(response))));
+              : response ->
+                  responder.accept(
+                      addPlacement(archive.addFindings(deletions.addFindings(response)))));
       return;
     }
     if (request.hasAcknowledgeLoss()) {
@@ -159,9 +168,21 @@ final class TopicCoordinator implements ShardCoordinator {
 
   @Override
   public void onReports(StreamReports reports) {
+    if (reports.hasShardReport()) {
+      placement.onShardReport(reports.getShardReport());
+      return;
+    }
+    if (reports.hasAssignment()) {
+      autoscaler.onAssignment(reports.getAssignment());
+      return;
+    }
     BrokerIdentity sender = reports.getSender();
     if (!services.brokers().areRegistered(List.of(sender.getBrokerId()))) {
       // The local registry lags. Reports are repeated.
+      return;
+    }
+    if (reports.hasBrokerReport()) {
+      placement.onBrokerReport(sender, reports.getBrokerReport());
       return;
     }
     services.brokers().onHeard(sender);
@@ -184,6 +205,16 @@ final class TopicCoordinator implements ShardCoordinator {
     loop.stop();
     archive.stop();
     services.rangeBudget().clearReservations(metadata.getShard());
+  }
+
+  private ControlResponse addPlacement(ControlResponse response) {
+    Placement description = placement.describePlacement();
+    if (!response.hasHealth() || description.equals(Placement.getDefaultInstance())) {
+      return response;
+    }
+    ControlResponse.Builder builder = response.toBuilder();
+    builder.getHealthBuilder().setPlacement(description);
+    return builder.build();
   }
 
   private void acknowledgeLosses(Consumer<ControlResponse> responder) {
@@ -310,8 +341,7 @@ final class TopicCoordinator implements ShardCoordinator {
     plannableTopics.forEach(replacer::proposeReplacements);
     scheduler.admitUrgentHandoffs();
     if (!loadReports.isDeferring()) {
-      plannableTopics.forEach(
-          topic -> autoscaler.evaluateTopic(topic, recoveries.mayRatesIncludeBacklog()));
+      autoscaler.evaluateTopics(recoveries.mayRatesIncludeBacklog());
     }
     closures.onInterval();
     diskGenerationChecks.onInterval();

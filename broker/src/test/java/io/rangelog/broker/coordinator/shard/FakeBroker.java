@@ -7,9 +7,12 @@ import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
+import io.rangelog.broker.cluster.LoadUnits;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
+import io.rangelog.broker.proto.BrokerReport;
+import io.rangelog.broker.proto.BrokerShare;
 import io.rangelog.broker.proto.CopyList;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
@@ -23,6 +26,7 @@ import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.BrokerIdentity;
 import io.rangelog.protocol.proto.BrokerMode;
+import io.rangelog.protocol.proto.Placement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +42,8 @@ final class FakeBroker {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(200);
   private static final int TICKS_PER_LOAD_REPORT = 5;
   private static final int TICKS_PER_INVENTORY = 50;
-  private static final int RECORD_BYTES = 220;
+  private static final long REPORT_NANOS = MILLISECONDS.toNanos(500);
+  private static final double FOLLOWER_COST = 0.25;
 
   /** This broker's copy of a stream. */
   static final class Copy {
@@ -70,7 +75,17 @@ final class FakeBroker {
   boolean completesPrepares = true;
   long writeDelayNanos = MILLISECONDS.toNanos(1);
   long ledRecordsPerSecond;
-  BrokerUtilization utilization = BrokerUtilization.IDLE;
+  int utilizationPercent;
+  BrokerShare share = BrokerShare.getDefaultInstance();
+
+  /** In led records per second. A followed record costs {@link #FOLLOWER_COST} of one. */
+  double capacity = Double.POSITIVE_INFINITY;
+
+  /** The records that wait in the clients. Unlike real ones, they do not move with their keys. */
+  double backlogCount;
+
+  /** The appended rate over the offered one. */
+  private double serviceFactor = 1;
 
   private final FakeCluster cluster;
   private final Set<Long> deletedStreamIds = new HashSet<>();
@@ -82,6 +97,7 @@ final class FakeBroker {
     diskId = cluster.random.nextLong();
     startDiskGeneration();
     cluster.scheduler.schedule(cluster.random.nextLong(TICK_NANOS), this::onTick);
+    cluster.scheduler.schedule(REPORT_NANOS, this::reportToPlanner);
   }
 
   BrokerInfo getGossip() {
@@ -93,7 +109,8 @@ final class FakeBroker {
             .build();
     BrokerLoad load =
         new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining, ByteString.EMPTY)
-            .withUtilization(utilization);
+            .withUtilization(
+                new BrokerUtilization(utilizationPercent, 100 - share.getWeightReductionPercent()));
     return new BrokerInfo(
         endpoint,
         diskId,
@@ -121,6 +138,7 @@ final class FakeBroker {
 
   void restartProcess() {
     incarnation++;
+    share = BrokerShare.getDefaultInstance();
     copies.values().forEach(copy -> copy.fenced = true);
     setAlive(true);
   }
@@ -312,17 +330,60 @@ final class FakeBroker {
     }
   }
 
+  /** Appends as much of the offered records and the backlog as the capacity allows. */
+  private void reportToPlanner() {
+    cluster.scheduler.schedule(REPORT_NANOS, this::reportToPlanner);
+    double offeredRate = 0;
+    double followerWork = 0;
+    for (Copy copy : copies.values()) {
+      OpenStream stream = cluster.getMetadata().findOpenStream(copy.descriptor.getStreamId());
+      double rate =
+          stream == null || copy.fenced
+              ? 0
+              : stream.getOwnedIntervals().stream()
+                  .mapToDouble(
+                      each ->
+                          cluster.traffic.applyAsDouble(each)
+                              + cluster.hotKeyTraffic.applyAsDouble(each))
+                  .sum();
+      offeredRate += isLeading(copy) ? rate : 0;
+      followerWork += isLeading(copy) ? 0 : FOLLOWER_COST * rate;
+    }
+    if (!running || (offeredRate + followerWork == 0 && share.getCapacity() == 0)) {
+      return;
+    }
+    double seconds = REPORT_NANOS / 1e9;
+    double requiredRate = offeredRate == 0 ? 0 : offeredRate + backlogCount / seconds;
+    double rate = Math.min(requiredRate, Math.max(capacity / 10, capacity - followerWork));
+    backlogCount = (requiredRate - rate) * seconds;
+    serviceFactor = offeredRate == 0 ? 1 : rate / offeredRate;
+    if (Double.isFinite(capacity)) {
+      utilizationPercent = (int) Math.min(100, 100 * (rate + followerWork) / capacity);
+    }
+    BrokerReport.Builder report =
+        BrokerReport.newBuilder()
+            .setLedLoad(rate * LoadUnits.computeLoad(1, cluster.recordBytes))
+            .setDelayNanos(backlogCount == 0 ? 0 : (long) (1e9 * backlogCount / offeredRate))
+            .setBottleneck(backlogCount > 0 ? Placement.Resource.CPU : Placement.Resource.NONE)
+            .setUtilizationPercent(utilizationPercent)
+            .setShare(share);
+    cluster.sendReports(createReports().setBrokerReport(report).build());
+  }
+
   private LeaderStatus.Load appendRecords(Copy copy) {
     LeaderStatus.Load.Builder load =
-        LeaderStatus.Load.newBuilder().setDurationNanos(SECONDS.toNanos(1));
+        LeaderStatus.Load.newBuilder()
+            .setDurationNanos(SECONDS.toNanos(1))
+            .setHadBacklog(backlogCount > 0);
     OpenStream stream = cluster.getMetadata().findOpenStream(copy.descriptor.getStreamId());
     if (stream == null || !hasQuorum(copy)) {
       return load.build();
     }
     for (HashInterval interval : stream.getOwnedIntervals()) {
       for (Range range : stream.getTopic().getRanges(interval)) {
-        double rate = cluster.traffic.applyAsDouble(range.interval());
-        long hotCount = (long) cluster.hotKeyTraffic.applyAsDouble(range.interval());
+        double rate = serviceFactor * cluster.traffic.applyAsDouble(range.interval());
+        long hotCount =
+            (long) (serviceFactor * cluster.hotKeyTraffic.applyAsDouble(range.interval()));
         // The variance of Poisson arrivals.
         long count = hotCount + Math.round(cluster.random.nextGaussian(rate, Math.sqrt(rate)));
         if (count > 0) {
@@ -330,7 +391,8 @@ final class FakeBroker {
               .addRecordCounts(count)
               .addHottestKeyRecordCounts(Math.max(1, hotCount));
           ledRecordsPerSecond += count;
-          copy.sizeBytes += count * RECORD_BYTES;
+          copy.sizeBytes += count * cluster.recordBytes;
+          load.setSizeBytes(load.getSizeBytes() + count * cluster.recordBytes);
         }
       }
     }

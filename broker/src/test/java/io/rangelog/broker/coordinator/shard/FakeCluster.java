@@ -59,7 +59,13 @@ final class FakeCluster {
   ToDoubleFunction<HashInterval> hotKeyTraffic = interval -> 0;
 
   BiPredicate<Integer, StreamCommand> dropsCommand = (brokerId, command) -> false;
+  int recordBytes = 220;
   double lossProbability;
+
+  /** Carries the messages between the shard and the planner. */
+  Consumer<StreamReports> plannerLink = this::sendReports;
+
+  FeatureVersion featureVersion = FeatureVersion.NEWEST;
   DeclaredLosses losses = DeclaredLosses.NONE;
   long commandDelayNanos;
   List<FakeBroker> brokersDownDuringApply = List.of();
@@ -245,7 +251,7 @@ final class FakeCluster {
 
     @Override
     public FeatureVersion getFeatureVersion() {
-      return FeatureVersion.NEWEST;
+      return featureVersion;
     }
 
     @Override
@@ -286,8 +292,17 @@ final class FakeCluster {
           });
     }
 
+    /** The only shard also runs the planner. */
+    @Override
+    public void sendReports(int targetShard, StreamReports reports) {
+      plannerLink.accept(reports);
+    }
+
     @Override
     public void sendCommands(int brokerId, StreamCommands commands) {
+      if (commands.hasShare()) {
+        brokers.get(brokerId).share = commands.getShare();
+      }
       for (StreamCommand command : commands.getCommandsList()) {
         sentCommands.add(new SentCommand(brokerId, command));
         if (!dropsCommand.test(brokerId, command) && random.nextDouble() >= lossProbability) {

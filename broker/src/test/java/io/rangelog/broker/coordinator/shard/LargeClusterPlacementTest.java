@@ -2,7 +2,6 @@ package io.rangelog.broker.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
@@ -175,7 +174,7 @@ class LargeClusterPlacementTest {
     cluster.runForSeconds(15);
 
     cluster.commandDelayNanos = SLOW_COMMAND_NANOS;
-    cluster.brokers.forEach(broker -> broker.utilization = new BrokerUtilization(50, 100));
+    cluster.brokers.forEach(broker -> broker.utilizationPercent = 50);
     rack.forEach(FakeBroker::restart);
 
     assertThat(measureMaxHandoffCount(40)).isBetween(1L, 3L);
@@ -192,7 +191,7 @@ class LargeClusterPlacementTest {
     rack.forEach(broker -> broker.setAlive(false));
     cluster.runForSeconds(15);
 
-    rack.forEach(broker -> broker.utilization = new BrokerUtilization(90, 100));
+    rack.forEach(broker -> broker.utilizationPercent = 90);
     rack.forEach(FakeBroker::restart);
     LongSupplier joinedCount =
         () ->
@@ -212,7 +211,8 @@ class LargeClusterPlacementTest {
     Topic topic = createBusyTopic();
     for (FakeBroker broker : cluster.brokers.subList(0, 12)) {
       broker.setAlive(false);
-      cluster.runForSeconds(5);
+      // After a shorter outage, the keys return within their set, and leave no fragments.
+      cluster.runForSeconds(15);
       broker.restart();
       cluster.runForSeconds(10);
     }

@@ -3,7 +3,6 @@ package io.rangelog.broker.coordinator.shard;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.coordinator.CoordinatorConfig;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.SealConfig;
@@ -68,7 +67,7 @@ class SchedulerProgressTest {
   void forcedHandoffDoesNotWaitForTheHealingOfOtherStreams() {
     FakeCluster cluster = new FakeCluster(30);
     cluster.createTopic(480);
-    cluster.brokers.forEach(broker -> broker.utilization = new BrokerUtilization(50, 100));
+    cluster.brokers.forEach(broker -> broker.utilizationPercent = 50);
     cluster.commandDelayNanos = SECOND_NANOS / 3;
     // Its handoffs overlap all others.
     cluster.brokers.get(1).completesPrepares = false;

@@ -14,6 +14,7 @@ import io.rangelog.broker.cluster.routing.Failures;
 import io.rangelog.broker.cluster.routing.IdempotencyTickets;
 import io.rangelog.broker.cluster.routing.LeaderTable;
 import io.rangelog.broker.proto.StreamCommands;
+import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.consensus.proto.Watermarks;
 import io.rangelog.consensus.raft.MemberId;
 import io.rangelog.consensus.raft.RaftNode;
@@ -165,6 +166,15 @@ final class ShardService<R> implements RaftGroupService<R> {
     public void confirmLeadership(Runnable callback) {
       if (!ended) {
         node.confirmLeadership(callback);
+      }
+    }
+
+    @Override
+    public void sendReports(int targetShard, StreamReports reports) {
+      GroupLeader leader = leaders.findOrRequestLeader(targetShard);
+      if (!ended && leader != null) {
+        leaders.send(
+            leader, LeaderMessage.newBuilder().setGroup(targetShard).setReports(reports).build());
       }
     }
 

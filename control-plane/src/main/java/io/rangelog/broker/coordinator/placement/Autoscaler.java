@@ -1,237 +1,220 @@
 package io.rangelog.broker.coordinator.placement;
 
+import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.PendingOperation;
-import io.rangelog.broker.policy.Handoff;
-import io.rangelog.broker.policy.LayoutPolicy;
-import io.rangelog.broker.policy.OfferedLoads;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.Plan;
 import io.rangelog.broker.policy.RangeLoad;
 import io.rangelog.broker.policy.ScalingConfig;
 import io.rangelog.broker.policy.ScalingPolicy;
-import io.rangelog.broker.policy.SlowStart;
-import io.rangelog.broker.policy.SplitOrMerge;
+import io.rangelog.broker.proto.ShardAssignment;
+import io.rangelog.broker.proto.ShardReport;
+import io.rangelog.broker.proto.ShardReport.Topic.State;
+import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.ForceOperations;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/** Runs the load-driven policies of each topic: layout, balance, splits and merges. */
+/**
+ * Splits and merges the ranges of a shard's topics, and reports their loads to {@link
+ * PlannerService}. Until the upgrade to 0.5 is finalized, it moves no keys.
+ */
 public final class Autoscaler {
-  /** Twice the mean age of a gossiped load, which grows with the cluster (journal/swim.md). */
-  private static final long GOSSIP_NANOS_PER_BROKER = 45_000_000;
+  /** The planner has moved an idle topic's keys within this many layout intervals, if at all. */
+  private static final int FINAL_LAYOUT_INTERVALS = 6;
+
+  /** An overload often returns, so a compaction waits for this many time constants of the peak. */
+  private static final int BACKLOG_TIME_CONSTANTS = 4;
 
   /** Everything that the policies' result depends on while a topic has no load. */
   private record IdleInput(long topicChangeCount, List<Integer> leaderCandidateIds) {}
 
-  /** Brokers that are started together join within this time, and then share one layout. */
-  private static final long JOIN_DELAY_NANOS = 2_000_000_000;
-
-  private static final class TopicState {
-    int candidateCount = Integer.MAX_VALUE;
-    long layoutNanos;
-    long balanceNanos;
-
-    /** An input for which nothing was to be done. It spares idle topics the walk of all ranges. */
-    @Nullable IdleInput finalInput;
-
-    /** The latest plan, while it has steps left. */
-    @Nullable SlowStart slowStart;
-
-    TopicState(long nowNanos) {
-      layoutNanos = nowNanos;
-      balanceNanos = nowNanos;
-    }
-  }
+  /** Nothing has been left to do for {@code input} since {@code startNanos}. */
+  private record IdlePeriod(IdleInput input, long startNanos) {}
 
   private final CoordinatorContext services;
+  private final ShardContext<?> context;
   private final ScalingConfig scaling;
   private final PlacementConfig placement;
-  private final PlanSubmitter planner;
+  private final PlanSubmitter submitter;
   private final HandoffScheduler scheduler;
+  private final MoveExecutor executor;
   private final long startNanos;
-  private final Map<Long, TopicState> statesByTopicId = new HashMap<>();
+
+  /** A long period spares an idle topic the walk of all its ranges. */
+  private final Map<Long, IdlePeriod> idlePeriodsByTopicId = new HashMap<>();
 
   public Autoscaler(
-      CoordinatorContext services, PlanSubmitter planner, HandoffScheduler scheduler) {
+      CoordinatorContext services,
+      ShardContext<?> context,
+      PlanSubmitter submitter,
+      HandoffScheduler scheduler) {
     this.services = services;
+    this.context = context;
     this.scaling = services.config().scaling();
     this.placement = services.config().placement();
-    this.planner = planner;
+    this.submitter = submitter;
     this.scheduler = scheduler;
+    this.executor = new MoveExecutor(services, submitter, scheduler);
     this.startNanos = services.getElapsedNanos();
   }
 
   public void onTopicDeleted(long topicId) {
-    statesByTopicId.remove(topicId);
+    idlePeriodsByTopicId.remove(topicId);
+    executor.onTopicDeleted(topicId);
   }
 
-  public void evaluateTopic(Topic topic, boolean mayRatesIncludeBacklog) {
-    if (!topic.getSettings().getAutoscale()) {
-      return;
+  public void onAssignment(ShardAssignment assignment) {
+    executor.onAssignment(assignment);
+  }
+
+  /** {@code isAfterRecovery} is whether the reported rates may include a recovery's backlog. */
+  public void evaluateTopics(boolean isAfterRecovery) {
+    ShardReport.Builder report = ShardReport.newBuilder().setShard(services.metadata().getShard());
+    for (Topic topic : services.metadata().getTopics()) {
+      evaluateTopic(topic, isAfterRecovery, report);
     }
+    if (report.getTopicsCount() > 0 && hasPlanner()) {
+      report.setReportId(executor.allocateReportId());
+      context.sendReports(
+          PlannerService.SHARD, StreamReports.newBuilder().setShardReport(report).build());
+    }
+  }
+
+  private void evaluateTopic(Topic topic, boolean isAfterRecovery, ShardReport.Builder report) {
     long nowNanos = services.getElapsedNanos();
-    TopicState state =
-        statesByTopicId.computeIfAbsent(topic.getTopicId(), id -> new TopicState(nowNanos));
+    boolean autoscales = topic.getSettings().getAutoscale();
+    boolean isIdle = submitter.isIdle(topic);
     IdleInput input =
-        new IdleInput(topic.getChangeCount(), services.brokers().getView().getLeaderCandidateIds());
-    delayLayoutAfterJoin(state, input.leaderCandidateIds().size(), nowNanos);
-    if (planner.isIdle(topic) && input.equals(state.finalInput)) {
+        new IdleInput(topic.getChangeCount(), submitter.getView().getLeaderCandidateIds());
+    IdlePeriod period = idlePeriodsByTopicId.get(topic.getTopicId());
+    if (period == null || !isIdle || !period.input.equals(input)) {
+      period = new IdlePeriod(input, nowNanos);
+    }
+    if ((isIdle && (!autoscales || topic.getRangeCount() == 1))
+        || nowNanos - period.startNanos
+            > FINAL_LAYOUT_INTERVALS * placement.layoutIntervalNanos()) {
       return;
     }
-    List<RangeLoad> ranges = planner.getPlannableRanges(topic);
-    boolean isForcing = !topic.getUnfinishedForcedRequests().isEmpty();
-    boolean holdsLayout =
-        ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.HANDOFF)
-            || topic.getUnfinishedForcedRequests().stream()
-                .anyMatch(
-                    request -> request.getOperations().getKind() != ForceOperations.Kind.SPLIT);
-    // A new coordinator has seen no load yet, which does not prove that there is none.
-    boolean mayShrink = nowNanos - startNanos >= scaling.peakTimeConstantNanos();
-    if (holdsLayout
-        || (state.slowStart != null && state.slowStart.isObsolete(services.brokers().getView()))) {
-      state.slowStart = null;
-      proposeMoves(topic, Priority.LAYOUT, List.of());
-    }
-    boolean isStepWaiting = scheduler.hasWaitingHandoffs(topic, Priority.LAYOUT);
-    if (state.slowStart != null && !state.slowStart.hasNextStep() && !isStepWaiting) {
-      state.slowStart = null;
-    }
-    boolean mayMove =
-        !holdsLayout
-            && !isStepWaiting
-            && (state.slowStart != null
-                || nowNanos - state.layoutNanos >= placement.layoutIntervalNanos())
-            && planner.isSettled(topic);
+    executor.advanceRamp(topic);
+    State state = executor.getState(topic);
+    List<RangeLoad> ranges = submitter.getAvailableRanges(topic);
+    IntervalSet pinnedKeys =
+        autoscales ? ForcedRequestDriver.findPinnedKeys(services, topic) : IntervalSet.ALL;
+    // Neither a new coordinator's lack of reports nor a low rate of records that wait proves a low
+    // demand.
+    boolean mayShrink =
+        nowNanos - startNanos >= scaling.peakTimeConstantNanos()
+            && !submitter.hadBacklog(topic, scaling.peakTimeConstantNanos());
+    boolean hadBacklog =
+        submitter.hadBacklog(topic, BACKLOG_TIME_CONSTANTS * scaling.peakTimeConstantNanos());
+    // A new coordinator's moving averages start at zero.
+    boolean areLoadsRising = nowNanos - startNanos < 2 * scaling.rateTimeConstantNanos();
+    report.addTopics(
+        TopicReports.createReport(
+                topic, ranges, pinnedKeys, placement, input.leaderCandidateIds().size())
+            .setState(state == State.SETTLED && areLoadsRising ? State.RAMPING : state)
+            .setMayShrink(mayShrink)
+            .setHadBacklog(hadBacklog));
     boolean mayMerge =
-        !isForcing
-            && mayShrink
+        mayShrink
+            && state == State.SETTLED
+            && topic.getUnfinishedForcedRequests().isEmpty()
             && !ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.SPLIT);
-    // Splits add no capacity to a topic that has enough ranges for all leaders.
-    boolean maySplit =
-        !mayRatesIncludeBacklog
-            || topic.getRangeCount()
-                < placement.createdRangesPerLeader() * input.leaderCandidateIds().size();
-    Plan scalingPlan = planScaling(topic, ranges, maySplit, mayMerge);
-    // Moves come first and win any overlap: only they add capacity.
-    if (mayMove) {
-      // A leader would look lighter without the ranges that are splitting or changing followers.
-      List<RangeLoad> layoutRanges =
-          ranges.size() == topic.getRangeCount() ? ranges : planner.getAvailableRanges(topic);
-      submitMoves(topic, state, layoutRanges, mayShrink, scalingPlan);
+    if (autoscales && !submitter.hasUnappliedPlan(topic)) {
+      boolean mayIncludeBacklog =
+          isAfterRecovery || submitter.hadBacklog(topic, scaling.rateTimeConstantNanos());
+      scaleRanges(
+          topic, ranges, pinnedKeys, computeSplitRate(topic, ranges, mayIncludeBacklog), mayMerge);
     }
-    planner.submitPlan(topic, Plan.ofSplitsAndMerges(scalingPlan.splitsAndMerges()), 0);
-    proposeMoves(topic, Priority.MERGE, holdsLayout ? List.of() : scalingPlan.moves());
-    boolean isFinal =
-        mayMove
-            && mayMerge
-            && state.slowStart == null
-            && planner.isIdle(topic)
-            && ranges.size() == topic.getRangeCount()
-            && !scheduler.hasWaitingHandoffs(topic, Priority.MERGE)
-            && !planner.hasUnappliedPlan(topic);
-    state.finalInput = isFinal ? input : null;
-  }
-
-  /** Never extends a delay, so that a series of joins cannot postpone all layouts. */
-  private void delayLayoutAfterJoin(TopicState state, int candidateCount, long nowNanos) {
-    long dueNanos = state.layoutNanos + placement.layoutIntervalNanos();
-    if (candidateCount > state.candidateCount && nowNanos - dueNanos > JOIN_DELAY_NANOS) {
-      state.layoutNanos = nowNanos + JOIN_DELAY_NANOS - placement.layoutIntervalNanos();
+    if (isIdle
+        && mayMerge
+        && hasPlanner()
+        && !hadBacklog
+        && pinnedKeys.isEmpty()
+        && ranges.size() == topic.getRangeCount()
+        && !scheduler.hasWaitingHandoffs(topic, Priority.MERGE)) {
+      idlePeriodsByTopicId.put(topic.getTopicId(), period);
+    } else {
+      idlePeriodsByTopicId.remove(topic.getTopicId());
     }
-    state.candidateCount = candidateCount;
   }
 
-  private void submitMoves(
-      Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink, Plan scalingPlan) {
-    if (state.slowStart == null) {
-      Plan plan = planMoves(topic, state, ranges, mayShrink);
-      if (plan.isEmpty()) {
-        return;
-      }
-      state.layoutNanos = services.getElapsedNanos();
-      state.slowStart = new SlowStart(plan, ranges, placement, services.brokers().getView());
+  private boolean hasPlanner() {
+    return context.getFeatureVersion().isAtLeast(FeatureVersion.V0_5);
+  }
+
+  /** A backlog inflates the rates, so it splits only the ranges that are too large to balance. */
+  private double computeSplitRate(Topic topic, List<RangeLoad> ranges, boolean mayIncludeBacklog) {
+    double splitRate = topic.getSettings().getSplitRecordsPerSecond();
+    if (!mayIncludeBacklog) {
+      return splitRate;
     }
-    state.balanceNanos = services.getElapsedNanos();
-    // A range that has moved to its buddy would otherwise move back before each merge.
-    List<Handoff> moves =
-        state.slowStart.takeStep(ranges).stream()
-            .filter(move -> !isPartOfMerge(move.interval(), scalingPlan))
-            .toList();
-    proposeMoves(topic, Priority.LAYOUT, moves);
-    scheduler.admitUrgentHandoffs();
+    int sufficientRangeCount =
+        placement.createdRangesPerLeader() * submitter.getView().getBrokerIds().size();
+    double rate = ranges.stream().mapToDouble(RangeLoad::recordsPerSecond).sum();
+    return Math.max(splitRate, 2 * rate / sufficientRangeCount);
   }
 
-  private static boolean isPartOfMerge(HashInterval interval, Plan scalingPlan) {
-    return scalingPlan.splitsAndMerges().stream()
-        .map(SplitOrMerge::interval)
-        .anyMatch(merged -> merged.contains(interval) && !merged.equals(interval));
-  }
-
-  private void proposeMoves(Topic topic, Priority priority, List<Handoff> moves) {
-    scheduler.proposeHandoffs(
-        topic, priority, RangeTransfer.groupByTarget(topic, moves, services.brokers().getView()));
-  }
-
-  private Plan planMoves(Topic topic, TopicState state, List<RangeLoad> ranges, boolean mayShrink) {
-    long nowNanos = services.getElapsedNanos();
-    LayoutPolicy policy =
-        new LayoutPolicy(placement, services.brokers().getView(), services.loop().getRandom());
-    Plan plan =
-        policy.planLayout(
-            OfferedLoads.estimateLoads(ranges, services.brokers().getView()),
-            topic.getCreatedRangeCount(),
-            mayShrink);
-    if (plan.isEmpty() && nowNanos - state.balanceNanos >= getBalanceIntervalNanos()) {
-      state.balanceNanos = nowNanos;
-      plan = policy.planBalance(ranges);
-    }
-    return plan;
-  }
-
-  private long getBalanceIntervalNanos() {
-    return Math.max(
-        placement.balanceIntervalNanos(),
-        GOSSIP_NANOS_PER_BROKER * services.brokers().getView().getBrokerIds().size());
-  }
-
-  /** Returns the splits and merges, and the moves that later merges need. */
-  private Plan planScaling(
-      Topic topic, List<RangeLoad> ranges, boolean maySplit, boolean mayMerge) {
+  private void scaleRanges(
+      Topic topic,
+      List<RangeLoad> availableRanges,
+      IntervalSet pinnedKeys,
+      double splitRate,
+      boolean mayMerge) {
+    List<RangeLoad> ranges = availableRanges;
     int maxRangeCount = topic.getRangeCount();
     int minRangeCount = topic.getRangeCount();
-    for (PendingOperation operation : topic.getPendingOperations()) {
+    List<PendingOperation> operations = topic.getPendingOperations();
+    for (PendingOperation operation : operations) {
       if (operation.hasSplitOrMerge()) {
         int parentCount = topic.getRanges(HashInterval.fromProto(operation.getInterval())).size();
         maxRangeCount += operation.getSplitOrMerge().getRangeFirstsCount() - 1;
         minRangeCount -= parentCount - 1;
       }
     }
-    double splitRate = topic.getSettings().getSplitRecordsPerSecond();
+    if (!operations.isEmpty()) {
+      ranges = ranges.stream().filter(each -> !topic.hasPendingOperation(each.interval())).toList();
+    }
     int maxAddedRangeCount =
         Math.min(
             scaling.maxRangeCount() - maxRangeCount,
             services.rangeBudget().getPlannableRangeCount(/* isForced= */ false));
+    // A split would delay the handoff of its range, and only the handoff adds capacity.
     Plan splits =
-        maySplit ? ScalingPolicy.planSplits(ranges, splitRate, maxAddedRangeCount) : Plan.EMPTY;
+        scheduler.hasWaitingHandoffs(topic, Priority.RELIEF)
+            ? Plan.EMPTY
+            : ScalingPolicy.planSplits(ranges, splitRate, maxAddedRangeCount);
     Plan merges =
         mayMerge
             ? ScalingPolicy.planMerges(
                 ranges,
-                splitRate,
+                topic.getSettings().getSplitRecordsPerSecond(),
                 topic.getCreatedRangeCount(),
                 minRangeCount - topic.getCreatedRangeCount(),
-                LayoutPolicy.getNoiseRecordsPerSecond(placement))
+                placement.getNoiseLoad())
             : Plan.EMPTY;
-    return new Plan(
-        merges.moves(),
-        Stream.concat(splits.splitsAndMerges().stream(), merges.splitsAndMerges().stream())
-            .toList());
+    submitter.submitPlan(
+        topic,
+        Plan.ofSplitsAndMerges(
+            Stream.concat(splits.splitsAndMerges().stream(), merges.splitsAndMerges().stream())
+                .toList()),
+        0);
+    scheduler.proposeHandoffs(
+        topic,
+        Priority.MERGE,
+        RangeTransfer.groupByTarget(
+            topic,
+            merges.moves().stream()
+                .filter(move -> hasPlanner() && !pinnedKeys.contains(move.interval().first()))
+                .toList()));
   }
 }

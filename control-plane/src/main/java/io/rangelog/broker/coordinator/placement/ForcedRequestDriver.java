@@ -59,6 +59,13 @@ public final class ForcedRequestDriver {
     return findHeldOperations(services, topic).anyMatch(operations -> operations.getKind() == kind);
   }
 
+  /** Returns the keys that recent forced handoffs have moved, which the planner leaves alone. */
+  static IntervalSet findPinnedKeys(CoordinatorContext services, Topic topic) {
+    return findHeldRequests(services, topic)
+        .map(request -> IntervalSet.fromProto(request.getMovedIntervalsList()))
+        .reduce(IntervalSet.EMPTY, IntervalSet::union);
+  }
+
   /**
    * Returns whether a recent forced handoff named all of the stream's brokers, or some that share a
    * rack. A replacement for a better rack spread keeps targets of different racks.
@@ -77,11 +84,14 @@ public final class ForcedRequestDriver {
 
   private static Stream<ForceOperations> findHeldOperations(
       CoordinatorContext services, Topic topic) {
+    return findHeldRequests(services, topic).map(ForcedRequest::getOperations);
+  }
+
+  private static Stream<ForcedRequest> findHeldRequests(CoordinatorContext services, Topic topic) {
     long minProgressNanos =
         services.getElapsedNanos() - services.config().scaling().forcedHoldNanos();
     return topic.getForcedRequests().stream()
-        .filter(request -> request.getProgressElapsedNanos() > minProgressNanos)
-        .map(ForcedRequest::getOperations);
+        .filter(request -> request.getProgressElapsedNanos() > minProgressNanos);
   }
 
   public static int countPendingOperations(Topic topic, ForcedRequest request) {

@@ -78,7 +78,7 @@ public final class HandoffScheduler {
     return getProposals(priority).containsKey(topic.getTopicId());
   }
 
-  /** Starts healing and layout handoffs at once, before splits can occupy their ranges. */
+  /** Starts relief, healing and layout handoffs at once, before splits can occupy their ranges. */
   public void admitUrgentHandoffs() {
     admitHandoffs(Priority.HEALING, Priority.LAYOUT);
   }
@@ -86,16 +86,21 @@ public final class HandoffScheduler {
   /** Starts the handoffs that the limits allow, and returns whether others still wait. */
   private boolean admitHandoffs(Priority... priorities) {
     runningHandoffs.removeIf(this::hasEnded);
-    int runningLimit = computeRunningLimit();
+    // Records already wait for these, so they start at the pace of an idle cluster.
+    admitProposals(Priority.RELIEF, countRunningExcept(Priority.RELIEF) + computeRunningLimit(1));
+    int runningLimit = computeRunningLimit(computeMedianHeadroom());
     // The healing after the loss of a rack takes too long for an overloaded survivor to wait.
-    long otherCount =
-        runningHandoffs.stream().filter(each -> each.priority() != Priority.LAYOUT).count();
+    long otherCount = countRunningExcept(Priority.LAYOUT);
     admitProposals(
         Priority.LAYOUT, Math.min(runningLimit, otherCount + Math.ceilDiv(runningLimit, 2)));
     for (Priority priority : priorities) {
       admitProposals(priority, runningLimit);
     }
     return !proposals.values().stream().allMatch(Map::isEmpty);
+  }
+
+  private long countRunningExcept(Priority priority) {
+    return runningHandoffs.stream().filter(each -> each.priority() != priority).count();
   }
 
   /**
@@ -173,17 +178,20 @@ public final class HandoffScheduler {
                             && planner.isAvailable(topic.getOwner(interval.first()))));
   }
 
-  private int computeRunningLimit() {
-    int streamCount =
-        services.metadata().getTopics().stream()
-            .mapToInt(topic -> topic.getOpenStreams().size())
-            .sum();
+  private double computeMedianHeadroom() {
     double[] headrooms =
         services.brokers().getView().getLeaderCandidateIds().stream()
             .mapToDouble(this::getHeadroom)
             .sorted()
             .toArray();
-    double headroom = headrooms.length == 0 ? 1 : headrooms[headrooms.length / 2];
+    return headrooms.length == 0 ? 1 : headrooms[headrooms.length / 2];
+  }
+
+  private int computeRunningLimit(double headroom) {
+    int streamCount =
+        services.metadata().getTopics().stream()
+            .mapToInt(topic -> topic.getOpenStreams().size())
+            .sum();
     // A handoff needs headroom on its source and on its target.
     double fraction = Math.max(MIN_RUNNING_FRACTION, headroom * headroom);
     return (int)

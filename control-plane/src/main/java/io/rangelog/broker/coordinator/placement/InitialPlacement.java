@@ -5,7 +5,6 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.metadata.proto.Change;
 import io.rangelog.broker.metadata.proto.NewStream;
-import io.rangelog.broker.policy.LayoutPolicy;
 import io.rangelog.broker.policy.PlacementConfig;
 import io.rangelog.broker.policy.PlacementView;
 import io.rangelog.broker.policy.ReplicaSelector;
@@ -41,9 +40,7 @@ public final class InitialPlacement {
     PlacementView cluster = services.brokers().getView();
     PlacementConfig placement = services.config().placement();
     List<Integer> leaderIds =
-        selectLeaders(
-            LayoutPolicy.getMinLeaderCount(placement, rangeCount),
-            countLedStreams(pendingCreations));
+        selectLeaders(placement.getMinLeaderCount(rangeCount), countLedStreams(pendingCreations));
     ReplicaSelector selector = services.brokers().createSelector(topicId);
     selector.addMemberships(leaderIds, 1);
     List<NewStream> streams = new ArrayList<>();

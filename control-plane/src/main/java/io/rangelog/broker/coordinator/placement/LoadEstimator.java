@@ -1,5 +1,6 @@
 package io.rangelog.broker.coordinator.placement;
 
+import io.rangelog.broker.cluster.LoadUnits;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.metadata.Topic;
@@ -28,17 +29,21 @@ final class LoadEstimator {
   /** The next report is due after one duration. Decaying before that would give a sawtooth. */
   private static final double HOLD_DURATIONS = 1.5;
 
+  /** A larger record counts as several, so that ranges of few large records split too. */
+  private static final double MAX_LOAD_PER_RECORD = 16;
+
   /** Rates in records per second, as of {@code timeNanos}. */
   private record Estimate(
       HashInterval interval,
       double rate,
       double hottestKeyRate,
       double peakRate,
+      double loadFactor,
       long timeNanos,
       long holdUntilNanos) {
     Estimate halve(HashInterval half) {
       return new Estimate(
-          half, rate / 2, hottestKeyRate / 2, peakRate / 2, timeNanos, holdUntilNanos);
+          half, rate / 2, hottestKeyRate / 2, peakRate / 2, loadFactor, timeNanos, holdUntilNanos);
     }
 
     Estimate add(Estimate other) {
@@ -47,6 +52,7 @@ final class LoadEstimator {
           rate + other.rate,
           hottestKeyRate + other.hottestKeyRate,
           peakRate + other.peakRate,
+          other.rate > rate ? other.loadFactor : loadFactor,
           timeNanos,
           Math.max(holdUntilNanos, other.holdUntilNanos));
     }
@@ -62,6 +68,7 @@ final class LoadEstimator {
 
   private final ScalingConfig config;
   private final TreeMap<Long, Estimate> estimatesByFirst = new TreeMap<>(Long::compareUnsigned);
+  private long backlogNanos = Long.MIN_VALUE;
 
   LoadEstimator(ScalingConfig config) {
     this.config = config;
@@ -71,7 +78,15 @@ final class LoadEstimator {
     return estimatesByFirst.isEmpty();
   }
 
+  /** Returns whether a leader has reported a backlog after {@code minNanos}. */
+  boolean hadBacklog(long minNanos) {
+    return backlogNanos > minNanos;
+  }
+
   void addReport(Topic topic, LeaderStatus.Load load, long nowNanos) {
+    if (load.getHadBacklog()) {
+      backlogNanos = nowNanos;
+    }
     long durationNanos = load.getDurationNanos();
     int rangeCount = load.getRangeFirstsCount();
     if (durationNanos <= 0
@@ -88,7 +103,12 @@ final class LoadEstimator {
           Sample::add);
     }
     double oldWeight = computeDecay(durationNanos, config.rateTimeConstantNanos());
-    double ratePerRecord = (1 - oldWeight) * NANOS_PER_SECOND / durationNanos;
+    long recordCount = samples.values().stream().mapToLong(Sample::recordCount).sum();
+    double loadPerRecord =
+        LoadUnits.computeLoad(recordCount, load.getSizeBytes()) / Math.max(1, recordCount);
+    double loadFactor = Math.clamp(loadPerRecord, 1, MAX_LOAD_PER_RECORD);
+    double ratePerRecord =
+        (1 - oldWeight) * NANOS_PER_SECOND / durationNanos * loadPerRecord / loadFactor;
     long holdUntilNanos =
         nowNanos
             + Math.min((long) (HOLD_DURATIONS * durationNanos), config.rateTimeConstantNanos());
@@ -105,6 +125,9 @@ final class LoadEstimator {
                   rate,
                   hottestKeyRate,
                   Math.max(old.peakRate, rate),
+                  rate == 0
+                      ? loadFactor
+                      : loadFactor + (old.loadFactor - loadFactor) * old.rate * oldWeight / rate,
                   nowNanos,
                   holdUntilNanos));
         });
@@ -137,7 +160,7 @@ final class LoadEstimator {
       }
       Estimate next = estimates.peekFirst();
       if (next == null || !next.interval.overlaps(interval)) {
-        loads.add(new RangeLoad(interval, owner.getStreamId(), owner.getLeaderId(), 0, 0, 0));
+        loads.add(new RangeLoad(interval, owner.getStreamId(), owner.getLeaderId(), 0, 0, 0, 1));
       } else if (next.interval.equals(interval)) {
         loads.add(convertEstimate(decayEstimate(next, nowNanos), owner));
       } else {
@@ -157,7 +180,8 @@ final class LoadEstimator {
         owner.getLeaderId(),
         estimate.rate,
         estimate.hottestKeyRate,
-        estimate.peakRate);
+        estimate.peakRate,
+        estimate.loadFactor);
   }
 
   /** Leaves at most one stored estimate that overlaps {@code range}, for exactly that interval. */
@@ -173,7 +197,7 @@ final class LoadEstimator {
     if (enclosing != null) {
       return decayEstimate(enclosing, nowNanos);
     }
-    Estimate sum = new Estimate(range, 0, 0, 0, nowNanos, nowNanos);
+    Estimate sum = new Estimate(range, 0, 0, 0, 1, nowNanos, nowNanos);
     NavigableMap<Long, Estimate> parts =
         estimatesByFirst.subMap(range.first(), true, range.last(), true);
     if (!parts.isEmpty()) {
@@ -200,6 +224,7 @@ final class LoadEstimator {
         estimate.rate * rateFactor,
         estimate.hottestKeyRate * rateFactor,
         Math.max(estimate.peakRate * peakFactor, estimate.rate * rateFactor),
+        estimate.loadFactor,
         nowNanos,
         estimate.holdUntilNanos);
   }

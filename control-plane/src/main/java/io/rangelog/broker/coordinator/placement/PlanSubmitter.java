@@ -103,6 +103,11 @@ public final class PlanSubmitter {
     return services.rangeBudget().isHistoryFull(topic, getView().getLeaderCandidateIds().size());
   }
 
+  /** Returns whether records of the topic have waited within the last {@code durationNanos}. */
+  boolean hadBacklog(Topic topic, long durationNanos) {
+    return getEstimator(topic).hadBacklog(services.getElapsedNanos() - durationNanos);
+  }
+
   boolean isIdle(Topic topic) {
     return getEstimator(topic).isIdle();
   }
@@ -143,30 +148,34 @@ public final class PlanSubmitter {
   }
 
   /**
-   * Returns whether no operation is about to give keys another leader. Operations that are stuck do
+   * Returns whether an operation is about to give keys another leader. Operations that are stuck do
    * not count, so that one unavailable range does not freeze the others.
    */
-  boolean isSettled(Topic topic) {
-    return isSettled(topic, PlanSubmitter::changesLeader);
+  boolean isChangingLeaders(Topic topic) {
+    return hasRecentOperation(topic, PlanSubmitter::changesLeader);
   }
 
-  private static boolean changesLeader(OpenStream stream, PendingOperation operation) {
+  static boolean changesLeader(OpenStream stream, PendingOperation operation) {
     return operation.hasPrepare()
         && stream.getTopic().getOwner(operation.getInterval().getFirst()).getLeaderId()
             != stream.getLeaderId();
   }
 
   boolean isSettled(Topic topic, BiPredicate<OpenStream, PendingOperation> isCounted) {
+    return !hasUnappliedPlan(topic) && !hasRecentOperation(topic, isCounted);
+  }
+
+  private boolean hasRecentOperation(
+      Topic topic, BiPredicate<OpenStream, PendingOperation> isCounted) {
     long minStartNanos =
         services.getElapsedNanos() - services.config().seal().prepareTimeoutNanos();
-    return !hasUnappliedPlan(topic)
-        && topic.getOpenStreams().stream()
-            .noneMatch(
-                stream ->
-                    stream.getOperations().stream()
-                            .filter(operation -> isCounted.test(stream, operation))
-                            .anyMatch(operation -> operation.getStartElapsedNanos() > minStartNanos)
-                        && assignments.isAvailable(stream));
+    return topic.getOpenStreams().stream()
+        .anyMatch(
+            stream ->
+                stream.getOperations().stream()
+                        .filter(operation -> isCounted.test(stream, operation))
+                        .anyMatch(operation -> operation.getStartElapsedNanos() > minStartNanos)
+                    && assignments.isAvailable(stream));
   }
 
   /** {@code forcedKey} is the idempotency key of the forced request that it serves, or 0. */

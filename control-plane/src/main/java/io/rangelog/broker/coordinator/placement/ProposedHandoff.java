@@ -7,6 +7,8 @@ import java.util.List;
 sealed interface ProposedHandoff permits StreamReplacement, RangeTransfer {
   /** The reasons for a handoff, the most urgent first. */
   enum Priority {
+    /** Takes keys from a leader whose records wait. */
+    RELIEF,
     /** Replaces a failed or slow replica, or restores the rack spread. */
     HEALING,
     /** Changes the leaders' shares of the load. */

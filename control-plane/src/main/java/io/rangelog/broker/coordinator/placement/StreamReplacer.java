@@ -92,11 +92,11 @@ public final class StreamReplacer {
     preemptedStreamIds.remove(streamId);
   }
 
-  /** Moves the topic's streams off draining and saturated brokers, without delay or pacing. */
+  /** Moves the topic's streams off draining brokers, without delay or pacing. */
   public void drainStreams(Topic topic) {
     PlacementView cluster = services.brokers().getView();
     for (OpenStream stream : topic.listOpenStreamsOfBrokers(services.brokers().getDrainedIds())) {
-      if (cluster.requiresDrain(stream.getLeaderId())
+      if (cluster.isDraining(stream.getLeaderId())
           && preemptedStreamIds.add(stream.getStreamId())) {
         dropPreparingHandoffs(stream);
       }
@@ -300,7 +300,6 @@ public final class StreamReplacer {
     // An operator may have chosen a set with a poor rack spread.
     if (failedIds.isEmpty()
         && stream.getBrokerIds().stream().allMatch(cluster::isUsable)
-        && !cluster.isShedding(stream.getLeaderId())
         && ForcedRequestDriver.isChosenByOperator(services, stream)) {
       return Optional.empty();
     }

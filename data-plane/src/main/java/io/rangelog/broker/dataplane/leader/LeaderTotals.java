@@ -1,10 +1,15 @@
 package io.rangelog.broker.dataplane.leader;
 
+import io.rangelog.broker.cluster.LoadUnits;
+import io.rangelog.protocol.Block;
+
 /** Sums over all leaders of a broker, for backpressure and load reports. */
 public final class LeaderTotals {
   long uncommittedBytes;
   long committedBytes;
   long appendedRecordCount;
+  double appendedLoad;
+  long backlogTickCount;
   int leaderCount;
   long catchUpBytesPerSecond;
   long diskCommitNanos;
@@ -17,6 +22,21 @@ public final class LeaderTotals {
   /** Returns the bytes of uncommitted blocks, without those of stalled streams. */
   public long getUncommittedBytes() {
     return uncommittedBytes;
+  }
+
+  /** Returns the sum of {@link LoadUnits} over the appended blocks. */
+  public double getAppendedLoad() {
+    return appendedLoad;
+  }
+
+  /** Counts a tick in which records waited in their clients or for their admission. */
+  public void addBacklogTick() {
+    backlogTickCount++;
+  }
+
+  void addBlock(Block block) {
+    appendedRecordCount += block.getRecordCount();
+    appendedLoad += LoadUnits.computeLoad(block.getRecordCount(), block.getSizeBytes());
   }
 
   public long getAppendedRecordCount() {

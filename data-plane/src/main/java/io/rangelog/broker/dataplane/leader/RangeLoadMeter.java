@@ -66,7 +66,7 @@ final class RangeLoadMeter {
   }
 
   /** Returns the counts since the previous call, and resets them. */
-  LeaderStatus.Load takeLoad(long durationNanos) {
+  LeaderStatus.Load.Builder takeLoad(long durationNanos) {
     LeaderStatus.Load.Builder load =
         LeaderStatus.Load.newBuilder().setDurationNanos(durationNanos).setSizeBytes(sizeBytes);
     for (int index = 0; index < rangeCount; index++) {
@@ -79,7 +79,7 @@ final class RangeLoadMeter {
     }
     Arrays.fill(counters, 0, rangeCount * COUNTER_LENGTH, 0);
     sizeBytes = 0;
-    return load.build();
+    return load;
   }
 
   private void addRecord(int offset, long keyHash) {

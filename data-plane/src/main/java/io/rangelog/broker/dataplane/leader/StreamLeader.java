@@ -392,7 +392,7 @@ public final class StreamLeader implements ReplicaRole {
     Block block = blockBuilder.buildRecordBlock(endSchedule.getClockPosition(), summaries);
     operations.getLastRecords().addBlock(block);
     loadMeter.addBlock(block);
-    services.totals().appendedRecordCount += block.getRecordCount();
+    services.totals().addBlock(block);
     long nowNanos = context.loop().getMonotonicNanos();
     context
         .loop()

@@ -24,6 +24,7 @@ final class AdmissionQueue {
   /** In the order of their next turns. */
   private final SequencedMap<Long, TopicQueue> queuesByTopicId = new LinkedHashMap<>();
 
+  private final AdmissionDelays delays = new AdmissionDelays();
   private boolean roundOpen;
   private boolean diskLimited;
   private int newRequestCount;
@@ -39,6 +40,10 @@ final class AdmissionQueue {
     return queuedBytes;
   }
 
+  AdmissionDelays.Tick takeDelays() {
+    return delays.finishTick(queuedBytes > 0, diskLimited);
+  }
+
   /** Returns whether the topic has queued at least the mean of all waiting topics. */
   boolean hasEqualShare(long topicId) {
     TopicQueue queue = queuesByTopicId.get(topicId);
@@ -52,6 +57,9 @@ final class AdmissionQueue {
       startRound();
     }
     remainingBytes -= request.routeRecords(remainingBytes);
+    if (request.isFinished()) {
+      delays.addRequest(request, /* queuedNanos= */ 0);
+    }
   }
 
   /** Queues a request that {@link #admitRecords} has left unfinished. */
@@ -89,7 +97,7 @@ final class AdmissionQueue {
       PendingRequest request = requests.getFirstRequest();
       usedBytes += request.routeRecords(shareBytes - usedBytes);
       if (request.isFinished()) {
-        requests.removeFirstRequest();
+        delays.addRequest(request, loop.getMonotonicNanos() - requests.removeFirstRequest());
         queuedBytes -= request.getHeapBytes();
         request.getConnection().onDequeued(request);
       }

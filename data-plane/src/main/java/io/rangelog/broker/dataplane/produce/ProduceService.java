@@ -100,8 +100,9 @@ public final class ProduceService {
     return accepted;
   }
 
-  public boolean hasQueuedRecords() {
-    return admissionQueue.getQueuedBytes() > 0;
+  /** Returns the delays since the previous call. */
+  public AdmissionDelays.Tick takeAdmissionDelays() {
+    return admissionQueue.takeDelays();
   }
 
   public void onTick() {

@@ -19,7 +19,7 @@ final class TopicQueue {
   /** Bounds what a client gains by a false age. It is the default send timeout. */
   private static final long MAX_AGE_NANOS = 60_000_000_000L;
 
-  private record Entry(PendingRequest request, long priorityNanos) {}
+  private record Entry(PendingRequest request, long priorityNanos, long arrivalNanos) {}
 
   private final PriorityQueue<Entry> entries =
       new PriorityQueue<>((a, b) -> Long.signum(a.priorityNanos() - b.priorityNanos()));
@@ -42,7 +42,7 @@ final class TopicQueue {
     if (previous != null && priorityNanos - previous.priorityNanos() <= 0) {
       priorityNanos = previous.priorityNanos() + 1;
     }
-    Entry entry = new Entry(request, priorityNanos);
+    Entry entry = new Entry(request, priorityNanos, nowNanos);
     entries.add(entry);
     lastEntriesByConnection.put(request.getConnection(), entry);
     sizeBytes += request.getHeapBytes();
@@ -52,9 +52,11 @@ final class TopicQueue {
     return entries.element().request();
   }
 
-  void removeFirstRequest() {
+  /** Returns the time at which the request was added. */
+  long removeFirstRequest() {
     Entry entry = entries.remove();
     lastEntriesByConnection.remove(entry.request().getConnection(), entry);
     sizeBytes -= entry.request().getHeapBytes();
+    return entry.arrivalNanos();
   }
 }

@@ -37,7 +37,7 @@ class RangeLoadMeterTest {
     }
 
     Map<Long, Long> counts = new HashMap<>();
-    LeaderStatus.Load load = meter.takeLoad(1);
+    LeaderStatus.Load load = meter.takeLoad(1).build();
     for (int i = 0; i < load.getRangeFirstsCount(); i++) {
       counts.put(load.getRangeFirsts(i), load.getRecordCounts(i));
     }
@@ -57,7 +57,7 @@ class RangeLoadMeterTest {
     addRecords(meter, 1, lower.last());
     meter.setRanges(lower.getLowerHalf(), List.of());
 
-    LeaderStatus.Load load = meter.takeLoad(1);
+    LeaderStatus.Load load = meter.takeLoad(1).build();
     assertThat(load.getRangeFirstsList()).containsExactly(secondQuarterFirst, upper.first());
     assertThat(load.getRecordCountsList()).containsExactly(1L, 2L);
     assertThat(meter.hasLoad()).isFalse();

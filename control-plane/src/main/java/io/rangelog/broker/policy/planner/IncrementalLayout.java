@@ -1,35 +1,42 @@
-package io.rangelog.broker.policy;
+package io.rangelog.broker.policy.planner;
 
+import io.rangelog.broker.policy.Handoff;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Balances a topic's leaders by moving only the load above their share. The handoffs are
  * proportional to the change, not to the leader count, but each may add a run. An instance plans
  * once.
  */
-final class LeaderBalancer {
-  /** Bounds the search. A leader that joins or fails takes fewer than ten transfers. */
+final class IncrementalLayout {
+  /** Bounds the search, and the handoffs with which a saturated leader is burdened at once. */
   private static final int MAX_TRANSFERS_PER_LEADER = 4;
 
   private static final class Leader {
-    /** The stream that receives ranges for this leader. */
+    /** The stream that receives slices for this leader. */
     final Handoff.Target target;
 
     final double weight;
+    final int setId;
     double load;
-    boolean exhausted;
+    int remainingTransferCount;
 
-    Leader(Handoff.Target target, IntToDoubleFunction getLeaderWeight) {
+    Leader(Handoff.Target target, PlanningRound round, boolean isUrgent) {
       this.target = target;
-      this.weight = getLeaderWeight.applyAsDouble(target.leaderId());
+      this.weight =
+          isUrgent
+              ? round.shares.getReliefWeight(target.leaderId())
+              : round.shares.getWeight(target.leaderId());
+      this.setId = round.getSetId(target.leaderId());
     }
 
     /** Returns the load that a leader which is not slow would have at the same utilization. */
@@ -38,10 +45,11 @@ final class LeaderBalancer {
     }
   }
 
-  /** The ranges at indexes [startIndex, endIndex), and the stream that is planned to hold them. */
+  /** The slices at indexes [startIndex, endIndex), and the stream that is planned to hold them. */
   private record Piece(int startIndex, int endIndex, Leader leader, Handoff.Target target) {}
 
-  private final List<RangeLoad> ranges;
+  private final PlanningRound round;
+  private final List<Slice> slices;
   private final double[] cumulativeLoads;
   private final List<Leader> leaders = new ArrayList<>();
   private final List<Piece> pieces = new ArrayList<>();
@@ -52,36 +60,44 @@ final class LeaderBalancer {
   /**
    * Plans the transfers.
    *
-   * @param loads of each of {@code ranges}
+   * @param loads of each of {@code slices}
    * @param addedIds new leaders, which receive their share
-   * @param getLeaderWeight returns the leader weight of a broker ID
-   * @param tolerance the fraction by which a leader may stay above or below its share
+   * @param overloadedIds unless it is empty, only these leaders give up keys
    */
-  LeaderBalancer(
-      List<RangeLoad> ranges,
+  IncrementalLayout(
+      PlanningRound round,
+      List<Slice> slices,
       double[] loads,
       List<Integer> addedIds,
-      IntToDoubleFunction getLeaderWeight,
-      double tolerance) {
-    this.ranges = ranges;
+      List<Integer> overloadedIds) {
+    boolean isUrgent = !overloadedIds.isEmpty();
+    this.round = round;
+    this.slices = slices;
     cumulativeLoads = new double[loads.length + 1];
     for (int index = 0; index < loads.length; index++) {
       cumulativeLoads[index + 1] = cumulativeLoads[index] + loads[index];
     }
     Map<Integer, Leader> leadersById = new LinkedHashMap<>();
     int startIndex = 0;
-    for (List<RangeLoad> run : LayoutPolicy.groupRuns(ranges)) {
-      Handoff.Target stream = Handoff.ToStream.fromRange(run.getFirst());
+    for (List<Slice> run : Slice.groupRuns(slices)) {
+      Handoff.Target stream = CompactLayout.getStream(run.getFirst());
       Leader leader =
-          leadersById.computeIfAbsent(
-              run.getFirst().leaderId(), _ -> new Leader(stream, getLeaderWeight));
+          leadersById.computeIfAbsent(stream.leaderId(), _ -> new Leader(stream, round, isUrgent));
       pieces.add(new Piece(startIndex, startIndex + run.size(), leader, stream));
       leader.load += getLoad(pieces.getLast());
       startIndex += run.size();
     }
     leaders.addAll(leadersById.values());
     addedIds.forEach(
-        id -> leaders.add(new Leader(new Handoff.ToBrokers(List.of(id)), getLeaderWeight)));
+        id -> leaders.add(new Leader(new Handoff.ToBrokers(List.of(id)), round, isUrgent)));
+    for (Leader leader : leaders) {
+      if (!isUrgent) {
+        leader.remainingTransferCount = leaders.size();
+      } else if (overloadedIds.contains(leader.target.leaderId())) {
+        leader.remainingTransferCount = MAX_TRANSFERS_PER_LEADER + addedIds.size();
+      }
+    }
+    double tolerance = round.config.imbalanceTolerance() / 2;
     shareLoad =
         cumulativeLoads[loads.length] / leaders.stream().mapToDouble(leader -> leader.weight).sum();
     minLoad = shareLoad * (1 - tolerance);
@@ -89,39 +105,29 @@ final class LeaderBalancer {
     shedExcess();
   }
 
-  /** Returns the normalized load of each leader after the moves. */
-  double[] getLeaderLoads() {
-    return leaders.stream().mapToDouble(leader -> leader.normalizeLoad(0)).toArray();
-  }
-
-  /** Returns the count of runs after the moves. */
-  int countRuns() {
-    return 1
-        + (int)
-            IntStream.range(1, pieces.size())
-                .filter(index -> !pieces.get(index).target.equals(pieces.get(index - 1).target))
-                .count();
-  }
-
-  List<Handoff> getMoves() {
-    List<Handoff> moves = new ArrayList<>();
-    for (Piece piece : pieces) {
-      for (RangeLoad range : ranges.subList(piece.startIndex, piece.endIndex)) {
-        if (!piece.target.equals(Handoff.ToStream.fromRange(range))) {
-          Handoff.appendCoalesced(moves, range.interval(), piece.target);
-        }
-      }
-    }
-    return moves;
+  /** Returns the stream of each slice after the transfers. */
+  List<Handoff.Target> getTargets() {
+    List<Handoff.Target> targets = new ArrayList<>(slices.size());
+    pieces.forEach(
+        piece ->
+            targets.addAll(Collections.nCopies(piece.endIndex - piece.startIndex, piece.target)));
+    return targets;
   }
 
   private void shedExcess() {
     Comparator<Leader> byLoad = Comparator.comparingDouble(leader -> leader.normalizeLoad(0));
     for (int count = 0; count < MAX_TRANSFERS_PER_LEADER * leaders.size(); count++) {
-      Leader donor = leaders.stream().filter(each -> !each.exhausted).max(byLoad).orElse(null);
-      Leader lightest = Collections.min(leaders, byLoad);
-      if (donor == null
-          || (donor.normalizeLoad(0) <= maxLoad && lightest.normalizeLoad(0) >= minLoad)) {
+      Leader donor =
+          leaders.stream().filter(each -> each.remainingTransferCount > 0).max(byLoad).orElse(null);
+      if (donor == null) {
+        return;
+      }
+      Leader lightest = findLightestReceiver(donor, _ -> true);
+      if (lightest == null) {
+        donor.remainingTransferCount = 0;
+        continue;
+      }
+      if (donor.normalizeLoad(0) <= maxLoad && lightest.normalizeLoad(0) >= minLoad) {
         return;
       }
       List<Integer> pieceIndexes =
@@ -129,9 +135,22 @@ final class LeaderBalancer {
               .filter(index -> pieces.get(index).leader.equals(donor))
               .boxed()
               .toList();
-      donor.exhausted =
-          !moveWholePiece(pieceIndexes, lightest) && !movePieceEdge(pieceIndexes, lightest);
+      boolean hasMoved =
+          moveWholePiece(pieceIndexes, lightest) || movePieceEdge(pieceIndexes, lightest);
+      donor.remainingTransferCount = hasMoved ? donor.remainingTransferCount - 1 : 0;
     }
+  }
+
+  private @Nullable Leader findLightestReceiver(Leader donor, Predicate<Leader> filter) {
+    return leaders.stream()
+        .filter(leader -> canReceive(donor, leader) && filter.test(leader))
+        .min(Comparator.comparingDouble(leader -> leader.normalizeLoad(0)))
+        .orElse(null);
+  }
+
+  private boolean canReceive(Leader donor, Leader receiver) {
+    return !receiver.equals(donor)
+        && round.canTransfer(donor.target.leaderId(), receiver.target.leaderId());
   }
 
   /** Moves the lightest piece that fits. That adds no run, and removes one if it joins another. */
@@ -142,7 +161,7 @@ final class LeaderBalancer {
       for (Piece receiver : listReceivers(index, lightest)) {
         if (piece.leader.normalizeLoad(-getLoad(piece)) >= minLoad
             && receiver.leader.normalizeLoad(getLoad(piece)) <= maxLoad
-            && transferRanges(index, piece.startIndex, piece.endIndex, receiver)) {
+            && transferSlices(index, piece.startIndex, piece.endIndex, receiver)) {
           return true;
         }
       }
@@ -153,7 +172,7 @@ final class LeaderBalancer {
   /** Cuts the newest stream first: after a recovery, its keys have been delayed already. */
   private boolean movePieceEdge(List<Integer> pieceIndexes, Leader lightest) {
     Comparator<Integer> byStreamId =
-        Comparator.comparingLong(index -> ranges.get(pieces.get(index).startIndex).streamId());
+        Comparator.comparingLong(index -> slices.get(pieces.get(index).startIndex).streamId());
     for (int index : pieceIndexes.stream().sorted(byStreamId.reversed()).toList()) {
       Piece piece = pieces.get(index);
       for (Piece receiver : listReceivers(index, lightest)) {
@@ -165,9 +184,9 @@ final class LeaderBalancer {
         int lowerEndIndex = findCutIndex(piece, cumulativeLoads[piece.startIndex] + load);
         int upperStartIndex = findCutIndex(piece, cumulativeLoads[piece.endIndex] - load);
         if ((receiver.startIndex != piece.endIndex
-                && transferRanges(index, piece.startIndex, lowerEndIndex, receiver))
+                && transferSlices(index, piece.startIndex, lowerEndIndex, receiver))
             || (receiver.endIndex != piece.startIndex
-                && transferRanges(index, upperStartIndex, piece.endIndex, receiver))) {
+                && transferSlices(index, upperStartIndex, piece.endIndex, receiver))) {
           return true;
         }
       }
@@ -175,8 +194,12 @@ final class LeaderBalancer {
     return false;
   }
 
-  /** Returns the adjacent pieces, then a piece without a position for the lightest leader. */
+  /**
+   * Returns the adjacent pieces, then pieces without a position for the lightest member of the
+   * donor's set and for {@code lightest}. The donor's set goes first, as it copies no state.
+   */
   private List<Piece> listReceivers(int pieceIndex, Leader lightest) {
+    Leader donor = pieces.get(pieceIndex).leader;
     List<Piece> receivers = new ArrayList<>();
     if (pieceIndex > 0) {
       receivers.add(pieces.get(pieceIndex - 1));
@@ -184,7 +207,13 @@ final class LeaderBalancer {
     if (pieceIndex + 1 < pieces.size()) {
       receivers.add(pieces.get(pieceIndex + 1));
     }
+    receivers.removeIf(receiver -> !canReceive(donor, receiver.leader));
+    Leader member = findLightestReceiver(donor, leader -> leader.setId == donor.setId);
+    if (member != null && member.normalizeLoad(0) < minLoad) {
+      receivers.add(new Piece(-1, -1, member, member.target));
+    }
     receivers.add(new Piece(-1, -1, lightest, lightest.target));
+    receivers.sort(Comparator.comparing(receiver -> receiver.leader.setId != donor.setId));
     return receivers;
   }
 
@@ -196,7 +225,7 @@ final class LeaderBalancer {
     return Math.min(excessLoad, receiver.weight * limitLoad - receiver.load);
   }
 
-  /** Returns the range boundary of {@code piece} that is nearest to {@code cumulativeLoad}. */
+  /** Returns the slice boundary of {@code piece} that is nearest to {@code cumulativeLoad}. */
   private int findCutIndex(Piece piece, double cumulativeLoad) {
     int index = piece.startIndex;
     while (index < piece.endIndex
@@ -207,7 +236,7 @@ final class LeaderBalancer {
   }
 
   /** Transfers a part of a piece, unless that would not lower the heavier of the two leaders. */
-  private boolean transferRanges(int pieceIndex, int startIndex, int endIndex, Piece receiver) {
+  private boolean transferSlices(int pieceIndex, int startIndex, int endIndex, Piece receiver) {
     Piece piece = pieces.get(pieceIndex);
     Piece moved = new Piece(startIndex, endIndex, receiver.leader, receiver.target);
     if (startIndex == endIndex

@@ -1,0 +1,268 @@
+package io.rangelog.broker.policy.planner;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.rangelog.broker.proto.BrokerReport;
+import io.rangelog.protocol.proto.Placement.Resource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Estimates the brokers' capacities and demands from their reports. A broker's capacity is the work
+ * that it carries while records wait for one of its own resources. Its utilization is no measure of
+ * that capacity, because most CPU time is a fixed cost of sockets and wake-ups.
+ *
+ * <p>A relieved broker looks healthy whether or not the cause has gone. Its estimate therefore
+ * rises only slowly, and later after each relapse.
+ */
+public final class CapacityEstimator {
+  /** Reports are 500 ms apart, so a pause or a burst of a second is no saturation. */
+  private static final int SATURATED_SAMPLE_COUNT = 3;
+
+  private static final long MAX_SAMPLE_AGE_NANOS = MILLISECONDS.toNanos(2250);
+
+  // Records wait if their delay is this multiple of the median broker's, within these bounds.
+  private static final double WAIT_DELAY_FACTOR = 3;
+  private static final long MIN_WAIT_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_WAIT_NANOS = MILLISECONDS.toNanos(250);
+
+  // Tasks that keep waiting this much longer for the CPU than the median broker's delay records
+  // too, even if batches keep up with the load. Healthy machines differ by a factor of up to 6.
+  private static final double OUTLIER_DELAY_FACTOR = 8;
+  private static final int MIN_OUTLIER_PERCENT = 90;
+
+  /** Demand includes the rate that would end the backlog in this time. */
+  private static final double DRAIN_NANOS = 5e9;
+
+  // In seconds of delay per second. They bound the error when moved keys bring their backlog.
+  private static final double MIN_DELAY_GROWTH = -2;
+  private static final double MAX_DELAY_GROWTH = 0.75;
+
+  /** A handoff or a pause lowers the work for a moment, so an estimate falls more slowly. */
+  private static final double LOWER_SAMPLE_WEIGHT = 0.15;
+
+  private static final double HIGHER_SAMPLE_WEIGHT = 0.3;
+  private static final double UTILIZATION_SAMPLE_WEIGHT = 0.1;
+
+  /** While others are saturated, a broker that keeps up is offered this multiple of its work. */
+  private static final double PROBE_FACTOR = 1.1;
+
+  /** Two time constants of the ranges' moving averages. */
+  private static final long DISTORTION_NANOS = SECONDS.toNanos(6);
+
+  private static final long MIN_HOLD_NANOS = SECONDS.toNanos(20);
+  private static final long MAX_HOLD_NANOS = MINUTES.toNanos(8);
+  private static final double RISE_PER_NANO = 0.03e-9;
+
+  /**
+   * An estimate rises only while the broker's utilization is clearly below the median, or below
+   * this one and not clearly above the median.
+   */
+  private static final int IDLE_PERCENT = 40;
+
+  private static final int CLEAR_DIFFERENCE_PERCENT = 10;
+
+  /** A capacity of this multiple of the busiest broker's work limits nothing, and is dropped. */
+  private static final double UNLIMITED_FACTOR = 3;
+
+  private record Sample(long timeNanos, BrokerReport report) {}
+
+  /** The medians and maxima of the brokers that have reported. */
+  private record Peers(long waitNanos, double utilizationPercent, double maxWork) {}
+
+  private static final class BrokerState {
+    final long incarnation;
+    final List<Sample> samples = new ArrayList<>();
+    double utilizationPercent;
+    boolean hasNewSample;
+    double capacity = BrokerCondition.UNMEASURED;
+    Resource bottleneck = Resource.NONE;
+    boolean isSaturated;
+    boolean hasRisen;
+    long saturatedNanos;
+    long holdNanos = MIN_HOLD_NANOS;
+
+    BrokerState(long incarnation, long nowNanos) {
+      this.incarnation = incarnation;
+      saturatedNanos = nowNanos - DISTORTION_NANOS;
+    }
+
+    /** The first of three samples may predate a change, so only the last two count. */
+    double computeMean(ToDoubleFunction<BrokerReport> getValue) {
+      return samples.reversed().stream()
+          .limit(SATURATED_SAMPLE_COUNT - 1)
+          .map(Sample::report)
+          .mapToDouble(getValue)
+          .average()
+          .orElse(0);
+    }
+  }
+
+  private final Map<Integer, BrokerState> statesByBrokerId = new TreeMap<>();
+  private long updatedNanos;
+
+  /** A restarted broker loses its estimate. An unknown one continues from its report's share. */
+  public void addReport(int brokerId, long incarnation, BrokerReport report, long nowNanos) {
+    BrokerState state = statesByBrokerId.get(brokerId);
+    if (state == null || state.incarnation != incarnation) {
+      state = new BrokerState(incarnation, nowNanos);
+      statesByBrokerId.put(brokerId, state);
+      state.utilizationPercent = report.getUtilizationPercent();
+      if (report.getShare().getCapacity() > 0) {
+        state.capacity = report.getShare().getCapacity();
+        state.bottleneck = report.getShare().getBottleneck();
+      }
+    }
+    if (state.samples.size() > SATURATED_SAMPLE_COUNT) {
+      state.samples.removeFirst();
+    }
+    state.samples.add(new Sample(nowNanos, report));
+    state.utilizationPercent +=
+        UTILIZATION_SAMPLE_WEIGHT * (report.getUtilizationPercent() - state.utilizationPercent);
+    state.hasNewSample = true;
+  }
+
+  /** Updates the estimates with the new reports, and returns them by broker ID. */
+  public Map<Integer, BrokerCondition> updateConditions(BrokerLoads loads, long nowNanos) {
+    for (BrokerState state : statesByBrokerId.values()) {
+      state.samples.removeIf(sample -> nowNanos - sample.timeNanos > MAX_SAMPLE_AGE_NANOS);
+    }
+    Peers peers = summarizePeers(loads);
+    statesByBrokerId.forEach((id, state) -> measureCapacity(state, computeWork(id, loads), peers));
+    boolean isAnySaturated = statesByBrokerId.values().stream().anyMatch(each -> each.isSaturated);
+    Map<Integer, BrokerCondition> conditions = new TreeMap<>();
+    statesByBrokerId.forEach(
+        (brokerId, state) -> {
+          if (state.isSaturated) {
+            state.saturatedNanos = nowNanos;
+          } else if (state.capacity != BrokerCondition.UNMEASURED) {
+            double provenWork = computeWork(brokerId, loads) * (isAnySaturated ? PROBE_FACTOR : 1);
+            state.capacity = Math.max(state.capacity, provenWork);
+            raiseCapacity(state, peers, nowNanos);
+          }
+          conditions.put(brokerId, createCondition(state, nowNanos));
+        });
+    updatedNanos = nowNanos;
+    return conditions;
+  }
+
+  private static void measureCapacity(BrokerState state, double work, Peers peers) {
+    boolean wasSaturated = state.isSaturated;
+    state.isSaturated =
+        work > 0 && (isSaturated(state.samples, peers.waitNanos) || isCpuOutlier(state, peers));
+    if (state.isSaturated && (state.hasNewSample || !wasSaturated)) {
+      double weight = work < state.capacity ? LOWER_SAMPLE_WEIGHT : HIGHER_SAMPLE_WEIGHT;
+      state.capacity = wasSaturated ? state.capacity + weight * (work - state.capacity) : work;
+      state.bottleneck = state.samples.getLast().report.getBottleneck();
+      if (state.hasRisen) {
+        state.holdNanos = Math.min(MAX_HOLD_NANOS, 2 * state.holdNanos);
+        state.hasRisen = false;
+      }
+    }
+    state.hasNewSample = false;
+  }
+
+  /** A delay without a bottleneck may be a client's own. A link's verdict has taken 1.5 s. */
+  private static boolean isSaturated(List<Sample> samples, long waitNanos) {
+    if (!samples.isEmpty() && samples.getLast().report.getBottleneck() == Resource.LINK) {
+      return true;
+    }
+    return samples.size() >= SATURATED_SAMPLE_COUNT
+        && samples.reversed().stream()
+            .limit(SATURATED_SAMPLE_COUNT)
+            .map(Sample::report)
+            .allMatch(
+                report ->
+                    report.getBottleneck() != Resource.NONE && report.getDelayNanos() >= waitNanos);
+  }
+
+  private static boolean isCpuOutlier(BrokerState state, Peers peers) {
+    double percent =
+        Math.min(state.utilizationPercent, state.computeMean(BrokerReport::getUtilizationPercent));
+    return percent >= MIN_OUTLIER_PERCENT
+        && computeRelativeDelay(percent)
+            >= OUTLIER_DELAY_FACTOR * computeRelativeDelay(peers.utilizationPercent);
+  }
+
+  /** Returns the queueing delay at a utilization, in units of that at 50%. */
+  private static double computeRelativeDelay(double percent) {
+    return percent / Math.max(1, 100 - percent);
+  }
+
+  private void raiseCapacity(BrokerState state, Peers peers, long nowNanos) {
+    long calmNanos = nowNanos - state.saturatedNanos;
+    double maxPercent =
+        Math.clamp(
+            IDLE_PERCENT,
+            peers.utilizationPercent - CLEAR_DIFFERENCE_PERCENT,
+            peers.utilizationPercent + CLEAR_DIFFERENCE_PERCENT);
+    if (calmNanos < state.holdNanos || state.utilizationPercent > maxPercent) {
+      return;
+    }
+    state.capacity *= 1 + RISE_PER_NANO * Math.min(nowNanos - updatedNanos, MAX_SAMPLE_AGE_NANOS);
+    state.hasRisen = true;
+    if (state.capacity >= UNLIMITED_FACTOR * peers.maxWork) {
+      state.capacity = BrokerCondition.UNMEASURED;
+      state.bottleneck = Resource.NONE;
+    }
+  }
+
+  private static BrokerCondition createCondition(BrokerState state, long nowNanos) {
+    long delayNanos = (long) state.computeMean(BrokerReport::getDelayNanos);
+    return new BrokerCondition(
+        state.capacity,
+        state.bottleneck,
+        state.computeMean(BrokerReport::getLedLoad),
+        (1 + delayNanos / DRAIN_NANOS) / (1 - computeDelayGrowth(state.samples)),
+        delayNanos,
+        (int) state.utilizationPercent,
+        state.isSaturated,
+        nowNanos - state.saturatedNanos < DISTORTION_NANOS);
+  }
+
+  /** The delay of a leader that appends half of what is offered grows by 0.5 s per second. */
+  private static double computeDelayGrowth(List<Sample> samples) {
+    if (samples.size() < SATURATED_SAMPLE_COUNT) {
+      return 0;
+    }
+    Sample first = samples.get(samples.size() - SATURATED_SAMPLE_COUNT);
+    Sample last = samples.getLast();
+    double growth =
+        (double) (last.report.getDelayNanos() - first.report.getDelayNanos())
+            / Math.max(MAX_WAIT_NANOS, last.timeNanos - first.timeNanos);
+    return Math.clamp(growth, MIN_DELAY_GROWTH, MAX_DELAY_GROWTH);
+  }
+
+  private double computeWork(int brokerId, BrokerLoads loads) {
+    BrokerState state = statesByBrokerId.get(brokerId);
+    return loads.getFollowerWork(brokerId)
+        + (state == null ? 0 : state.computeMean(BrokerReport::getLedLoad));
+  }
+
+  private Peers summarizePeers(BrokerLoads loads) {
+    double waitNanos =
+        WAIT_DELAY_FACTOR * computeMedian(state -> state.computeMean(BrokerReport::getDelayNanos));
+    return new Peers(
+        Math.clamp((long) waitNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS),
+        computeMedian(state -> state.utilizationPercent),
+        statesByBrokerId.keySet().stream()
+            .mapToDouble(brokerId -> computeWork(brokerId, loads))
+            .max()
+            .orElse(0));
+  }
+
+  private double computeMedian(ToDoubleFunction<BrokerState> getValue) {
+    double[] values =
+        statesByBrokerId.values().stream()
+            .filter(state -> !state.samples.isEmpty())
+            .mapToDouble(getValue)
+            .sorted()
+            .toArray();
+    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+  }
+}
