@@ -34,6 +34,17 @@ The times are ns per record over three replicas, for one led and two followed bl
 The gain is a factor of 2.2 to 2.9, which **misses** the prototype's 6. The prototype has no watermarks, block versions, span budget or reported spans, and misses the cache once per lookup instead of three times. About half of the remaining time is those misses.
 The index, the parser and the pending entries were not timed apart.
 
+Three brokers of 4 cores then ran `scenarios/scale-up.json` with 100,000 named IDs and records of 220 B, on an idle 32-core machine with data in memory. The rate scale was 1.7 for the old commit and 3.4 for the new one, which also has the I/O loops and a new client.
+
+| M records/s | `cc5502be` | `7cd5d4e8` |
+|---|---|---|
+| Best five seconds | 0.78, 1.11, 1.15 | 1.55, 1.73, 1.80 |
+| Last five seconds, in overload | 0.78, 1.11, 1.12 | 1.11, 1.37, 1.76 |
+| Within a p99 of 50 ms | 0.70, 1.07, 0.77 | 1.40, 1.25, 1.53 |
+
+That is 1.55 times the rate, and **misses** the goal of twice. No run had a violation, and none was profiled, so the limit is unknown. Brokers used 2.5 of their 4 cores in the two better runs.
+The two worse runs waited 7 and 11 s for their host, and their rate fell under overload.
+
 ## Checks
 
 `ProducerTableModelTest`, `ProducerRowsTest` and `PendingSequencesTest` compare the classes with simple models. Once, 600 random histories of 3,000 steps also ran on both commits, with small budgets, trims, floors, imports and expiry.

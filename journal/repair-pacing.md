@@ -56,6 +56,9 @@ A wiped broker was refilled at 41 MB/s, so 5 TB would take 34 hours. With a limi
 
 On real brokers beside 2,000 records/s (`scenarios/cliffs/repair.json`, one run on an overloaded machine), the rate rose from 7 to 110 MB/s within 15 s. It stays below the former 41 MB/s for its first 7 s.
 
+Without live records, on an idle 32-core machine, 1.8 GB were copied within 5 s, and the two best seconds had 552 and 560 MB/s (`7cd5d4e8`, one run of three brokers on one disk). That disk wrote 2.2 GB/s in a short direct `dd`.
+Reads and writes together thus took half of that rate, and the copy alone a quarter. The p99 of live records during a repair was not measured on an idle machine.
+
 **What failed.** On a link of 1 MB/s, a response took longer than the 200 ms after which the next source is asked, and 24 MB were not copied within 90 s. A repair now waits 2 s for a response.
 It then still took 42 s, probably because heartbeats queued behind the responses. Halving the size after each response that takes over 100 ms brought that to 34 s.
 

@@ -2,6 +2,7 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.dataplane.replica.repair.ReplicaSources;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.simulated.ConnectionInfo;
@@ -13,6 +14,7 @@ import io.rangelog.simulator.observation.StreamModel;
 import io.rangelog.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -34,8 +36,10 @@ class DiskFailureTest {
     List<Integer> replicaIds = run.selectReplicas(1);
     TestProducer producer = run.startProducer("producer");
     StreamModel stream = writeClosedStream(run, producer, replicaIds);
-    // A repair asks the last replica first. The restart empties its tail cache.
-    BrokerHost source = run.getBroker(replicaIds.getLast());
+    List<Integer> sourceIds = Arrays.asList(replicaIds.getLast(), replicaIds.getFirst());
+    ReplicaSources.shuffleSources(sourceIds, stream.getStreamId());
+    // A repair asks this survivor first. The restart empties its tail cache.
+    BrokerHost source = run.getBroker(sourceIds.getFirst());
     byte[] expected = DiskFiles.readDataFile(source, stream);
     source.crash();
     DiskFiles.flipBit(source, DiskFiles.findDataFile(source, stream), expected.length, seed);

@@ -32,9 +32,14 @@ public final class ReplicaSources {
     List<BrokerEndpoint> brokers = listBrokers(replica, ownBrokerId);
     List<BrokerEndpoint> sources = new ArrayList<>(brokers);
     sources.removeIf(isDown);
-    Collections.shuffle(sources, new SplittableRandom(replica.getStreamId()));
+    shuffleSources(sources, replica.getStreamId());
     brokers.stream().filter(isDown).forEach(sources::add);
     return sources;
+  }
+
+  /** Reorders {@code sources} in the same way at each call for {@code streamId}. */
+  public static void shuffleSources(List<?> sources, long streamId) {
+    Collections.shuffle(sources, new SplittableRandom(streamId));
   }
 
   public static TransferRequest.Builder createFetchRequest(
