@@ -74,8 +74,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- One test class at a time per 8 cores. -->
-          <forkCount>0.125C</forkCount>
+          <!-- One test class at a time per 4 cores. -->
+          <forkCount>0.25C</forkCount>
           <environmentVariables>
             <XDG_STATE_HOME>${project.build.directory}/state-${surefire.forkNumber}</XDG_STATE_HOME>
           </environmentVariables>
