@@ -4,6 +4,10 @@ package io.rangelog.protocol;
  * The broker's final answer for a record. A PRODUCE_ACKNOWLEDGEMENT payload is an outcome code and
  * a {@link SpanSet} of record serial numbers. Acknowledgements arrive in any order, and may name
  * records that the client has already taken back after a rejection.
+ *
+ * <p>Two optional varints follow: the recommended {@link Linger}, and the count of records that the
+ * connection has received. Only a client that states a backlog gets that count, and only while the
+ * broker reads its requests without pauses.
  */
 public enum ProduceOutcome {
   APPENDED(1),

@@ -48,7 +48,7 @@ final class Pipe {
   }
 
   private void selectUplink() {
-    uplink = source.getUplink() != null ? source.getUplink() : destination.getDownlink();
+    uplink = source.findUplink(destination);
     bandwidthVersion = network.getBandwidthVersion();
   }
 

@@ -1,6 +1,8 @@
 package io.rangelog.simulated;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedHost {
   private final String name;
   private final Set<String> blockedDestinations = new HashSet<>();
+  private final Map<String, Uplink> pathsByDestination = new HashMap<>();
   private @Nullable Uplink uplink;
   private @Nullable Uplink downlink;
   private long extraLatencyNanos;
@@ -21,18 +24,18 @@ final class SimulatedHost {
     this.powered = powered;
   }
 
-  /** Returns null if the bandwidth is unlimited. */
-  @Nullable Uplink getUplink() {
-    return uplink;
+  /** Returns what limits the bandwidth to {@code destination}, or null. */
+  @Nullable Uplink findUplink(SimulatedHost destination) {
+    return pathsByDestination.getOrDefault(
+        destination.name, uplink != null ? uplink : destination.downlink);
+  }
+
+  Map<String, Uplink> getPathsByDestination() {
+    return pathsByDestination;
   }
 
   void setUplink(Uplink uplink) {
     this.uplink = uplink;
-  }
-
-  /** Returns null if the incoming bandwidth is unlimited. */
-  @Nullable Uplink getDownlink() {
-    return downlink;
   }
 
   void setDownlink(Uplink downlink) {

@@ -72,6 +72,19 @@ public final class SimulatedNetwork {
     getHost(host).setDownlink(new Uplink(scheduler, bytesPerSecond));
   }
 
+  /** Limits what one host sends to another, in place of their own limits, on all connections. */
+  public void setPathBandwidth(String sourceHost, String destinationHost, long bytesPerSecond) {
+    getHost(sourceHost)
+        .getPathsByDestination()
+        .put(destinationHost, new Uplink(scheduler, bytesPerSecond));
+    applyBandwidthsToOpenConnections();
+  }
+
+  public void removePathBandwidth(String sourceHost, String destinationHost) {
+    getHost(sourceHost).getPathsByDestination().remove(destinationHost);
+    applyBandwidthsToOpenConnections();
+  }
+
   /** Makes each open connection use the present limits, once it has transmitted its backlog. */
   public void applyBandwidthsToOpenConnections() {
     bandwidthVersion++;

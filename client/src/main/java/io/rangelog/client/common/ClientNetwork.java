@@ -1,20 +1,26 @@
 package io.rangelog.client.common;
 
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import java.util.function.Function;
 
-/** Adds a client's token and cluster ID to each of its handshakes, and measures their duration. */
+/**
+ * Adds a client's token and cluster ID to each of its handshakes, measures their duration, and
+ * applies the {@link ConnectBackoff}.
+ */
 public final class ClientNetwork implements Network {
   private final Network network;
   private final String token;
   private final ClusterBinding cluster;
   private final HandshakeTimes handshakeTimes = new HandshakeTimes();
+  private final ConnectBackoff backoff = new ConnectBackoff();
 
   ClientNetwork(Network network, String token, ClusterBinding cluster) {
     this.network = network;
@@ -25,12 +31,13 @@ public final class ClientNetwork implements Network {
   @Override
   public Connection connect(
       EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
+    Failure refusal = backoff.tryStartAttempt(address, loop.getMonotonicNanos());
+    if (refusal != null) {
+      return new RefusedConnection(loop.schedule(0, () -> handler.onClose(refusal)));
+    }
     Hello boundHello =
         hello.toBuilder().setToken(token).setClusterId(cluster.getClusterId()).build();
-    long startNanos = loop.getMonotonicNanos();
-    Runnable addSample =
-        () -> handshakeTimes.addSample(address, loop.getMonotonicNanos() - startNanos);
-    return network.connect(loop, address, boundHello, new OpenObserver(handler, addSample));
+    return network.connect(loop, address, boundHello, new OpenObserver(loop, address, handler));
   }
 
   /** Returns the time after which a handshake is slower than the client's network explains. */
@@ -56,11 +63,49 @@ public final class ClientNetwork implements Network {
     return network.usesTls();
   }
 
-  private record OpenObserver(ConnectionHandler handler, Runnable openAction)
-      implements ConnectionHandler {
+  /** Repeats a refusal without a packet. */
+  private record RefusedConnection(EventLoop.Timer refusalTimer) implements Connection {
+    @Override
+    public void send(FrameType type, byte[] array, int offset, int length) {}
+
+    @Override
+    public int getWireVersion() {
+      return WireVersion.MIN_CLIENT;
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void setReadEnabled(boolean enabled) {}
+
+    @Override
+    public void close() {
+      refusalTimer.cancel();
+    }
+  }
+
+  private final class OpenObserver implements ConnectionHandler {
+    private final EventLoop loop;
+    private final String address;
+    private final ConnectionHandler handler;
+    private final long startNanos;
+    private boolean open;
+
+    OpenObserver(EventLoop loop, String address, ConnectionHandler handler) {
+      this.loop = loop;
+      this.address = address;
+      this.handler = handler;
+      this.startNanos = loop.getMonotonicNanos();
+    }
+
     @Override
     public void onOpen() {
-      openAction.run();
+      open = true;
+      handshakeTimes.addSample(address, loop.getMonotonicNanos() - startNanos);
+      backoff.onOpen(address, loop.getMonotonicNanos());
       handler.onOpen();
     }
 
@@ -76,6 +121,10 @@ public final class ClientNetwork implements Network {
 
     @Override
     public void onClose(Failure failure) {
+      // Any other refusal depends on the handshake, or fails its call.
+      if (!open && failure.getCode() == StatusCode.UNAVAILABLE) {
+        backoff.addRefusal(address, failure, loop.getMonotonicNanos());
+      }
       handler.onClose(failure);
     }
   }

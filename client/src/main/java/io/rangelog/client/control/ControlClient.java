@@ -54,6 +54,10 @@ public final class ControlClient {
   /** After this, no broker is likely to have a coordinator, and new connections only add load. */
   private static final long BROKER_SEARCH_NANOS = 2_000_000_000;
 
+  /** During an outage, a link whose broker answers is kept for a quarter of it, up to this. */
+  private static final long MAX_OUTAGE_LINK_NANOS = 4_000_000_000L;
+
+  private static final int OUTAGE_DIVISOR = 4;
   private static final int MAX_SLOW_HANDSHAKE_COUNT = 32;
   private static final int UNAVAILABLE_RESPONSES_PER_LINK = 4;
 
@@ -79,6 +83,11 @@ public final class ControlClient {
   /** The refused handshakes since a link last opened. */
   private int refusalCount;
 
+  /** The time since which calls have waited without any success. */
+  private long outageStartNanos;
+
+  private long lastTimeoutNanos;
+
   private boolean hasConnected;
   private boolean closed;
 
@@ -86,6 +95,7 @@ public final class ControlClient {
     this.context = context;
     this.loop = context.loop();
     this.slowBrokers = context.brokers().getSlowBrokers();
+    this.lastTimeoutNanos = loop.getMonotonicNanos() - 2 * BROKER_SEARCH_NANOS;
   }
 
   /**
@@ -120,6 +130,9 @@ public final class ControlClient {
     if (request.getIdempotencyKey() == 0) {
       request.setIdempotencyKey(loop.getRandom().nextLong());
     }
+    if (calls.isEmpty() && loop.getMonotonicNanos() - lastTimeoutNanos > BROKER_SEARCH_NANOS) {
+      outageStartNanos = loop.getMonotonicNanos();
+    }
     Call call = new Call(request.build(), guard, onResponse, onFailure);
     calls.put(request.getRequestId(), call);
     call.startAttempt();
@@ -144,6 +157,7 @@ public final class ControlClient {
     // that sooner than an attempt's timeout.
     if (currentLink != null
         && currentLink.open
+        && !currentLink.isKeptForOutage()
         && (currentLink.suspicionCount != context.brokers().getSuspicionCount()
             || context.brokers().isSuspected(currentLink.address))) {
       currentLink.retire();
@@ -383,6 +397,7 @@ public final class ControlClient {
     }
 
     private void failWithTimeout() {
+      lastTimeoutNanos = loop.getMonotonicNanos();
       finish();
       String detail =
           String.format(
@@ -501,6 +516,13 @@ public final class ControlClient {
       }
     }
 
+    /** Every other broker would answer the same, and each new link costs it a handshake. */
+    boolean isKeptForOutage() {
+      long outageNanos = startNanos - outageStartNanos - BROKER_SEARCH_NANOS;
+      return loop.getMonotonicNanos() - startNanos
+          < Math.min(outageNanos / OUTAGE_DIVISOR, MAX_OUTAGE_LINK_NANOS);
+    }
+
     void retire() {
       if (!retired) {
         if (!open) {
@@ -602,11 +624,13 @@ public final class ControlClient {
         ControlResponses.checkResponse(call.request, response);
         ControlResponses.listAddresses(response).forEach(context.brokers()::addAddress);
         unavailableCount = 0;
+        outageStartNanos = loop.getMonotonicNanos();
         call.finish();
         call.onResponse.accept(response);
       } else if (call.link == this) {
         if (response.getFailure().getCode() == StatusCode.UNAVAILABLE
-            && (++unavailableCount >= UNAVAILABLE_RESPONSES_PER_LINK || call.isBrokerCutOff())) {
+            && (++unavailableCount >= UNAVAILABLE_RESPONSES_PER_LINK || call.isBrokerCutOff())
+            && !isKeptForOutage()) {
           retire();
         }
         call.lastRefusal = response.getFailure().getMessage();

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>While the {@link TimeoutBackoff} is active, the preferred path is direct, because the timeouts
  * of a link are shared and do not grow.
  *
- * <p>A working connection leaves its path only after a probe has opened on the preferred one.
+ * <p>A working connection leaves its path only after a probe has opened on the preferred one, or on
+ * one that the {@link SlowPathDetector} finds clearly faster.
  */
 public final class LeaderPath {
   private static final int REVIEW_TICK_COUNT = 8;
@@ -56,7 +57,9 @@ public final class LeaderPath {
     /** Returns the size of the records that are queued or unanswered. */
     long getBacklogBytes();
 
-    /** Asks for the connection's close, so that the next one takes the preferred path. */
+    boolean hasUnsentRecords();
+
+    /** Asks for the connection's close, so that the next one takes another path. */
     void requestPathChange();
   }
 
@@ -67,6 +70,7 @@ public final class LeaderPath {
   private final Set<String> triedForwarderAddresses = new HashSet<>();
 
   private final TimeoutBackoff backoff = new TimeoutBackoff();
+  private final SlowPathDetector slowPath = new SlowPathDetector();
 
   // The current connection. The link is null if it is direct.
   private @Nullable Handler handler;
@@ -77,6 +81,11 @@ public final class LeaderPath {
   private @Nullable Kind nextKind;
 
   private @Nullable Connection probe;
+
+  /** The probe whose path replaces a slow one at the next connection. */
+  private @Nullable ProbeHandler fasterPath;
+
+  private boolean wasOfferedRecords;
   private int tickCount;
   private long offeredBytes;
   private boolean sendsFullBatches;
@@ -95,7 +104,10 @@ public final class LeaderPath {
       backoff.reset();
     }
     ForwarderLink foundLink = search.takeFoundLink();
-    if (foundLink != null || nextKind == Kind.FALLBACK) {
+    if (fasterPath != null && (fasterPath.firstHop == null || fasterPath.firstHop.isOpen())) {
+      link = fasterPath.firstHop;
+      kind = link == null ? Kind.DIRECT : Kind.FALLBACK;
+    } else if (foundLink != null || nextKind == Kind.FALLBACK) {
       link =
           foundLink != null
               ? foundLink
@@ -105,10 +117,16 @@ public final class LeaderPath {
       link = nextKind == Kind.DIRECT ? null : findPreferredLink();
       kind = link == null ? Kind.DIRECT : Kind.INGRESS;
     }
+    fasterPath = null;
     handler = connectionHandler;
     tickCount = 0;
     offeredBytes = 0;
     return connectThrough(link, hello, /* allowsRelay= */ foundLink != null, connectionHandler);
+  }
+
+  /** Returns whether the client has recently left a slow path to this leader. */
+  public boolean avoidsSlowPath() {
+    return slowPath.holdsPath();
   }
 
   /** Returns whether a probe has reached the leader since the current connection started. */
@@ -124,6 +142,11 @@ public final class LeaderPath {
   /** Counts queued records, since credit may keep the transmitted rate below any threshold. */
   public void addOfferedBytes(long sizeBytes) {
     offeredBytes += sizeBytes;
+  }
+
+  /** Takes the {@linkplain SlowPathDetector transit delay} that an acknowledgement has shown. */
+  public void addTransitSample(long transitNanos) {
+    slowPath.addSample(transitNanos);
   }
 
   /**
@@ -142,7 +165,16 @@ public final class LeaderPath {
     handler = null;
     link = null;
     tickCount = 0;
+    slowPath.onClose();
     closeProbe();
+  }
+
+  boolean isBusy() {
+    return handler != null && (wasOfferedRecords || handler.hasUnsentRecords());
+  }
+
+  boolean isSlow() {
+    return slowPath.isSlow();
   }
 
   boolean hasConnection() {
@@ -172,17 +204,34 @@ public final class LeaderPath {
         sendsFullBatches
             ? Math.max(offeredBytes, handler.getBacklogBytes()) >= SMALL_BATCH_BYTES
             : offeredBytes >= FULL_BATCH_BYTES;
+    wasOfferedRecords = offeredBytes > 0;
     offeredBytes = 0;
-    closeProbe();
-    ForwarderLink preferredLink = findPreferredLink();
-    if (!Objects.equals(preferredLink, link)) {
-      probe =
-          connectThrough(
-              preferredLink,
-              ForwarderSearch.createProbeHello(context),
-              /* allowsRelay= */ false,
-              new ProbeHandler());
+    if (fasterPath != null) {
+      return;
     }
+    closeProbe();
+    slowPath.reviewSamples(handler.hasUnsentRecords());
+    if (slowPath.needsProbe() && !paths.areAllPathsSlow()) {
+      ForwarderLink otherLink =
+          link == null ? paths.selectFallbackLink(address, new HashSet<>()) : null;
+      if (!Objects.equals(otherLink, link)) {
+        startProbe(new ProbeHandler(otherLink, /* replacesSlowPath= */ true));
+      }
+    } else if (!slowPath.holdsPath()) {
+      ForwarderLink preferredLink = findPreferredLink();
+      if (!Objects.equals(preferredLink, link)) {
+        startProbe(new ProbeHandler(preferredLink, /* replacesSlowPath= */ false));
+      }
+    }
+  }
+
+  private void startProbe(ProbeHandler probeHandler) {
+    probe =
+        connectThrough(
+            probeHandler.firstHop,
+            ForwarderSearch.createProbeHello(context),
+            /* allowsRelay= */ false,
+            probeHandler);
   }
 
   private @Nullable ForwarderLink findPreferredLink() {
@@ -207,10 +256,28 @@ public final class LeaderPath {
   }
 
   private final class ProbeHandler implements ConnectionHandler {
+    final @Nullable ForwarderLink firstHop;
+    private final boolean replacesSlowPath;
+    private final long startNanos = context.loop().getMonotonicNanos();
+
+    ProbeHandler(@Nullable ForwarderLink firstHop, boolean replacesSlowPath) {
+      this.firstHop = firstHop;
+      this.replacesSlowPath = replacesSlowPath;
+    }
+
     @Override
     public void onOpen() {
-      closeProbe();
-      Objects.requireNonNull(handler).requestPathChange();
+      if (!replacesSlowPath) {
+        closeProbe();
+        Objects.requireNonNull(handler).requestPathChange();
+      } else if (slowPath.isClearlyFaster(context.loop().getMonotonicNanos() - startNanos)) {
+        // The open probe keeps its link in use until the slow connection has drained.
+        fasterPath = this;
+        slowPath.onMove();
+        Objects.requireNonNull(handler).requestPathChange();
+      } else {
+        closeProbe();
+      }
     }
 
     @Override

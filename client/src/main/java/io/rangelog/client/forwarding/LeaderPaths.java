@@ -50,6 +50,13 @@ public final class LeaderPaths {
     links.close();
   }
 
+  /** Returns whether the client has several busy paths, and all of them are slow. */
+  boolean areAllPathsSlow() {
+    List<LeaderPath> busyPaths =
+        pathsByAddress.values().stream().filter(LeaderPath::isBusy).toList();
+    return busyPaths.size() > 1 && busyPaths.stream().allMatch(LeaderPath::isSlow);
+  }
+
   /** Returns null if the client should reach the leader directly. */
   @Nullable ForwarderLink findIngressLink(String leaderAddress) {
     ForwarderSet group = groups.findGroup(leaderAddress, pathsByAddress.size());

@@ -204,6 +204,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     return scheduler.getUnsentBytes() + scheduler.getInFlightBytes();
   }
 
+  @Override
+  public boolean hasUnsentRecords() {
+    return scheduler.getUnsentBytes() > 0;
+  }
+
   /** Returns the {@link SendTimeoutClock} at the last tick that followed an acknowledgement. */
   long getLastProgressNanos() {
     return lastProgressNanos;
@@ -501,18 +506,20 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     long inFlightBytes = scheduler.getInFlightBytes();
     window.removeSerials(SpanSet.read(reader), record -> listener.onOutcome(record, outcome));
     listener.onOutcomesApplied(this, window.getLastAnsweredSendNanos());
+    long nowNanos = context.loop().getMonotonicNanos();
+    long lingerNanos = reader.hasRemaining() ? Linger.limitNanos(reader.readVarint()) : 0;
     if (channel == null) {
       // A channel's link has its own interval.
-      listener.onLingerRecommended(
-          reader.hasRemaining() ? Linger.limitNanos(reader.readVarint()) : 0,
-          context.loop().getMonotonicNanos());
+      listener.onLingerRecommended(lingerNanos, nowNanos);
     }
+    path.addTransitSample(
+        reader.hasRemaining() ? window.computeAgeNanos(reader.readVarint(), nowNanos) : 0);
     if (scheduler.getInFlightBytes() < inFlightBytes) {
       congestionWindow.onAcknowledged(
           inFlightBytes - scheduler.getInFlightBytes(),
           inFlightBytes,
           window.getLastAnsweredSendNanos(),
-          context.loop().getMonotonicNanos());
+          nowNanos);
     }
     if (scheduler.getUnsentBytes() > 0) {
       flushTask.request();

@@ -2,6 +2,7 @@ package io.rangelog.client.produce;
 
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.client.forwarding.LeaderPath;
 import io.rangelog.client.forwarding.LeaderPaths;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
@@ -51,10 +52,9 @@ final class ConnectionPool {
               .setRequestsProcessId(true)
               .setConnectionNumber(++connectionCount)
               .build();
-      connection =
-          new ClientProduceConnection(
-              context, address, paths.getOrCreatePath(address), hello, encoder, listener);
-      if (disconnectedAddresses.remove(address)) {
+      LeaderPath path = paths.getOrCreatePath(address);
+      connection = new ClientProduceConnection(context, address, path, hello, encoder, listener);
+      if (disconnectedAddresses.remove(address) || path.avoidsSlowPath()) {
         connection.restartCongestionWindow();
       }
       connections.put(address, connection);

@@ -181,6 +181,7 @@ public final class Faults {
         yield new Scope(host);
       }
       case CONNECTION_STALL -> stallConnection(host, durationNanos);
+      case SLOW_PATH -> limitClientPaths(host, durationNanos);
       case GRACEFUL_STOP -> impairHost(host, () -> stopGracefully(target, durationNanos));
       case ROLLING_RESTART -> restartInTurn(durationNanos);
       case SLOW_CPU -> impairHost(host, () -> limitCpu(target.getProcess(), durationNanos));
@@ -323,6 +324,19 @@ public final class Faults {
       }
     }
     return new Scope(sources, destinations);
+  }
+
+  private Scope limitClientPaths(String host, long durationNanos) {
+    List<String> clientHosts = clients.stream().map(ClientHost::getHost).toList();
+    long bytesPerSecond = Draws.drawLogUniform(random, 500, 50_000);
+    for (String clientHost : clientHosts) {
+      network.setPathBandwidth(clientHost, host, bytesPerSecond);
+      holds.holdResource(
+          List.of(FaultKind.SLOW_PATH, clientHost, host),
+          durationNanos,
+          () -> network.removePathBandwidth(clientHost, host));
+    }
+    return new Scope(clientHosts, List.of(host));
   }
 
   private Scope stallConnection(String host, long durationNanos) {

@@ -59,7 +59,9 @@ public enum FaultKind {
   CLIENT_CRASH,
   CLIENT_PAUSE,
   /** Stops the data loop or an I/O loop of one broker, while its other loops run. */
-  HUNG_LOOP;
+  HUNG_LOOP,
+  /** Limits the bandwidth from each client to one broker. */
+  SLOW_PATH;
 
   /** Returns whether the fault can take synced data away from a broker. */
   public boolean destroysData() {

@@ -50,6 +50,11 @@ final class PendingRequest {
     return request.getHeader().getAgeNanos();
   }
 
+  /** Returns the bytes of the topic that the client still holds back for this leader. */
+  long getBacklogBytes() {
+    return request.getHeader().backlogBytes();
+  }
+
   long getHeapBytes() {
     return (long) payload.length + OBJECT_BYTES;
   }

@@ -56,6 +56,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   /** An idle client gets no announcement once it has left this many rejections unconfirmed. */
   private static final int MAX_UNCONFIRMED_ANNOUNCEMENT_COUNT = 32;
 
+  /** After a pause of its reads, a client's requests may be late for this long. */
+  private static final int PAUSE_MEMORY_TICK_COUNT = (int) (2e9 / DataPlaneConfig.TICK_NANOS);
+
   private final ProduceService service;
   private final Hello hello;
   private final Connection connection;
@@ -87,6 +90,8 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private long appendedEndSerial;
   private long partialReadCount;
   private long quotaPauseNanos;
+  private int recentPauseTickCount;
+  private boolean hasClientBacklog;
   private boolean readEnabled = true;
   private boolean closed;
 
@@ -242,6 +247,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     if (quotaPauseNanos <= 0 && !admitHeldRequests()) {
       return;
     }
+    recentPauseTickCount -= recentPauseTickCount > 0 && isReading() ? 1 : 0;
     heartbeat.onTick();
     connection.setStateBytes(
         (long) (minAttemptsByTopicId.size() + refusals.getProducerCount())
@@ -285,6 +291,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private void onProduce(byte[] payload) {
     PendingRequest request = new PendingRequest(this, payload, nextSerial);
     startRequest(request.getAttempt());
+    hasClientBacklog = request.getBacklogBytes() > 0;
     addRecentTopic(request.getTopicId());
     announceStateLosses(request.getTopicId());
     service.getAdmissionQueue().admitRecords(request);
@@ -337,7 +344,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   void setReadEnabled(boolean enabled) {
     readEnabled = enabled;
-    connection.setReadEnabled(isReading());
+    updateReading();
   }
 
   /** The notice precedes the request's acknowledgement, which would release further requests. */
@@ -350,6 +357,11 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   private void setQuotaPause(long pauseNanos) {
     quotaPauseNanos = pauseNanos;
+    updateReading();
+  }
+
+  private void updateReading() {
+    recentPauseTickCount = isReading() ? recentPauseTickCount : PAUSE_MEMORY_TICK_COUNT;
     connection.setReadEnabled(isReading());
   }
 
@@ -468,7 +480,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
             serials.write(payload);
             serials.clear();
             long lingerNanos = service.getCommitCycle().getLingerNanos();
-            if (lingerNanos > 0) {
+            if (hasClientBacklog && recentPauseTickCount == 0) {
+              payload.writeVarint(lingerNanos).writeVarint(nextSerial);
+            } else if (lingerNanos > 0) {
               payload.writeVarint(lingerNanos);
             }
             heartbeat.onFrameSent();
