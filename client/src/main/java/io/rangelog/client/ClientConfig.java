@@ -4,6 +4,7 @@ import io.rangelog.protocol.ClusterIds;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +29,7 @@ import java.util.regex.Pattern;
  *     of 5 ms, which saves up to 40% of the brokers' CPU time. It is off by default, because it
  *     slows a producer that waits for acknowledgements, and a client above 10,000 records/s lingers
  *     by itself. Turn it on in all of many slower clients (journal/commit-cycle.md).
+ * @param forwardingMode how many forwarders the producers use (default {@link ForwardingMode#AUTO})
  * @param security TLS trust and the token (default: plaintext, without a token)
  * @param clusterId the only cluster that the client uses, as {@code cluster status} shows it; empty
  *     (the default) for the first cluster that answers
@@ -45,6 +47,7 @@ public record ClientConfig(
     Duration silenceTimeout,
     Duration minFlushInterval,
     boolean alwaysLinger,
+    ForwardingMode forwardingMode,
     ClientSecurity security,
     String clusterId,
     LongSupplier maxTimeNanos) {
@@ -62,6 +65,7 @@ public record ClientConfig(
             "bootstrap address must have the form HOST:PORT, but is '" + address + "'");
       }
     }
+    Objects.requireNonNull(forwardingMode, "forwardingMode");
     requirePositive("ioThreadCount", ioThreadCount);
     requirePositive("sendBufferBytes", sendBufferBytes);
     requirePositive("connectionWindowBytes", connectionWindowBytes);
@@ -113,6 +117,7 @@ public record ClientConfig(
     private Duration silenceTimeout = Duration.ofMillis(750);
     private Duration minFlushInterval = Duration.ofNanos(500_000);
     private boolean alwaysLinger;
+    private ForwardingMode forwardingMode = ForwardingMode.AUTO;
     private ClientSecurity security = ClientSecurity.PLAINTEXT;
     private String clusterId = "";
     private LongSupplier maxTimeNanos = () -> Long.MAX_VALUE;
@@ -166,6 +171,11 @@ public record ClientConfig(
       return this;
     }
 
+    public Builder setForwardingMode(ForwardingMode forwardingMode) {
+      this.forwardingMode = forwardingMode;
+      return this;
+    }
+
     public Builder setSecurity(ClientSecurity security) {
       this.security = security;
       return this;
@@ -193,6 +203,7 @@ public record ClientConfig(
           silenceTimeout,
           minFlushInterval,
           alwaysLinger,
+          forwardingMode,
           security,
           clusterId,
           maxTimeNanos);

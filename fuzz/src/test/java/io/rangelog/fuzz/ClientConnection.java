@@ -104,6 +104,7 @@ final class ClientConnection implements ConnectionHandler {
         while (batch.readFrame()) {
           switch (batch.getType()) {
             case CREDIT -> batch.parsePayload(Credit.parser());
+            case CHANNEL_REOPEN -> {}
             case CHANNEL_CLOSE -> batch.parsePayload(Failure.parser());
             default -> parseFrame(batch.getType(), batch.copyPayload());
           }

@@ -7,7 +7,7 @@ import java.util.Arrays;
 /**
  * The CHANNEL_BATCH payload: a {@link Header}, then frames of the channels that share a link. Each
  * has a channel ID, a frame number, a type, a length and a payload. The frame number counts the
- * channel's earlier frames in the same direction, without CHANNEL_OPEN and CHANNEL_CLOSE.
+ * channel's earlier frames in the same direction, without those that open, close or reopen it.
  *
  * <p>An instance iterates over the frames of a received payload.
  */

@@ -12,6 +12,11 @@ public enum FrameType {
   HEARTBEAT(3),
   CONTROL_REQUEST(10),
   CONTROL_RESPONSE(11),
+  /**
+   * Only within a batch, from a forwarder to a client that has set {@code uses_grid}: a new channel
+   * would take a better path. It has no payload and no number. From wire version 6.
+   */
+  CHANNEL_REOPEN(19),
   /** See {@link ProduceRequest}. */
   PRODUCE(20),
   /** See {@link ProduceOutcome}. */

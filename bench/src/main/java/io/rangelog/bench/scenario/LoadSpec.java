@@ -1,5 +1,6 @@
 package io.rangelog.bench.scenario;
 
+import io.rangelog.client.ForwardingMode;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param producerIdCount the count of producer IDs per topic
  * @param dropsBacklog whether records that are still unsent at the end of the load are dropped
  * @param alwaysLinger the clients' setting of that name
+ * @param forwarding the clients' {@code forwardingMode}
  */
 public record LoadSpec(
     List<RatePoint> ratePoints,
@@ -20,7 +22,8 @@ public record LoadSpec(
     int producerIdCount,
     Duration sendTimeout,
     boolean dropsBacklog,
-    boolean alwaysLinger) {
+    boolean alwaysLinger,
+    ForwardingMode forwarding) {
 
   public static final int MAX_PRODUCER_ID_COUNT = 1 << 22;
 
@@ -87,6 +90,7 @@ public record LoadSpec(
     Duration sendTimeout = Duration.ofSeconds(60);
     boolean dropBacklog;
     boolean alwaysLinger;
+    ForwardingMode forwarding = ForwardingMode.AUTO;
 
     LoadSpec createSpec(FieldChecker fields) {
       List<RatePoint> points = fields.requireElements("rate", rate, RatePoint.Json::createPoint);
@@ -112,7 +116,8 @@ public record LoadSpec(
                   "producerIds", producerIds, minIdCount, MAX_PRODUCER_ID_COUNT),
           fields.requirePositive("sendTimeout", sendTimeout),
           dropBacklog,
-          alwaysLinger);
+          alwaysLinger,
+          forwarding);
     }
   }
 
@@ -126,7 +131,8 @@ public record LoadSpec(
         producerIdCount,
         sendTimeout,
         dropsBacklog,
-        alwaysLinger);
+        alwaysLinger,
+        forwarding);
   }
 
   /** Returns the rate of all threads together at {@code timeNanos}, bursts included. */

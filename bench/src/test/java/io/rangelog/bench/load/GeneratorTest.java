@@ -12,6 +12,7 @@ import io.rangelog.bench.scenario.LoadSpec.Burst;
 import io.rangelog.bench.scenario.LoadSpec.RatePoint;
 import io.rangelog.bench.scenario.TopicSpec;
 import io.rangelog.bench.scenario.TopicSpec.ValueFormat;
+import io.rangelog.client.ForwardingMode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +44,8 @@ class GeneratorTest {
             2,
             Duration.ofSeconds(1),
             /* dropsBacklog= */ false,
-            /* alwaysLinger= */ false);
+            /* alwaysLinger= */ false,
+            ForwardingMode.AUTO);
     long[] times = drawTimes(load);
 
     assertThat(times).isSorted().isEqualTo(drawTimes(load));

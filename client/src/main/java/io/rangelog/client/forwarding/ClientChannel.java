@@ -16,6 +16,7 @@ public final class ClientChannel extends ChannelEndpoint {
   private final ConnectionHandler handler;
   private final ChannelCredit credit = new ChannelCredit();
   private Credit firstGrant = Credit.getDefaultInstance();
+  private boolean reopenRequested;
 
   /** {@code handler} also receives the later CREDIT frames, after they have taken effect. */
   ClientChannel(ForwarderLink link, ConnectionHandler handler) {
@@ -39,9 +40,17 @@ public final class ClientChannel extends ChannelEndpoint {
     return link.estimateDelayNanos();
   }
 
-  /** Returns whether the channel has closed because a standby has replaced its forwarder. */
-  public boolean isForwarderReplaced() {
-    return link.isReplaced();
+  /** Returns whether a new channel would work: on a standby, or on its forwarder's other path. */
+  public boolean hasReplacement() {
+    return link.isReplaced() || (reopenRequested && link.isOpen());
+  }
+
+  @Override
+  public void onReopenRequest() {
+    reopenRequested = true;
+    if (handler instanceof LeaderPath.Handler pathHandler) {
+      pathHandler.requestPathChange();
+    }
   }
 
   @Override
@@ -62,6 +71,9 @@ public final class ClientChannel extends ChannelEndpoint {
 
   @Override
   public void onChannelClose(Failure failure) {
+    if (!credit.isGranted()) {
+      link.onChannelRefused();
+    }
     String message = "forwarder " + link.getAddress() + ": " + failure.getMessage();
     handler.onClose(failure.toBuilder().setMessage(message).build());
   }

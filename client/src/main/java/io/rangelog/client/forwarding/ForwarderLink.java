@@ -29,6 +29,10 @@ final class ForwarderLink extends Link {
   private static final int FLUSHES_PER_PROBE = 40;
 
   private static final int MAX_UNUSED_TICK_COUNT = 4;
+
+  /** The client keeps retrying a refused channel, and each new link would cost a handshake. */
+  private static final int REFUSAL_LINGER_TICK_COUNT = 40;
+
   private static final int SMOOTHING_TICK_COUNT = 32;
   private static final double MAX_SILENCE_FACTOR = 1.5;
 
@@ -45,6 +49,7 @@ final class ForwarderLink extends Link {
   private int forwarderClientCount;
   private int sampleCount;
   private int unusedTickCount;
+  private int lingerTickCount;
   private boolean echoReceived;
   private boolean closedByClient;
 
@@ -80,18 +85,14 @@ final class ForwarderLink extends Link {
     return forwarderClientCount;
   }
 
-  ClientChannel connectChannel(
-      String leaderAddress, Hello hello, boolean allowsRelay, ConnectionHandler handler) {
+  ClientChannel connectChannel(ChannelOpen request, ConnectionHandler handler) {
     ClientChannel channel = new ClientChannel(this, handler);
-    openChannel(
-        channel.getChannelId(),
-        ChannelOpen.newBuilder()
-            .setLeaderAddress(leaderAddress)
-            .setHello(hello)
-            .setAllowsRelay(allowsRelay)
-            .build(),
-        channel);
+    openChannel(channel.getChannelId(), request, channel);
     return channel;
+  }
+
+  void onChannelRefused() {
+    lingerTickCount = REFUSAL_LINGER_TICK_COUNT;
   }
 
   /** Names the link that takes over from this one, and keeps it open for a few more ticks. */
@@ -133,7 +134,8 @@ final class ForwarderLink extends Link {
   }
 
   void onTick() {
-    unusedTickCount = getChannelCount() > 0 ? 0 : unusedTickCount + 1;
+    lingerTickCount = Math.max(0, lingerTickCount - 1);
+    unusedTickCount = getChannelCount() > 0 || lingerTickCount > 0 ? 0 : unusedTickCount + 1;
     if (isOpen() && getEchoes().isAwaitingEcho()) {
       silence.onTick(Ticker.INTERVAL_NANOS);
     }

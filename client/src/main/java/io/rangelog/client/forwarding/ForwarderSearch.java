@@ -2,6 +2,7 @@ package io.rangelog.client.forwarding;
 
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ChannelOpen;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
@@ -65,9 +66,11 @@ final class ForwarderSearch {
           links
               .getOrConnect(address)
               .connectChannel(
-                  leaderAddress,
-                  createProbeHello(context),
-                  /* allowsRelay= */ true,
+                  ChannelOpen.newBuilder()
+                      .setLeaderAddress(leaderAddress)
+                      .setHello(createProbeHello(context))
+                      .setAllowsRelay(true)
+                      .build(),
                   new ProbeHandler(address)));
     }
   }

@@ -3,6 +3,7 @@ package io.rangelog.client.forwarding;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One client's forwarder and standby among the brokers of one ingress group. */
@@ -27,6 +28,7 @@ final class ForwarderSet {
   private final EventLoop loop;
   private final List<String> addresses;
   private final Predicate<String> isUsable;
+  private final UnaryOperator<String> findRack;
   private @Nullable ForwarderLink active;
   private @Nullable ForwarderLink standby;
 
@@ -36,7 +38,12 @@ final class ForwarderSet {
    * @param isUsable tests whether a broker is believed to run
    */
   ForwarderSet(
-      ForwarderLinks links, EventLoop loop, List<String> addresses, Predicate<String> isUsable) {
+      ForwarderLinks links,
+      EventLoop loop,
+      List<String> addresses,
+      Predicate<String> isUsable,
+      UnaryOperator<String> findRack) {
+    this.findRack = findRack;
     this.links = links;
     this.loop = loop;
     this.addresses = addresses;
@@ -55,6 +62,10 @@ final class ForwarderSet {
       connectStandby();
     }
     return active;
+  }
+
+  boolean isForwarder(ForwarderLink link) {
+    return link == active;
   }
 
   /** Returns 0 while the group has no forwarder that has reported its clients. */
@@ -153,11 +164,18 @@ final class ForwarderSet {
     }
   }
 
+  /** Prefers another rack than that of {@code excludedAddress}, since a rack may fail at once. */
   private @Nullable ForwarderLink connectRandomMember(String excludedAddress) {
     List<String> candidates =
         addresses.stream()
             .filter(address -> !address.equals(excludedAddress) && isUsable.test(address))
             .toList();
+    String excludedRack = findRack.apply(excludedAddress);
+    List<String> remoteCandidates =
+        candidates.stream()
+            .filter(address -> !findRack.apply(address).equals(excludedRack))
+            .toList();
+    candidates = remoteCandidates.isEmpty() ? candidates : remoteCandidates;
     return candidates.isEmpty()
         ? null
         : links.getOrConnect(candidates.get(loop.getRandom().nextInt(candidates.size())));

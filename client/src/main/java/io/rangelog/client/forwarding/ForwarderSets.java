@@ -1,5 +1,6 @@
 package io.rangelog.client.forwarding;
 
+import io.rangelog.client.ForwardingMode;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.client.control.ControlClient;
@@ -7,7 +8,9 @@ import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.GetClusterStatus;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  * any broker forwards to any other.
  *
  * <p>With c clients and groups of g, a broker writes to c/g client links and g broker links. For a
- * rack of r brokers, the rack as one group needs fewer links once c/g exceeds r.
+ * rack of r brokers, the rack as one group needs fewer links once c/g exceeds r. With that many
+ * clients, all brokers form one group instead, the <i>grid</i>: each needs links only within its
+ * rack and its replica set, because a second forwarder passes on the channels to other racks.
  */
 final class ForwarderSets {
   /** In a smaller cluster or group, the second hop costs more packets than the first one saves. */
@@ -44,7 +49,8 @@ final class ForwarderSets {
   private final Map<String, String> racksByAddress = new HashMap<>();
   private ClusterStatus lastStatus = ClusterStatus.getDefaultInstance();
   private double meanRackSize;
-  private boolean groupPerRack;
+  private boolean hasManyClients;
+  private @Nullable ForwarderSet grid;
   private long nanosUntilRefresh;
   private boolean refreshing;
 
@@ -106,7 +112,7 @@ final class ForwarderSets {
     List<ForwarderSet> candidates = new ArrayList<>();
     groupsByMembers.forEach(
         (members, group) -> {
-          if (!Objects.equals(racksByAddress.get(members.get(0)), rack)) {
+          if (group != grid && !Objects.equals(racksByAddress.get(members.get(0)), rack)) {
             candidates.add(group);
           }
         });
@@ -137,10 +143,10 @@ final class ForwarderSets {
       reportCount += group.getForwarderClientCount() > 0 ? 1 : 0;
     }
     double threshold =
-        (groupPerRack ? 1.5 : 2) * meanRackSize * Math.sqrt(lastStatus.getBrokersCount());
-    boolean hasManyClients = clientCountSum > threshold * reportCount;
-    if (2 * reportCount > groupsByMembers.size() && hasManyClients != groupPerRack) {
-      groupPerRack = hasManyClients;
+        (hasManyClients ? 1.5 : 2) * meanRackSize * Math.sqrt(lastStatus.getBrokersCount());
+    boolean isAboveThreshold = clientCountSum > threshold * reportCount;
+    if (2 * reportCount > groupsByMembers.size() && isAboveThreshold != hasManyClients) {
+      hasManyClients = isAboveThreshold;
       updateGroups();
     }
   }
@@ -163,13 +169,32 @@ final class ForwarderSets {
   }
 
   private void updateGroups() {
-    List<List<String>> memberLists = divideBrokers(lastStatus, groupPerRack);
+    boolean usesGrid = selectsGrid();
+    List<List<String>> memberLists =
+        usesGrid
+            ? List.of(racksByAddress.keySet().stream().sorted().toList())
+            : divideBrokers(lastStatus, /* groupPerRack= */ hasManyClients);
     groupsByMembers.keySet().retainAll(memberLists);
     groupsByAddress.clear();
     for (List<String> members : memberLists) {
       ForwarderSet group = groupsByMembers.computeIfAbsent(members, this::createGroup);
       members.forEach(address -> groupsByAddress.put(address, group));
     }
+    grid = usesGrid ? groupsByMembers.get(memberLists.get(0)) : null;
+  }
+
+  /** Until an upgrade is finalized, a forwarder may be one that would link to every leader. */
+  private boolean selectsGrid() {
+    ForwardingMode mode = context.config().forwardingMode();
+    return (mode == ForwardingMode.ONE_LINK || (mode == ForwardingMode.AUTO && hasManyClients))
+        && lastStatus.getBrokersCount() >= MIN_BROKER_COUNT
+        && Arrays.stream(FeatureVersion.values())
+            .filter(version -> !version.isAtLeast(FeatureVersion.V0_5))
+            .noneMatch(version -> version.getRelease().equals(lastStatus.getFeatureVersion()));
+  }
+
+  boolean isGridLink(ForwarderLink link) {
+    return grid != null && grid.isForwarder(link);
   }
 
   private void endRefresh() {
@@ -182,6 +207,7 @@ final class ForwarderSets {
         links,
         context.loop(),
         members,
-        address -> aliveAddresses.contains(address) && !context.brokers().isSuspected(address));
+        address -> aliveAddresses.contains(address) && !context.brokers().isSuspected(address),
+        address -> racksByAddress.getOrDefault(address, ""));
   }
 }

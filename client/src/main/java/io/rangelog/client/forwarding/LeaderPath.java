@@ -3,6 +3,7 @@ package io.rangelog.client.forwarding;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.TimeoutBackoff;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ChannelOpen;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
@@ -58,6 +59,8 @@ public final class LeaderPath {
     long getBacklogBytes();
 
     boolean hasUnsentRecords();
+
+    long getAcknowledgementDelayNanos();
 
     /** Asks for the connection's close, so that the next one takes another path. */
     void requestPathChange();
@@ -173,16 +176,17 @@ public final class LeaderPath {
     return handler != null && (wasOfferedRecords || handler.hasUnsentRecords());
   }
 
-  boolean isSlow() {
-    return slowPath.isSlow();
+  long getAcknowledgementDelayNanos() {
+    return Objects.requireNonNull(handler).getAcknowledgementDelayNanos();
+  }
+
+  /** Returns null if the connection is direct. */
+  @Nullable ForwarderLink getLink() {
+    return link;
   }
 
   boolean hasConnection() {
     return handler != null;
-  }
-
-  long getFlushIntervalNanos() {
-    return link == null ? 0 : link.getFlushIntervalNanos();
   }
 
   boolean isExpired() {
@@ -211,7 +215,7 @@ public final class LeaderPath {
     }
     closeProbe();
     slowPath.reviewSamples(handler.hasUnsentRecords());
-    if (slowPath.needsProbe() && !paths.areAllPathsSlow()) {
+    if (slowPath.needsProbe() && paths.mayHaveFasterPath(this, slowPath::isClearlyFaster)) {
       ForwarderLink otherLink =
           link == null ? paths.selectFallbackLink(address, new HashSet<>()) : null;
       if (!Objects.equals(otherLink, link)) {
@@ -245,7 +249,14 @@ public final class LeaderPath {
       ConnectionHandler connectionHandler) {
     return firstHop == null
         ? context.network().connect(context.loop(), address, hello, connectionHandler)
-        : firstHop.connectChannel(address, hello, allowsRelay, connectionHandler);
+        : firstHop.connectChannel(
+            ChannelOpen.newBuilder()
+                .setLeaderAddress(address)
+                .setHello(hello)
+                .setAllowsRelay(allowsRelay)
+                .setUsesGrid(!allowsRelay && paths.isGridLink(firstHop))
+                .build(),
+            connectionHandler);
   }
 
   private void closeProbe() {

@@ -6,10 +6,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The path to each leader that a client uses, and the links and groups that the paths share. */
 public final class LeaderPaths {
+  private static final int POLLS_PER_FLUSH = 4;
+
+  /** A poll that precedes its link's next flush, whose interval varies, would cost a wake-up. */
+  private static final int POLL_MARGIN_DIVISOR = 16;
+
   private final LoopContext context;
   private final ForwarderLinks links;
   private final ForwarderSets groups;
@@ -29,13 +35,30 @@ public final class LeaderPaths {
             new LeaderPath(context, this, address, new ForwarderSearch(context, links, address)));
   }
 
-  /** Returns the shortest flush interval of any connection, which is 0 for a direct one. */
-  public long computeMinFlushIntervalNanos() {
-    return pathsByAddress.values().stream()
-        .filter(LeaderPath::hasConnection)
-        .mapToLong(LeaderPath::getFlushIntervalNanos)
-        .min()
-        .orElse(0);
+  /**
+   * Returns how often the client must hand its buffered records to their connections, which is 0 if
+   * one is direct. A link collects them when it flushes, so polls only start idle links. If all
+   * paths share one link, its next flush is the only time at which a record can leave.
+   */
+  public long computePollIntervalNanos() {
+    long minNanos = Long.MAX_VALUE;
+    ForwarderLink firstLink = null;
+    boolean hasOneLink = true;
+    for (LeaderPath path : pathsByAddress.values()) {
+      if (path.hasConnection()) {
+        ForwarderLink link = path.getLink();
+        if (link == null) {
+          return 0;
+        }
+        firstLink = firstLink == null ? link : firstLink;
+        hasOneLink &= link == firstLink;
+        minNanos = Math.min(minNanos, link.getFlushIntervalNanos());
+      }
+    }
+    if (firstLink == null) {
+      return 0;
+    }
+    return hasOneLink ? minNanos + minNanos / POLL_MARGIN_DIVISOR : minNanos / POLLS_PER_FLUSH;
   }
 
   public void onTick() {
@@ -50,11 +73,18 @@ public final class LeaderPaths {
     links.close();
   }
 
-  /** Returns whether the client has several busy paths, and all of them are slow. */
-  boolean areAllPathsSlow() {
-    List<LeaderPath> busyPaths =
-        pathsByAddress.values().stream().filter(LeaderPath::isBusy).toList();
-    return busyPaths.size() > 1 && busyPaths.stream().allMatch(LeaderPath::isSlow);
+  /** Returns false if the client has other busy paths, and none has a clearly shorter delay. */
+  boolean mayHaveFasterPath(LeaderPath slowPath, LongPredicate isClearlyFaster) {
+    List<LeaderPath> otherPaths =
+        pathsByAddress.values().stream().filter(path -> path != slowPath && path.isBusy()).toList();
+    return otherPaths.isEmpty()
+        || otherPaths.stream()
+            .mapToLong(LeaderPath::getAcknowledgementDelayNanos)
+            .anyMatch(isClearlyFaster);
+  }
+
+  boolean isGridLink(ForwarderLink link) {
+    return groups.isGridLink(link);
   }
 
   /** Returns null if the client should reach the leader directly. */

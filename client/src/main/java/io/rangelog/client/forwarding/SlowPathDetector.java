@@ -47,10 +47,6 @@ final class SlowPathDetector {
     minTransitNanos = NO_SAMPLE;
   }
 
-  boolean isSlow() {
-    return slowReviewCount > 0;
-  }
-
   /** Returns whether to probe another path now. Failed probes become rare too. */
   boolean needsProbe() {
     int minCount = MIN_SLOW_REVIEW_COUNT << Math.min(2 * uselessMoveCount, 2 * MAX_DOUBLING_COUNT);
@@ -58,9 +54,9 @@ final class SlowPathDetector {
         && (Integer.bitCount(slowReviewCount) == 1 || slowReviewCount % MIN_HOLD_REVIEW_COUNT == 0);
   }
 
-  /** Returns whether a path that has opened a connection in {@code openNanos} is clearly better. */
-  boolean isClearlyFaster(long openNanos) {
-    return 2 * openNanos < reviewedTransitNanos;
+  /** Returns whether a path that has answered in {@code delayNanos} is clearly better. */
+  boolean isClearlyFaster(long delayNanos) {
+    return 2 * delayNanos < reviewedTransitNanos;
   }
 
   void onMove() {

@@ -205,6 +205,11 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   @Override
+  public long getAcknowledgementDelayNanos() {
+    return congestionWindow.getSmoothedDelayNanos();
+  }
+
+  @Override
   public boolean hasUnsentRecords() {
     return scheduler.getUnsentBytes() > 0;
   }
@@ -355,7 +360,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     if (channel != null && channel.getLink().isClosed()) {
       countTransferFailure();
     }
-    if (channel != null && channel.isForwarderReplaced()) {
+    if (channel != null && channel.hasReplacement()) {
       changePath();
       return;
     }

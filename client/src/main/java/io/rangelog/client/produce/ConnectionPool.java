@@ -23,7 +23,7 @@ final class ConnectionPool {
   /** The brokers whose last connection closed, perhaps because they were overloaded. */
   private final Set<String> disconnectedAddresses = new HashSet<>();
 
-  private long minFlushIntervalNanos;
+  private long pollIntervalNanos;
   private long clientId;
   private long connectionCount;
 
@@ -79,7 +79,7 @@ final class ConnectionPool {
   /** Links come first, so that a forwarder's silence is not attributed to its channels. */
   void onTick(long timeoutClockNanos) {
     paths.onTick();
-    minFlushIntervalNanos = paths.computeMinFlushIntervalNanos();
+    pollIntervalNanos = paths.computePollIntervalNanos();
     listConnections().forEach(connection -> connection.onTick(timeoutClockNanos));
   }
 
@@ -88,9 +88,9 @@ final class ConnectionPool {
     paths.close();
   }
 
-  /** Returns the shortest flush interval of any connection, as of the last tick. */
-  long getMinFlushIntervalNanos() {
-    return minFlushIntervalNanos;
+  /** Returns {@link LeaderPaths#computePollIntervalNanos} as of the last tick. */
+  long getPollIntervalNanos() {
+    return pollIntervalNanos;
   }
 
   int getConnectionCount() {

@@ -36,9 +36,6 @@ public final class Sender implements Ticker.Listener {
   /** A client is quiet after this many flush intervals without a record. */
   private static final int QUIET_INTERVAL_COUNT = 4;
 
-  /** A link collects the buffered records when it flushes, so these polls only start idle links. */
-  private static final int POLLS_PER_LINK_FLUSH = 4;
-
   private final LoopContext context;
   private final EventLoop loop;
   private final ControlClient control;
@@ -63,6 +60,9 @@ public final class Sender implements Ticker.Listener {
   private String lastConnectionError = "none";
   private @Nullable Runnable onDrained;
 
+  /** Null while the loop does not poll the buffer. */
+  private EventLoop.@Nullable Timer pollTimer;
+
   public Sender(LoopContext context, ControlClient control, PendingCalls calls) {
     this.context = context;
     this.loop = context.loop();
@@ -77,7 +77,7 @@ public final class Sender implements Ticker.Listener {
             () -> context.loop().execute(this::startPolling));
     UnresolvedRecords records = new UnresolvedRecords(loop, buffer, this::checkDrained);
     ConnectionPool pool =
-        new ConnectionPool(context, control, new ConnectionEvents(), this::dispatchBufferedRecords);
+        new ConnectionPool(context, control, new ConnectionEvents(), this::onLinkFlush);
     this.unresolvedRecords = records;
     this.connections = pool;
     this.topics =
@@ -268,18 +268,30 @@ public final class Sender implements Ticker.Listener {
   }
 
   private void pollBuffer() {
+    pollTimer = null;
     if (!buffer.stopPollingIfEmpty()) {
       dispatchBufferedRecords();
-      long intervalNanos =
-          Math.max(
-              context.config().minFlushInterval().toNanos(),
-              connections.getMinFlushIntervalNanos() / POLLS_PER_LINK_FLUSH);
-      long lingerNanos = selectLingerNanos();
-      if (lingerNanos > intervalNanos) {
-        intervalNanos = Linger.computeDelayNanos(loop.getWallClockNanos(), lingerNanos);
-      }
-      loop.schedule(intervalNanos, this::pollBuffer);
+      schedulePoll();
     }
+  }
+
+  /** A link's flush collects the records like a poll, and so restarts the poll interval. */
+  private void onLinkFlush() {
+    dispatchBufferedRecords();
+    if (pollTimer != null && connections.getPollIntervalNanos() > 0) {
+      pollTimer.cancel();
+      schedulePoll();
+    }
+  }
+
+  private void schedulePoll() {
+    long intervalNanos =
+        Math.max(context.config().minFlushInterval().toNanos(), connections.getPollIntervalNanos());
+    long lingerNanos = selectLingerNanos();
+    if (lingerNanos > intervalNanos) {
+      intervalNanos = Linger.computeDelayNanos(loop.getWallClockNanos(), lingerNanos);
+    }
+    pollTimer = loop.schedule(intervalNanos, this::pollBuffer);
   }
 
   private long selectLingerNanos() {

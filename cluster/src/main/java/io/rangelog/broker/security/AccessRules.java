@@ -130,6 +130,7 @@ final class AccessRules {
           CHANNEL_BATCH,
           CHANNEL_OPEN,
           CHANNEL_CLOSE,
+          CHANNEL_REOPEN,
           CREDIT,
           DELIVERY,
           REDIRECT,

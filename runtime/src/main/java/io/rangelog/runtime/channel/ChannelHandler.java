@@ -11,6 +11,9 @@ public interface ChannelHandler {
    */
   void onChannelFrame(ChannelBatch batch);
 
+  /** The forwarder asks for a new channel in place of this one. */
+  default void onReopenRequest() {}
+
   /** The channel or its link has failed. Never called after {@link Link#closeChannel}. */
   void onChannelClose(Failure failure);
 }

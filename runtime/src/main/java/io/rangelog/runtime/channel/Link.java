@@ -288,6 +288,12 @@ public abstract class Link implements ConnectionHandler {
         onChannelOpen(channelId, received.parsePayload(ChannelOpen.parser()));
       }
       case CHANNEL_CLOSE -> removeChannel(channelId, received.parsePayload(Failure.parser()));
+      case CHANNEL_REOPEN -> {
+        ChannelHandler handler = channels.get(channelId);
+        if (handler != null) {
+          handler.onReopenRequest();
+        }
+      }
       default -> deliverFrame(channelId, received);
     }
   }

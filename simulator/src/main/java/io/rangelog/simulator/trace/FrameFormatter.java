@@ -71,6 +71,7 @@ final class FrameFormatter {
       case BARRIER_RESPONSE -> parseAndFormat(BarrierResponse.parser(), payload);
       case CHANNEL_BATCH -> formatBatch(new ChannelBatch(payload));
       case CHANNEL_OPEN -> parseAndFormat(ChannelOpen.parser(), payload);
+      case CHANNEL_REOPEN -> "";
       case CHANNEL_CLOSE -> parseAndFormat(Failure.parser(), payload);
       case SUBSCRIBE -> parseAndFormat(Subscribe.parser(), payload);
       case CREDIT -> parseAndFormat(Credit.parser(), payload);

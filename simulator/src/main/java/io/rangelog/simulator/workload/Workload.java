@@ -2,6 +2,7 @@ package io.rangelog.simulator.workload;
 
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ForwardingMode;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
@@ -330,6 +331,8 @@ public final class Workload {
     return ClientConfig.createBuilder(scenario.getSeedAddresses())
         .setRack(random.nextBoolean() ? "" : scenario.getRack(random.nextInt(3)))
         .setSendBufferBytes(Draws.drawLogUniform(random, 16 << 10, 16 << 20))
+        // No run has enough clients for them to choose one link by themselves.
+        .setForwardingMode(scenario.seed() % 2 == 0 ? ForwardingMode.ONE_LINK : ForwardingMode.AUTO)
         .setConnectionWindowBytes(Draws.drawLogUniform(random, 512, 4 << 20))
         .setSendTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 60_000)))
         .setRequestTimeout(Duration.ofNanos(Draws.drawNanos(random, 2_000, 30_000)))

@@ -2,6 +2,7 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.client.ForwardingMode;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
@@ -49,9 +50,14 @@ final class ForwardedRun implements FrameObserver {
   }
 
   ForwardedRun(RunBuilder builder) {
+    this(builder, ForwardingMode.AUTO);
+  }
+
+  ForwardedRun(RunBuilder builder, ForwardingMode mode) {
     run = builder.setBrokerCount(BROKER_COUNT).start();
     keys = createKeyPerBroker(run, BROKER_COUNT);
-    producer = run.startProducer("producer");
+    producer =
+        run.startProducer(run.createClient(config -> config.setForwardingMode(mode)), "producer");
     run.getNetwork().addObserver(this);
     producer.startTraffic(keys, SEND_INTERVAL);
     run.runFor(Duration.ofSeconds(2));

@@ -47,10 +47,6 @@ final class ClientLink extends Link {
             : 0);
   }
 
-  int getForwardedChannelCount() {
-    return forwardedChannels.size();
-  }
-
   @Override
   protected void scheduleFlush() {
     service.getClientPacer().requestFlush(this);
@@ -97,27 +93,37 @@ final class ClientLink extends Link {
     if (leaderId == service.getBrokerId()) {
       service.admitChannel(this, channelId, channelHello);
     } else {
-      ForwardingPeerLink peerLink = service.getOrConnectPeer(leaderId, address);
-      ForwardingPeerLink relayLink =
-          request.getAllowsRelay() ? service.findRelayLink(leaderId, peerLink) : null;
-      ForwardedChannel channel =
-          new ForwardedChannel(
-              service,
-              this,
-              channelId,
-              relayLink == null ? peerLink : relayLink,
-              forwardedChannels::remove);
-      if (relayLink != null) {
-        service.getRelays().addAttempt(leaderId, relayLink.getBrokerId(), channel::isGranted);
-      }
-      forwardedChannels.add(channel);
-      channel.start(
-          ChannelOpen.newBuilder()
-              .setLeaderAddress(address)
-              .setHello(channelHello)
-              .setNeedsRelay(relayLink != null)
-              .build());
+      forwardChannel(channelId, request, leaderId, channelHello);
     }
+  }
+
+  private void forwardChannel(
+      long channelId, ChannelOpen request, int leaderId, Hello channelHello) {
+    String address = request.getLeaderAddress();
+    ForwardingPeerLink relayLink = null;
+    if (request.getUsesGrid()) {
+      relayLink = service.getGrid().findLink(leaderId);
+    } else if (request.getAllowsRelay()) {
+      relayLink = service.findRelayLink(leaderId, service.getOrConnectPeer(leaderId, address));
+    }
+    ForwardedChannel channel =
+        new ForwardedChannel(
+            service,
+            this,
+            channelId,
+            relayLink == null ? service.getOrConnectPeer(leaderId, address) : relayLink);
+    if (request.getUsesGrid()) {
+      service.getGrid().addChannel(channel, leaderId, relayLink);
+    } else if (relayLink != null) {
+      service.getRelays().addAttempt(leaderId, relayLink.getBrokerId(), channel::isGranted);
+    }
+    channel.addToSet(forwardedChannels);
+    channel.start(
+        ChannelOpen.newBuilder()
+            .setLeaderAddress(address)
+            .setHello(channelHello)
+            .setNeedsRelay(relayLink != null)
+            .build());
   }
 
   /** Only the client times out the link, as on a direct connection. */

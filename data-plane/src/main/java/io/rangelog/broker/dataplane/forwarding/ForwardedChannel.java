@@ -9,7 +9,9 @@ import io.rangelog.runtime.MemoryBudgets;
 import io.rangelog.runtime.channel.ChannelCredit;
 import io.rangelog.runtime.channel.ChannelHandler;
 import io.rangelog.runtime.channel.Link;
-import java.util.function.Consumer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Copies the frames of one channel between a link from its client's side and one toward its leader.
@@ -24,7 +26,7 @@ final class ForwardedChannel {
 
   private final ForwardingService service;
   private final Link clientLink;
-  private final Consumer<ForwardedChannel> onClosed;
+  private final List<Set<ForwardedChannel>> containingSets = new ArrayList<>(3);
   private final long clientChannelId;
   private final ForwardingPeerLink peerLink;
   private final long peerChannelId;
@@ -33,13 +35,13 @@ final class ForwardedChannel {
   /** The request bytes that were copied since the peer link's queue was last seen empty. */
   private long queuedBytes;
 
+  private boolean reopenRequested;
+
   ForwardedChannel(
       ForwardingService service,
       Link clientLink,
       long clientChannelId,
-      ForwardingPeerLink peerLink,
-      Consumer<ForwardedChannel> onClosed) {
-    this.onClosed = onClosed;
+      ForwardingPeerLink peerLink) {
     this.service = service;
     this.clientLink = clientLink;
     this.clientChannelId = clientChannelId;
@@ -47,7 +49,22 @@ final class ForwardedChannel {
     this.peerChannelId = peerLink.allocateChannelId();
   }
 
+  /** Keeps this channel in {@code channels} until it closes. Must precede {@link #start}. */
+  void addToSet(Set<ForwardedChannel> channels) {
+    channels.add(this);
+    containingSets.add(channels);
+  }
+
+  /** Asks the client once to replace this channel. */
+  void requestReopen() {
+    if (!reopenRequested) {
+      reopenRequested = true;
+      clientLink.sendFrame(clientChannelId, 0, FrameType.CHANNEL_REOPEN, new byte[0], 0, 0);
+    }
+  }
+
   void start(ChannelOpen request) {
+    addToSet(service.getForwardedChannels());
     clientLink.addChannel(clientChannelId, new RequestHandler());
     if (!closeIfPeerQueueIsFull()) {
       peerLink.openChannel(peerChannelId, request, new ResponseHandler());
@@ -85,9 +102,9 @@ final class ForwardedChannel {
         batch.getLength());
   }
 
-  private void close(Failure failure) {
+  void close(Failure failure) {
     clientLink.closeChannel(clientChannelId, failure);
-    onClosed.accept(this);
+    containingSets.forEach(channels -> channels.remove(this));
     peerLink.closeChannel(peerChannelId, failure);
   }
 

@@ -7,6 +7,8 @@ import io.rangelog.runtime.LatencyStage;
 import io.rangelog.runtime.SilenceDetector;
 import io.rangelog.runtime.TickDeadline;
 import io.rangelog.runtime.channel.Link;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * A link to another broker. Both sides forward channels over it, so one direction's requests share
@@ -14,6 +16,8 @@ import io.rangelog.runtime.channel.Link;
  */
 final class ForwardingPeerLink extends Link {
   private static final long PROBE_INTERVAL_NANOS = 250_000_000;
+
+  private static final long MAX_ECHO_HOLD_NANOS = 100_000_000;
 
   // As for a direct connection: closing the link makes every client reconnect and resend.
   private static final long MIN_TIMEOUT_NANOS = 750_000_000;
@@ -27,7 +31,11 @@ final class ForwardingPeerLink extends Link {
   /** The base round trip is the lowest of the last one to two periods. */
   private static final long BASE_PERIOD_NANOS = 30_000_000_000L;
 
+  /** Belongs to the {@link GridRouter}. */
+  int slowTickCount;
+
   private final ForwardingService service;
+  private final Set<ForwardedChannel> gridChannels = new LinkedHashSet<>();
   private final int brokerId;
   private final SilenceDetector silence = new SilenceDetector(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
   private long unusedNanos;
@@ -44,6 +52,21 @@ final class ForwardingPeerLink extends Link {
 
   int getBrokerId() {
     return brokerId;
+  }
+
+  /** Returns the channels whose second forwarder is this link's peer. */
+  Set<ForwardedChannel> getGridChannels() {
+    return gridChannels;
+  }
+
+  /** Returns for how long an echo has been awaited without any. */
+  long getSilentNanos() {
+    return silence.getSilentNanos();
+  }
+
+  /** Returns the latest round trip, or the present silence if an echo can no longer explain it. */
+  long getDelayNanos() {
+    return Math.max(getEchoes().getRoundTripNanos(), getSilentNanos() - MAX_ECHO_HOLD_NANOS);
   }
 
   /** Returns whether the handshake has taken as long as a client waits for its channel. */
@@ -93,8 +116,12 @@ final class ForwardingPeerLink extends Link {
     } else {
       ForwardingPeerLink leaderLink =
           service.getOrConnectPeer(leaderId, request.getLeaderAddress());
-      new ForwardedChannel(service, this, channelId, leaderLink, _ -> {})
-          .start(request.toBuilder().clearNeedsRelay().build());
+      ChannelOpen.Builder relayed = request.toBuilder().clearNeedsRelay();
+      // The first forwarder must know each frame type that the leader sends.
+      relayed
+          .getHelloBuilder()
+          .setMaxVersion(Math.min(request.getHello().getMaxVersion(), getWireVersion()));
+      new ForwardedChannel(service, this, channelId, leaderLink).start(relayed.build());
     }
   }
 
@@ -115,5 +142,6 @@ final class ForwardingPeerLink extends Link {
   @Override
   protected void onLinkClose(Failure failure) {
     service.removePeerLink(brokerId, this);
+    service.getGrid().leaveLink(this, /* closesChannels= */ false);
   }
 }

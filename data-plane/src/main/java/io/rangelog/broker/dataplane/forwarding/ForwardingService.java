@@ -13,6 +13,7 @@ import io.rangelog.runtime.bridge.FrameParser;
 import io.rangelog.runtime.bridge.LoopBridge;
 import io.rangelog.runtime.channel.Link;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,6 +60,8 @@ public final class ForwardingService {
   /** The newest link to each broker, whichever side has connected. New channels use it. */
   private final Map<Integer, ForwardingPeerLink> peerLinksByBrokerId = new HashMap<>();
 
+  private final Set<ForwardedChannel> forwardedChannels = new HashSet<>();
+  private final GridRouter grid = new GridRouter(this);
   private final RelaySelector relays;
   private final Map<Integer, String> liveAddressesByBrokerId = new TreeMap<>();
   private Map<String, Integer> brokerIdsByAddress = Map.of();
@@ -98,6 +101,7 @@ public final class ForwardingService {
 
   /** Sets the registered brokers, which are the only destinations that a client may name. */
   public void setBrokers(List<BrokerInfo> brokers) {
+    grid.setBrokers(brokers);
     brokerIdsByAddress = new HashMap<>();
     liveAddressesByBrokerId.clear();
     for (BrokerInfo broker : brokers) {
@@ -177,6 +181,14 @@ public final class ForwardingService {
       pauseIfBridgeIsFull(link);
     }
     return link;
+  }
+
+  GridRouter getGrid() {
+    return grid;
+  }
+
+  Set<ForwardedChannel> getForwardedChannels() {
+    return forwardedChannels;
   }
 
   RelaySelector getRelays() {
@@ -284,12 +296,12 @@ public final class ForwardingService {
     boolean hasPeerBacklog = peerLinks.stream().anyMatch(link -> link.getQueuedBytes() > 0);
     List.copyOf(peerLinks).forEach(ForwardingPeerLink::onTick);
     List.copyOf(clientLinks).forEach(link -> link.onTick(hasPeerBacklog));
-    // A forwarded channel is on both a client link and a peer link.
+    grid.onTick(List.copyOf(peerLinks));
+    // A forwarded channel is on two links.
     int channelCount =
         peerLinks.stream().mapToInt(Link::getChannelCount).sum()
-            + clientLinks.stream()
-                .mapToInt(link -> link.getChannelCount() - 2 * link.getForwardedChannelCount())
-                .sum();
+            + clientLinks.stream().mapToInt(Link::getChannelCount).sum()
+            - 2 * forwardedChannels.size();
     clientCount = Math.max(channelCount, clientCount * CLIENT_COUNT_DECAY);
     tickScheduled = false;
     scheduleTick();
