@@ -5,9 +5,9 @@ package io.rangelog.protocol;
  * a {@link SpanSet} of record serial numbers. Acknowledgements arrive in any order, and may name
  * records that the client has already taken back after a rejection.
  *
- * <p>Two optional varints follow: the recommended {@link Linger}, and the count of records that the
- * connection has received. Only a client that states a backlog gets that count, and only while the
- * broker reads its requests without pauses.
+ * <p>Two optional varints follow: the recommended {@link Linger}, and the nanoseconds since the
+ * last acknowledged record reached the broker. Only a request that states a backlog gets that time,
+ * and only while the broker reads its connection without pauses.
  */
 public enum ProduceOutcome {
   APPENDED(1),

@@ -147,9 +147,9 @@ public final class LeaderPath {
     offeredBytes += sizeBytes;
   }
 
-  /** Takes the {@linkplain SlowPathDetector transit delay} that an acknowledgement has shown. */
-  public void addTransitSample(long transitNanos) {
-    slowPath.addSample(transitNanos);
+  /** Takes the delay of an acknowledgement, and the part of it that its leader may have caused. */
+  public void addDelaySample(long delayNanos, long residenceNanos) {
+    slowPath.addSample(delayNanos, residenceNanos);
   }
 
   /**

@@ -2,20 +2,21 @@ package io.rangelog.client.forwarding;
 
 /**
  * Decides when the path to one leader is too slow for the client's records, and for how long the
- * client then avoids it. A path is slow if records queue in the client while every acknowledgement
- * shows a long <i>transit delay</i>: the age of the oldest request that the leader had not
- * received. A slow leader or disk causes no such delay, so an overload moves no client.
+ * client then avoids it. A path is slow if records queue in the client, and most of their delay is
+ * <i>transit</i>: the time to their acknowledgement, less their residence at the leader. A slow
+ * leader or disk therefore moves no client.
  */
 final class SlowPathDetector {
-  /** Half of the queueing that a congestion window allows. */
-  private static final long MIN_TRANSIT_NANOS = 100_000_000;
+  /** A quarter of the queueing that a congestion window allows. */
+  private static final long MIN_TRANSIT_NANOS = 50_000_000;
 
   private static final int MIN_SLOW_REVIEW_COUNT = 2;
   private static final int MIN_HOLD_REVIEW_COUNT = 16;
   private static final int MAX_DOUBLING_COUNT = 4;
-  private static final long NO_SAMPLE = Long.MAX_VALUE;
 
-  private long minTransitNanos = NO_SAMPLE;
+  private long transitSumNanos;
+  private long residenceSumNanos;
+  private int sampleCount;
   private long reviewedTransitNanos;
   private int slowReviewCount;
 
@@ -25,9 +26,10 @@ final class SlowPathDetector {
   private int recentMoveCount;
   private int reviewCountSinceMove;
 
-  /** {@code transitNanos} is 0 if the client has no backlog, or the leader delays its reads. */
-  void addSample(long transitNanos) {
-    minTransitNanos = Math.min(minTransitNanos, transitNanos);
+  void addSample(long delayNanos, long residenceNanos) {
+    transitSumNanos += Math.max(0, delayNanos - residenceNanos);
+    residenceSumNanos += Math.min(delayNanos, residenceNanos);
+    sampleCount++;
   }
 
   /** Evaluates the samples since the last call, which is a second ago. */
@@ -36,15 +38,16 @@ final class SlowPathDetector {
     if (reviewCountSinceMove > 2 * getHoldReviewCount()) {
       recentMoveCount = 0;
     }
-    if (!hasBacklog || minTransitNanos < MIN_TRANSIT_NANOS) {
+    if (!hasBacklog
+        || transitSumNanos < Math.max(residenceSumNanos, sampleCount * MIN_TRANSIT_NANOS)) {
       slowReviewCount = 0;
       reviewedTransitNanos = 0;
       uselessMoveCount = hasBacklog ? uselessMoveCount : 0;
-    } else if (minTransitNanos != NO_SAMPLE) {
+    } else if (sampleCount > 0) {
       slowReviewCount++;
-      reviewedTransitNanos = minTransitNanos;
+      reviewedTransitNanos = transitSumNanos / sampleCount;
     }
-    minTransitNanos = NO_SAMPLE;
+    clearSamples();
   }
 
   /** Returns whether to probe another path now. Failed probes become rare too. */
@@ -68,13 +71,19 @@ final class SlowPathDetector {
 
   /** Discards the evidence about the path of a connection that has ended. */
   void onClose() {
-    minTransitNanos = NO_SAMPLE;
+    clearSamples();
     slowReviewCount = 0;
   }
 
   /** Returns whether a recent move forbids a return to the preferred path. */
   boolean holdsPath() {
     return recentMoveCount > 0 && reviewCountSinceMove < getHoldReviewCount();
+  }
+
+  private void clearSamples() {
+    transitSumNanos = 0;
+    residenceSumNanos = 0;
+    sampleCount = 0;
   }
 
   private int getHoldReviewCount() {

@@ -517,9 +517,9 @@ final class ClientProduceConnection implements LeaderPath.Handler {
       // A channel's link has its own interval.
       listener.onLingerRecommended(lingerNanos, nowNanos);
     }
-    path.addTransitSample(
-        reader.hasRemaining() ? window.computeAgeNanos(reader.readVarint(), nowNanos) : 0);
     if (scheduler.getInFlightBytes() < inFlightBytes) {
+      long delayNanos = nowNanos - window.getLastAnsweredSendNanos();
+      path.addDelaySample(delayNanos, reader.hasRemaining() ? reader.readVarint() : delayNanos);
       congestionWindow.onAcknowledged(
           inFlightBytes - scheduler.getInFlightBytes(),
           inFlightBytes,

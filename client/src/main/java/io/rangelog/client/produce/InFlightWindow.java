@@ -52,12 +52,6 @@ final class InFlightWindow {
     return lastAnsweredSendNanos;
   }
 
-  /** Returns the age of the oldest request with a record from {@code firstSerial} on, or 0. */
-  long computeAgeNanos(long firstSerial, long nowNanos) {
-    Map.Entry<Long, Request> entry = requestsByLastSerial.ceilingEntry(firstSerial);
-    return entry == null ? 0 : nowNanos - entry.getValue().sendNanos;
-  }
-
   /** Removes the records with the given serial numbers, ignoring those already removed. */
   void removeSerials(SpanSet serials, Consumer<PendingRecord> action) {
     if (!serials.isEmpty() && serials.getLast(serials.getSpanCount() - 1) >= nextSerial) {

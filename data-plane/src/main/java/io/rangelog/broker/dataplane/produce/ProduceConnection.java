@@ -56,14 +56,13 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   /** An idle client gets no announcement once it has left this many rejections unconfirmed. */
   private static final int MAX_UNCONFIRMED_ANNOUNCEMENT_COUNT = 32;
 
-  /** After a pause of its reads, a client's requests may be late for this long. */
-  private static final int PAUSE_MEMORY_TICK_COUNT = (int) (2e9 / DataPlaneConfig.TICK_NANOS);
-
   private final ProduceService service;
   private final Hello hello;
   private final Connection connection;
   private final TopicAccess access;
+  private final EventLoop loop;
   private final ProduceQuota quota;
+  private final ResidenceTimer residenceTimer = new ResidenceTimer();
   private final ClientHeartbeat heartbeat;
   private final CoalescedTask acknowledgementTask;
   private final Map<ProduceOutcome, SpanSet> unsentSerials = new EnumMap<>(ProduceOutcome.class);
@@ -90,8 +89,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private long appendedEndSerial;
   private long partialReadCount;
   private long quotaPauseNanos;
-  private int recentPauseTickCount;
-  private boolean hasClientBacklog;
+  private boolean wasReading = true;
   private boolean readEnabled = true;
   private boolean closed;
 
@@ -102,6 +100,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       Connection connection,
       TopicAccess access) {
     this.service = service;
+    this.loop = loop;
     this.hello = hello;
     this.connection = connection;
     this.access = access;
@@ -247,7 +246,6 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     if (quotaPauseNanos <= 0 && !admitHeldRequests()) {
       return;
     }
-    recentPauseTickCount -= recentPauseTickCount > 0 && isReading() ? 1 : 0;
     heartbeat.onTick();
     connection.setStateBytes(
         (long) (minAttemptsByTopicId.size() + refusals.getProducerCount())
@@ -291,7 +289,6 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   private void onProduce(byte[] payload) {
     PendingRequest request = new PendingRequest(this, payload, nextSerial);
     startRequest(request.getAttempt());
-    hasClientBacklog = request.getBacklogBytes() > 0;
     addRecentTopic(request.getTopicId());
     announceStateLosses(request.getTopicId());
     service.getAdmissionQueue().admitRecords(request);
@@ -304,7 +301,11 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     if (pauseNanos > 0) {
       startQuotaPause(pauseNanos);
     }
+    long firstSerial = nextSerial;
     nextSerial = request.computeEndSerial();
+    if (request.getBacklogBytes() > 0) {
+      residenceTimer.addRequest(firstSerial, nextSerial, loop.getMonotonicNanos());
+    }
     if (!request.isFinished() && service.canQueueRequest(request.getTopicId())) {
       queuedRequests.add(request);
       service.getAdmissionQueue().addRequest(request);
@@ -361,7 +362,10 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   }
 
   private void updateReading() {
-    recentPauseTickCount = isReading() ? recentPauseTickCount : PAUSE_MEMORY_TICK_COUNT;
+    if (isReading() && !wasReading) {
+      residenceTimer.onReadsResumed(loop.getMonotonicNanos());
+    }
+    wasReading = isReading();
     connection.setReadEnabled(isReading());
   }
 
@@ -478,10 +482,13 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
             WireWriter payload = new WireWriter();
             outcome.write(payload);
             serials.write(payload);
+            long residenceNanos =
+                residenceTimer.takeResidenceNanos(
+                    serials.getLast(serials.getSpanCount() - 1), loop.getMonotonicNanos());
             serials.clear();
             long lingerNanos = service.getCommitCycle().getLingerNanos();
-            if (hasClientBacklog && recentPauseTickCount == 0) {
-              payload.writeVarint(lingerNanos).writeVarint(nextSerial);
+            if (residenceNanos != ResidenceTimer.UNKNOWN) {
+              payload.writeVarint(lingerNanos).writeVarint(residenceNanos);
             } else if (lingerNanos > 0) {
               payload.writeVarint(lingerNanos);
             }
