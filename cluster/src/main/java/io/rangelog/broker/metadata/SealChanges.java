@@ -397,7 +397,11 @@ final class SealChanges {
   }
 
   private void dropHandoffsFrom(OpenStream source) {
-    for (OpenStream target : List.copyOf(source.getTopic().getOpenStreams())) {
+    List<OpenStream> targets =
+        source.getTopic().getOpenStreams().stream()
+            .filter(stream -> !stream.operations.isEmpty())
+            .toList();
+    for (OpenStream target : targets) {
       for (PendingOperation operation : List.copyOf(target.getOperations())) {
         if (operation.getPrepare().getSourceStreamId() == source.getStreamId()) {
           editor.removeOperation(target, operation);

@@ -50,10 +50,11 @@ public final class Reports {
     }
     ArrayNode brokers = report.putArray("brokers");
     for (ClusterStatus.Broker broker : status.getBrokersList()) {
-      brokers
-          .addObject()
+      ObjectNode entry = brokers.addObject();
+      entry
           .put("id", broker.getEndpoint().getBrokerId())
           .put("rack", broker.getEndpoint().getRack())
+          .put("machine", broker.getMachineId())
           .put("address", broker.getEndpoint().getAddress())
           .put("alive", broker.getAlive())
           .put("mode", broker.getMode().name().toLowerCase(Locale.ROOT))
@@ -61,6 +62,7 @@ public final class Reports {
           .put("recordsPerSecond", broker.getLedRecordsPerSecond())
           .put("utilizationPercent", broker.getUtilizationPercent())
           .put("leaderWeightPercent", broker.getLeaderWeightPercent());
+      broker.getReplicaSetIdsList().forEach(entry.putArray("replicaSets")::add);
     }
     ArrayNode delays = report.putArray("delays");
     for (ClusterStatus.Broker broker : status.getBrokersList()) {

@@ -3,6 +3,7 @@ package io.rangelog.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.rangelog.protocol.proto.ClusterStatus;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.scenario.SimulationScenario;
 import java.time.Duration;
@@ -43,6 +44,10 @@ class ReplicaSetTest {
     // The two remaining members share the first remaining broker of that rack with its own set.
     List<Integer> expectedIds =
         List.of(memberIds.get(0), memberIds.get(1), lostId < 3 ? lostId + 3 : lostId % 3);
+    run.runFor(Duration.ofSeconds(1));
+    assertThat(run.await(run.getAdmin().getClusterStatusAsync()).getBrokersList())
+        .map(ClusterStatus.Broker::getReplicaSetIdsCount)
+        .containsExactlyInAnyOrder(0, 1, 1, 1, 1, 1, 1, 1, 2);
     run.pollUntil("the changed set", () -> run.getReplicaIds(Keys.LOWER).containsAll(expectedIds));
     run.finish();
   }

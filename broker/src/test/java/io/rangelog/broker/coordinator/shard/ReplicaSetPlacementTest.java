@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.metadata.OpenStream;
+import io.rangelog.broker.metadata.proto.PendingOperation;
 import io.rangelog.protocol.proto.GetRoutes;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.protocol.version.FeatureVersion;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,31 @@ class ReplicaSetPlacementTest {
   }
 
   @Test
+  void streamsMigrateToTheirSetsOnlyAfterTheFinalizationAndAFewAtATime() {
+    cluster.featureVersion = FeatureVersion.V0_4;
+    cluster.createTopic(30 * 16);
+    List<FakeBroker> stoppedBrokers =
+        IntStream.range(0, 9)
+            .mapToObj(index -> cluster.brokers.get(3 * index + index % 3))
+            .toList();
+    stoppedBrokers.forEach(broker -> broker.setAlive(false));
+    cluster.runForSeconds(10);
+    stoppedBrokers.forEach(FakeBroker::restart);
+    cluster.runForSeconds(60);
+    assertThat(countMisplacedStreams()).isGreaterThan(12);
+
+    cluster.featureVersion = FeatureVersion.V0_5;
+    cluster.commandDelayNanos = MILLISECONDS.toNanos(150);
+    cluster.waitUntil(() -> !cluster.getTopic().getPendingOperations().isEmpty(), 2);
+    cluster.runForSeconds(0.1);
+
+    assertThat(cluster.getTopic().getPendingOperations())
+        .filteredOn(PendingOperation::hasPrepare)
+        .hasSizeBetween(1, 12);
+    cluster.waitUntil(this::areStreamsOnTheirSets, 30);
+  }
+
+  @Test
   void topicWithoutAutoscalingKeepsItsTemporaryFollower() {
     cluster.createTopic(FakeCluster.TOPIC_NAME, 1, TopicSettings.newBuilder().setAutoscale(false));
     FakeBroker follower = cluster.getReplica(cluster.getStream(), 1);
@@ -89,8 +116,13 @@ class ReplicaSetPlacementTest {
   }
 
   private boolean areStreamsOnTheirSets() {
+    return countMisplacedStreams() == 0;
+  }
+
+  private long countMisplacedStreams() {
     return cluster.getTopic().getOpenStreams().stream()
         .map(OpenStream::getBrokerIds)
-        .allMatch(ids -> ids.stream().allMatch(id -> id / 3 == ids.getFirst() / 3));
+        .filter(ids -> ids.stream().anyMatch(id -> id / 3 != ids.getFirst() / 3))
+        .count();
   }
 }

@@ -9,6 +9,7 @@ import io.rangelog.broker.cluster.proto.LeaderMessage;
 import io.rangelog.broker.cluster.registry.ClusterView;
 import io.rangelog.broker.cluster.registry.FeatureRules;
 import io.rangelog.broker.cluster.registry.MembershipStore;
+import io.rangelog.broker.cluster.replicaset.ReplicaSet;
 import io.rangelog.protocol.Findings;
 import io.rangelog.protocol.ShardIds;
 import io.rangelog.protocol.proto.BrokerMode;
@@ -365,6 +366,11 @@ public final class RequestRouter {
             .setLeaderWeightPercent(broker.load().utilization().leaderWeightPercent())
             .setImpaired(
                 broker.alive() && broker.load().checks().getImpairment() != Impairment.NONE)
+            .setMachineId(broker.location().machineId())
+            .addAllReplicaSetIds(
+                broker.replicaSets().getSetsOfBroker(broker.getBrokerId()).stream()
+                    .map(ReplicaSet::id)
+                    .toList())
             .setMode(broker.mode());
       }
     }
