@@ -17,6 +17,8 @@ import io.rangelog.broker.coordinator.RangeBudget;
 import io.rangelog.broker.coordinator.shard.TopicShard;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
+import io.rangelog.broker.dataplane.relay.DeliveryRelay;
+import io.rangelog.broker.dataplane.relay.RelaySource;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.security.AccessControl;
 import io.rangelog.broker.security.TokenTable;
@@ -48,11 +50,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 import org.jspecify.annotations.Nullable;
 
 /** One running broker. It lives as long as its runtime, and is safe to kill at any moment. */
@@ -68,6 +73,7 @@ public final class Broker {
   private final FeatureGate features;
   private final FlushPolicy flushPolicy = new FlushPolicy();
   private final DeliveryService delivery;
+  private final RelaySource relaySource;
   private final ClusterNode clusterNode;
 
   /** Null if every client may do everything. */
@@ -81,6 +87,8 @@ public final class Broker {
   private volatile int httpPort;
   private final CompletableFuture<OutboxDrainer> outboxDrainer = new CompletableFuture<>();
   private volatile ByteString delegationSecretHash = ByteString.EMPTY;
+
+  private volatile @Nullable DeliveryRelay relay;
 
   private Broker(
       BrokerConfig config,
@@ -108,6 +116,10 @@ public final class Broker {
             runtime.deliveryLoops(),
             storage,
             this::loadTopicSettings);
+    relaySource =
+        new RelaySource(
+            delivery,
+            (hello, acceptor) -> checkHandshake(hello, (checked, _) -> acceptor.apply(checked)));
     clusterNode =
         new ClusterNode(
             config.cluster(),
@@ -329,8 +341,13 @@ public final class Broker {
     runtime.controlLoop().execute(() -> routeRequest(request, responder));
   }
 
-  /** The cluster is checked before the token, which another cluster would call unknown. */
   private Network.Admission answerHandshake(Hello hello) {
+    return checkHandshake(hello, this::admit);
+  }
+
+  /** The cluster is checked before the token, which another cluster would call unknown. */
+  private Network.Admission checkHandshake(
+      Hello hello, BiFunction<Hello, TopicAccess, Network.Admission> acceptor) {
     long clusterId = getClusterId();
     // Either end of a PEER_CONTROL connection may find its cluster later, so its frames are
     // checked.
@@ -353,8 +370,8 @@ public final class Broker {
     return SharedConnection.admitSessions(
         hello,
         accessControl == null
-            ? admit(hello, TopicAccess.UNRESTRICTED)
-            : accessControl.admit(hello, this::admit));
+            ? acceptor.apply(hello, TopicAccess.UNRESTRICTED)
+            : accessControl.admit(hello, acceptor));
   }
 
   private Network.Admission admit(Hello hello, TopicAccess access) {
@@ -362,6 +379,11 @@ public final class Broker {
     return switch (hello.getKind()) {
       case CLIENT_CONTROL, PEER_CONTROL, PEER_REQUESTS -> clusterNode.admit(hello);
       case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer(hello);
+      case CLIENT_DELIVERY_RELAY -> {
+        DeliveryRelay started = relay;
+        yield started == null ? refuseWhileStarting() : started.admitClient(hello);
+      }
+      case PEER_DELIVERY_RELAY -> node == null ? refuseWhileStarting() : relaySource.admitRelay();
       case CLIENT_PRODUCE, CLIENT_FORWARDING ->
           node == null ? refuseWhileStarting() : node.admitConnection(hello, access);
       case PEER_REPLICATION, PEER_TRANSFER, PEER_FORWARDING -> {
@@ -402,6 +424,13 @@ public final class Broker {
               clusterId,
               identity,
               controlPlane);
+      relay =
+          new DeliveryRelay(
+              runtime.deliveryLoops().getLast(),
+              runtime.network(),
+              flushPolicy,
+              context.createHello(ConnectionKind.PEER_DELIVERY_RELAY),
+              delivery::setRelayClientCount);
       runtime
           .dataLoop()
           .execute(
@@ -441,6 +470,11 @@ public final class Broker {
     @Override
     public void onBrokers(List<BrokerInfo> brokers) {
       memory.setBrokers(brokers);
+      Objects.requireNonNull(relay)
+          .setBrokerAddresses(
+              brokers.stream()
+                  .map(each -> each.endpoint().getAddress())
+                  .collect(Collectors.toSet()));
       List<BrokerInfo> peers =
           brokers.stream()
               .filter(each -> each.alive() && each.getBrokerId() != config.cluster().brokerId())

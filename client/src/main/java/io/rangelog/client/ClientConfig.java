@@ -30,6 +30,8 @@ import java.util.regex.Pattern;
  *     slows a producer that waits for acknowledgements, and a client above 10,000 records/s lingers
  *     by itself. Turn it on in all of many slower clients (journal/commit-cycle.md).
  * @param forwardingMode how many forwarders the producers use (default {@link ForwardingMode#AUTO})
+ * @param relayMode whether consumers with a filter read through a relay (default {@link
+ *     RelayMode#AUTO})
  * @param security TLS trust and the token (default: plaintext, without a token)
  * @param clusterId the only cluster that the client uses, as {@code cluster status} shows it; empty
  *     (the default) for the first cluster that answers
@@ -48,6 +50,7 @@ public record ClientConfig(
     Duration minFlushInterval,
     boolean alwaysLinger,
     ForwardingMode forwardingMode,
+    RelayMode relayMode,
     ClientSecurity security,
     String clusterId,
     LongSupplier maxTimeNanos) {
@@ -57,6 +60,7 @@ public record ClientConfig(
 
   public ClientConfig {
     bootstrapAddresses = List.copyOf(bootstrapAddresses);
+    Objects.requireNonNull(relayMode, "relayMode");
     requirePositive("bootstrap address count", bootstrapAddresses.size());
     for (String address : bootstrapAddresses) {
       Matcher matcher = ADDRESS.matcher(address);
@@ -118,6 +122,7 @@ public record ClientConfig(
     private Duration minFlushInterval = Duration.ofNanos(500_000);
     private boolean alwaysLinger;
     private ForwardingMode forwardingMode = ForwardingMode.AUTO;
+    private RelayMode relayMode = RelayMode.AUTO;
     private ClientSecurity security = ClientSecurity.PLAINTEXT;
     private String clusterId = "";
     private LongSupplier maxTimeNanos = () -> Long.MAX_VALUE;
@@ -176,6 +181,11 @@ public record ClientConfig(
       return this;
     }
 
+    public Builder setRelayMode(RelayMode relayMode) {
+      this.relayMode = relayMode;
+      return this;
+    }
+
     public Builder setSecurity(ClientSecurity security) {
       this.security = security;
       return this;
@@ -204,6 +214,7 @@ public record ClientConfig(
           minFlushInterval,
           alwaysLinger,
           forwardingMode,
+          relayMode,
           security,
           clusterId,
           maxTimeNanos);

@@ -28,11 +28,17 @@ public final class WireVersion {
 
   public static boolean isClient(ConnectionKind kind) {
     return switch (kind) {
-      case CLIENT_CONTROL, CLIENT_PRODUCE, CLIENT_CONSUME, CLIENT_FORWARDING -> true;
+      case CLIENT_CONTROL,
+          CLIENT_PRODUCE,
+          CLIENT_CONSUME,
+          CLIENT_FORWARDING,
+          CLIENT_DELIVERY_RELAY ->
+          true;
       case PEER_CONTROL,
           PEER_REPLICATION,
           PEER_TRANSFER,
           PEER_FORWARDING,
+          PEER_DELIVERY_RELAY,
           PEER_REQUESTS,
           CONNECTION_KIND_UNSPECIFIED,
           UNRECOGNIZED ->

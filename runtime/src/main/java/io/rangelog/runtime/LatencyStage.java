@@ -19,6 +19,9 @@ public enum LatencyStage {
   /** In a replica, from the publication of a commit until a delivery loop serves it. */
   DELIVERY,
 
+  /** In a relay, from the arrival of a delivery until it is passed on. */
+  RELAY,
+
   /** On any event loop, the time by which a timer runs late. */
   LOOP_DELAY;
 

@@ -33,6 +33,7 @@ public final class RangelogDriver implements SharedClusterDriver {
             .setSendTimeout(scenario.load().sendTimeout())
             .setForwardingMode(scenario.load().forwarding())
             .setAlwaysLinger(scenario.load().alwaysLinger())
+            .setRelayMode(scenario.consumers().relay())
             .build();
     this.topicSuffix = topicSuffix;
     consumerOptions =

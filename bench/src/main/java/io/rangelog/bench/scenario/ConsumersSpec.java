@@ -1,17 +1,23 @@
 package io.rangelog.bench.scenario;
 
+import io.rangelog.client.RelayMode;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The consumer classes, and the threads and clients that their workers share. */
 public record ConsumersSpec(
-    int threadCount, int clientCount, boolean compression, List<ConsumerClass> classes) {
+    int threadCount,
+    int clientCount,
+    boolean compression,
+    RelayMode relay,
+    List<ConsumerClass> classes) {
 
   static final class Json {
     int threads = 1;
     @Nullable Integer clients;
     boolean compression = true;
+    RelayMode relay = RelayMode.AUTO;
     List<ConsumerClass.Json> classes = List.of();
 
     ConsumersSpec createSpec(FieldChecker fields, List<TopicSpec> topics, Duration runDuration) {
@@ -26,6 +32,7 @@ public record ConsumersSpec(
           fields.requireInteger("threads", threads, 1, 256),
           clients == null ? threads : fields.requireInteger("clients", clients, 1, 10_000),
           compression,
+          relay,
           specs);
     }
   }

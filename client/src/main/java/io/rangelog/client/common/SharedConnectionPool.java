@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections that the consumers of one loop share. Each closes with its last session. Lagging
@@ -21,17 +22,19 @@ public final class SharedConnectionPool {
   public final class Entry {
     private final String address;
     private final Hello hello;
+    private final @Nullable RelayLink relay;
     private final SharedConnection connection;
     private final Set<Connection> sessions = new HashSet<>();
     private boolean lagging;
     private long backlogBytes;
     private long deliveredBytes;
 
-    private Entry(String address, Hello hello, boolean lagging) {
+    private Entry(String address, Hello hello, boolean lagging, @Nullable RelayLink relay) {
+      this.relay = relay;
       this.address = address;
       this.hello = hello;
       this.lagging = lagging;
-      this.connection = new SharedConnection(loop, network, address, hello);
+      this.connection = new SharedConnection(loop, relay == null ? network : relay, address, hello);
     }
 
     public SharedConnection getConnection() {
@@ -52,8 +55,9 @@ public final class SharedConnectionPool {
     /** Returns whether a session may stay. A lone one does unless another connection has room. */
     public boolean tryKeepSession(boolean isSessionLagging) {
       if (lagging != isSessionLagging
+          && relay == null
           && sessions.size() == 1
-          && findEntry(address, hello, isSessionLagging).isEmpty()) {
+          && findEntry(address, hello, isSessionLagging, /* relay= */ null).isEmpty()) {
         lagging = isSessionLagging;
       }
       return lagging == isSessionLagging;
@@ -82,6 +86,7 @@ public final class SharedConnectionPool {
   private final ReplicaRankings rankings;
   private final List<Entry> entries = new ArrayList<>();
   private final TimeoutBackoff backoff = new TimeoutBackoff();
+  private @Nullable RelayLink latestRelay;
   private long lastSlowTransferNanos;
 
   SharedConnectionPool(EventLoop loop, Network network) {
@@ -112,22 +117,38 @@ public final class SharedConnectionPool {
     lastSlowTransferNanos = loop.getMonotonicNanos();
   }
 
-  /** Returns a connection on which the caller must open a session at once. */
-  public Entry getOrConnect(String address, Hello hello, boolean lagging) {
+  /** Returns the latest link to a relay, which may be closed. */
+  public Optional<RelayLink> getRelay() {
+    return Optional.ofNullable(latestRelay);
+  }
+
+  public void setRelay(RelayLink relay) {
+    latestRelay = relay;
+  }
+
+  /**
+   * Returns a connection on which the caller must open a session at once.
+   *
+   * @param relay a link that is not closed, or null for a direct connection
+   */
+  public Entry getOrConnect(
+      String address, Hello hello, boolean lagging, @Nullable RelayLink relay) {
     entries.removeIf(entry -> entry.connection.isClosed());
-    return findEntry(address, hello, lagging)
+    return findEntry(address, hello, lagging, relay)
         .orElseGet(
             () -> {
-              Entry entry = new Entry(address, hello, lagging);
+              Entry entry = new Entry(address, hello, lagging, relay);
               entries.add(entry);
               return entry;
             });
   }
 
-  private Optional<Entry> findEntry(String address, Hello hello, boolean lagging) {
+  private Optional<Entry> findEntry(
+      String address, Hello hello, boolean lagging, @Nullable RelayLink relay) {
     return entries.stream()
         .filter(entry -> entry.lagging == lagging && entry.connection.canOpenSession())
         .filter(entry -> entry.address.equals(address) && entry.hello.equals(hello))
+        .filter(entry -> entry.relay == relay)
         .findFirst();
   }
 }

@@ -47,6 +47,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private final SourceTable sources;
   private final ReplicaRebalancer rebalancer;
   private final SlowPathSwitcher slowPaths;
+  private final RelayRouter relays;
   private LossTracker losses;
   private int refusalCount;
   private boolean resolvingEnd;
@@ -73,16 +74,18 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
         new ReadReplicaSelector(
             context, progress.getUnfinishedIntervals(), lagMeter, sources::hasConnection);
     ReplicaProbe.Factory probeFactory =
-        (address, probed, scope) ->
+        (address, relay, probed, scope) ->
             new ReplicaProbe(
                 progress,
                 probed,
                 scope,
                 listener ->
-                    new ReplicaConnection(context, address, options, lagMeter.copy(), listener));
+                    new ReplicaConnection(
+                        context, address, relay, options, lagMeter.copy(), listener));
     this.rebalancer =
         new ReplicaRebalancer(context.loop(), sources, selector, lagMeter, probeFactory);
     this.slowPaths = new SlowPathSwitcher(sources, selector, probeFactory);
+    this.relays = new RelayRouter(context, options, sources, probeFactory);
     this.locator = new Locator(context.loop(), control, start, progress, this);
   }
 
@@ -134,6 +137,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
     sources.onTick();
     rebalancer.onTick();
     slowPaths.onTick();
+    relays.onTick();
     locator.onTick(context.network().getMaxUsualHandshakeNanos());
   }
 
@@ -241,6 +245,16 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   }
 
   @Override
+  public void onRelayClose(ReplicaConnection connection, String reason) {
+    if (context.brokers().isSuspected(connection.getAddress())) {
+      onClose(connection, reason);
+    } else {
+      LOG.debug("Relayed connection to {} closed: {}", connection.getAddress(), reason);
+      relays.onRelayClose(connection);
+    }
+  }
+
+  @Override
   public void onResourceExhausted(ReplicaConnection connection, String reason) {
     // The broker is not suspected, which would make the client replace its control connection.
     sources.removeConnection(connection);
@@ -303,6 +317,7 @@ final class Fetcher implements Ticker.Listener, ReplicaConnection.Listener, Loca
   private void closeConnections() {
     sources.closeConnections();
     rebalancer.cancelProbes();
+    relays.cancelMoves();
     slowPaths.cancelTrial();
   }
 

@@ -13,8 +13,8 @@ final class PathMeter {
   private static final int PERIOD_TICK_COUNT = 4;
   private static final long PERIOD_NANOS = PERIOD_TICK_COUNT * Ticker.INTERVAL_NANOS;
 
-  /** A commit and a flush of a busy cluster take less. */
-  private static final long MIN_SLOW_DELAY_NANOS = 150_000_000;
+  /** About twice what a commit and a flush take in a busy cluster. */
+  private static final long MIN_SLOW_DELAY_NANOS = 80_000_000;
 
   /** A backlog that shrinks by less than this share of the elapsed time is lasting. */
   private static final int CATCH_UP_DIVISOR = 10;

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.common.LoopContext;
 import io.rangelog.client.common.ReceiptMonitor;
+import io.rangelog.client.common.RelayLink;
 import io.rangelog.client.common.SharedConnectionPool;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.Delivery;
@@ -48,11 +49,17 @@ final class ReplicaConnection implements ConnectionHandler {
     /** Replaces {@link #onClose} if the broker had no resources for the connection. */
     void onResourceExhausted(ReplicaConnection connection, String reason);
 
+    /** Replaces {@link #onClose} if a relay has closed the session, whose source may be healthy. */
+    default void onRelayClose(ReplicaConnection connection, String reason) {
+      onClose(connection, reason);
+    }
+
     void onClose(ReplicaConnection connection, String reason);
   }
 
   private final LoopContext context;
   private final String address;
+  private final @Nullable RelayLink relay;
   private final Listener listener;
 
   /** A consumer has a session per broker, which must not each hold a parsed copy. */
@@ -84,6 +91,7 @@ final class ReplicaConnection implements ConnectionHandler {
   ReplicaConnection(
       LoopContext context,
       String address,
+      @Nullable RelayLink relay,
       ConsumerOptions options,
       LagMeter lagMeter,
       Listener listener) {
@@ -91,6 +99,7 @@ final class ReplicaConnection implements ConnectionHandler {
     this.filter = options.filter();
     this.context = context;
     this.address = address;
+    this.relay = relay;
     this.listener = listener;
     this.startNanos = context.loop().getMonotonicNanos();
     this.receipts = new ReceiptMonitor(this::computeReceiptTimeoutNanos);
@@ -101,7 +110,9 @@ final class ReplicaConnection implements ConnectionHandler {
             .setAcceptsCompression(acceptsCompression)
             .build();
     this.poolEntry =
-        context.consumeConnections().getOrConnect(address, hello, lagMeter.isLagging());
+        context
+            .consumeConnections()
+            .getOrConnect(address, hello, relay == null && lagMeter.isLagging(), relay);
     this.pathMeter = new PathMeter(context.loop(), poolEntry::getDeliveredBytes);
     this.sharedConnection = poolEntry.getConnection();
     this.connection = poolEntry.openSession(this);
@@ -136,6 +147,11 @@ final class ReplicaConnection implements ConnectionHandler {
 
   String getAddress() {
     return address;
+  }
+
+  /** Returns null for a direct connection. */
+  @Nullable RelayLink getRelay() {
+    return relay;
   }
 
   boolean isOpen() {
@@ -256,7 +272,9 @@ final class ReplicaConnection implements ConnectionHandler {
   @Override
   public void onClose(Failure failure) {
     open = false;
-    if (failure.getCode() == StatusCode.RESOURCE_EXHAUSTED) {
+    if (relay != null) {
+      listener.onRelayClose(this, failure.getMessage());
+    } else if (failure.getCode() == StatusCode.RESOURCE_EXHAUSTED) {
       listener.onResourceExhausted(this, failure.getMessage());
     } else {
       listener.onClose(this, failure.getMessage());

@@ -1,5 +1,6 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.client.common.RelayLink;
 import io.rangelog.client.consume.SourceTable.Source;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tries a broker before a consumer moves there by choice. A replica that is starting or behind
@@ -27,7 +29,7 @@ final class ReplicaProbe implements ReplicaConnection.Listener {
 
   /** What the probe reads. */
   enum Scope {
-    /** Nothing, which is enough for a replay. */
+    /** Nothing, which is enough for a replay, or for another path to the same replica. */
     HANDSHAKE,
     /** One hash of each stream. */
     SAMPLE,
@@ -39,7 +41,12 @@ final class ReplicaProbe implements ReplicaConnection.Listener {
 
   /** Opens a probe for some sources of one consumer. */
   interface Factory {
-    ReplicaProbe startProbe(String address, Map<Source, IntervalSet> sources, Scope scope);
+    ReplicaProbe startProbe(
+        String address, @Nullable RelayLink relay, Map<Source, IntervalSet> sources, Scope scope);
+
+    default ReplicaProbe startProbe(String address, Map<Source, IntervalSet> sources, Scope scope) {
+      return startProbe(address, /* relay= */ null, sources, scope);
+    }
   }
 
   /** The positions are those of the stream's first hash. */
@@ -110,7 +117,8 @@ final class ReplicaProbe implements ReplicaConnection.Listener {
   boolean isFinished() {
     return failed
         || openTickCount >= MAX_OPEN_TICK_COUNT
-        || (servedStreamIds.size() == streamsById.size()
+        || (connection.isOpen()
+            && servedStreamIds.size() == streamsById.size()
             && (scope != Scope.SAMPLE_AND_STATUS || getStatus().isPresent()));
   }
 

@@ -1,5 +1,6 @@
 package io.rangelog.client.consume;
 
+import io.rangelog.client.common.RelayLink;
 import io.rangelog.client.common.Ticker;
 import io.rangelog.client.consume.SourceTable.Source;
 import io.rangelog.protocol.IntervalSet;
@@ -11,9 +12,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Leaves a replica whose deliveries are late, if another one is clearly better. A <i>trial</i>
- * reads the same records from both for a second, and compares their positions. A limit that both
- * paths share, such as a slow leader or the client's own network, thus moves nothing
+ * Leaves a replica or relay whose deliveries are late, if another path is clearly better. A
+ * <i>trial</i> reads the same records from both for a second, and compares their positions. A limit
+ * that both paths share, such as a slow leader or the client's own network, thus moves nothing
  * (journal/replica-selection.md).
  */
 final class SlowPathSwitcher {
@@ -124,7 +125,7 @@ final class SlowPathSwitcher {
     return sources.getConnections().stream()
         .filter(session -> session.getPathMeter().isSlow() && !isLimitedByQuota(session))
         .max(Comparator.comparingLong(session -> session.getPathMeter().getDelayNanos()))
-        .filter(this::isOutlier);
+        .filter(session -> session.getRelay() != null || isOutlier(session));
   }
 
   private static boolean isLimitedByQuota(ReplicaConnection session) {
@@ -144,9 +145,14 @@ final class SlowPathSwitcher {
 
   private void startTrial(ReplicaConnection session) {
     Optional<String> target =
-        sources.groupUnfinishedSources(source -> source.connection() == session).keySet().stream()
-            .flatMap(source -> selectTarget(source, session.getAddress()).stream())
-            .findFirst();
+        suspectsRelay(session)
+            ? Optional.of(session.getAddress())
+            : sources
+                .groupUnfinishedSources(source -> source.connection() == session)
+                .keySet()
+                .stream()
+                .flatMap(source -> selectTarget(source, session.getAddress()).stream())
+                .findFirst();
     if (target.isEmpty()) {
       return;
     }
@@ -156,6 +162,16 @@ final class SlowPathSwitcher {
             source -> source.connection() == session && source.hasReplica(target.get()));
     trial =
         new Trial(session, probeFactory.startProbe(target.get(), probed, ReplicaProbe.Scope.FULL));
+  }
+
+  /** A slow relay delays all sessions. With few of them, trials alternate between the causes. */
+  private boolean suspectsRelay(ReplicaConnection session) {
+    RelayLink relay = session.getRelay();
+    return relay != null
+        && !relay.getAddress().equals(session.getAddress())
+        && (!isOutlier(session)
+            || (sources.getConnections().size() < MIN_COMPARED_SESSION_COUNT
+                && !lastProbedAddress.equals(session.getAddress())));
   }
 
   /** Successive trials alternate between the other replicas. */
@@ -175,13 +191,24 @@ final class SlowPathSwitcher {
     current.addSample();
     if (probe.getOpenTickCount() == TRIAL_TICK_COUNT) {
       if (current.isProbeBetter()) {
-        selector.avoidAddress(current.session.getAddress());
-        sources.moveSources(
-            probe.getAddress(),
-            source -> source.connection() == current.session && probe.servesSource(source));
+        leavePath(current.session, probe);
         pauseTickCount = MIN_PAUSE_TICK_COUNT;
       }
       cancelTrial();
+    }
+  }
+
+  private void leavePath(ReplicaConnection session, ReplicaProbe probe) {
+    boolean isSourceSlow = !probe.getAddress().equals(session.getAddress());
+    if (isSourceSlow) {
+      selector.avoidAddress(session.getAddress());
+      sources.moveSources(
+          probe.getAddress(),
+          source -> source.connection() == session && probe.servesSource(source));
+    }
+    RelayLink relay = session.getRelay();
+    if (relay != null && (!isSourceSlow || relay.getAddress().equals(session.getAddress()))) {
+      relay.fail("a direct connection is faster");
     }
   }
 }

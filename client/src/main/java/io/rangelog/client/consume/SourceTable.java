@@ -2,6 +2,7 @@ package io.rangelog.client.consume;
 
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.RelayLink;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -100,7 +101,7 @@ final class SourceTable {
     for (ReplicaConnection connection : List.copyOf(connections)) {
       connection.onTick();
       if (connection.isOpen() && !connection.tryKeepSocket()) {
-        replaceSession(connection);
+        replaceSession(connection, /* relay= */ null);
       }
     }
     if (++tickCount % IDLE_CHECK_TICK_COUNT == 0) {
@@ -202,12 +203,22 @@ final class SourceTable {
   void unsubscribeIntervals(IntervalSet intervals) {
     List<ReplicaConnection> affected = listConnections(intervals);
     setSource(intervals, null);
-    affected.stream().filter(ReplicaConnection::isOpen).forEach(this::replaceSession);
+    affected.stream()
+        .filter(ReplicaConnection::isOpen)
+        .forEach(connection -> replaceSession(connection, connection.getRelay()));
   }
 
-  /** Ends all subscriptions of a session, and repeats those that are still in the table. */
-  private void replaceSession(ReplicaConnection replaced) {
-    ReplicaConnection successor = openSession(replaced.getAddress(), replaced.getLagMeter());
+  /**
+   * Ends all subscriptions of a session, and repeats those that are still in the table.
+   *
+   * @param relay the new session's path, which is direct if this is null or closed
+   */
+  void replaceSession(ReplicaConnection replaced, @Nullable RelayLink relay) {
+    ReplicaConnection successor =
+        openSession(
+            replaced.getAddress(),
+            relay == null || relay.isClosed() ? null : relay,
+            replaced.getLagMeter());
     connections.replaceAll(connection -> connection == replaced ? successor : connection);
     Integer givenStepCount = givenStepCounts.remove(replaced);
     if (givenStepCount != null) {
@@ -237,14 +248,15 @@ final class SourceTable {
     ReplicaConnection connection = findConnection(address, addedStepCount);
     if (connection == null) {
       long position = PositionMaps.findMinPosition(progress.getPositions(intervals));
-      connection = openSession(address, new LagMeter(context.loop(), position));
+      connection = openSession(address, /* relay= */ null, new LagMeter(context.loop(), position));
       connections.add(connection);
     }
     return connection;
   }
 
-  private ReplicaConnection openSession(String address, LagMeter lagMeter) {
-    return new ReplicaConnection(context, address, options, lagMeter, listener);
+  private ReplicaConnection openSession(
+      String address, @Nullable RelayLink relay, LagMeter lagMeter) {
+    return new ReplicaConnection(context, address, relay, options, lagMeter, listener);
   }
 
   private void sendSubscription(

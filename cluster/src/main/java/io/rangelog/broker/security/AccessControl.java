@@ -93,11 +93,16 @@ public final class AccessControl {
       Hello hello, BiFunction<Hello, TopicAccess, Network.Admission> acceptor) {
     return switch (hello.getKind()) {
       // The network has verified the certificate.
-      case PEER_CONTROL, PEER_REPLICATION, PEER_TRANSFER, PEER_FORWARDING, PEER_REQUESTS ->
+      case PEER_CONTROL,
+          PEER_REPLICATION,
+          PEER_TRANSFER,
+          PEER_FORWARDING,
+          PEER_DELIVERY_RELAY,
+          PEER_REQUESTS ->
           acceptor.apply(hello, TopicAccess.UNRESTRICTED);
       case CLIENT_CONTROL -> admitClient(hello, (_, grant) -> acceptControlConnection(grant));
-      // The leader receives the original handshake, and checks the token's rights itself.
-      case CLIENT_FORWARDING ->
+      // A channel's end receives the original handshake, and checks the token's rights itself.
+      case CLIENT_FORWARDING, CLIENT_DELIVERY_RELAY ->
           admitClient(hello, (_, _) -> acceptor.apply(hello, (_, _) -> false));
       case CLIENT_PRODUCE ->
           admitClient(hello, (scopedHello, grant) -> admitProducer(scopedHello, grant, acceptor));

@@ -35,12 +35,12 @@ public abstract class ChannelEndpoint implements Connection, ChannelHandler {
 
   /** The link's owner bounds the link's queue, of which no part is attributed to a channel. */
   @Override
-  public final long getQueuedBytes() {
+  public long getQueuedBytes() {
     return 0;
   }
 
   @Override
-  public final void close() {
+  public void close() {
     link.closeChannel(channelId, Link.createFailure("the channel was closed by the peer"));
   }
 

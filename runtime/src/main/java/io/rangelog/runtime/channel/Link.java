@@ -37,7 +37,7 @@ public abstract class Link implements ConnectionHandler {
   private static final byte[] PROGRESS_REPORT = new byte[ChannelBatch.HEADER_BYTES];
 
   private final EventLoop loop;
-  private final LatencyStage stage;
+  private final @Nullable LatencyStage stage;
   private final CoalescedTask handshakeFlushTask;
   private final EchoTracker echoes;
   private final LongObjectMap<ChannelHandler> channels = new LongObjectHashMap<>();
@@ -58,8 +58,8 @@ public abstract class Link implements ConnectionHandler {
   private boolean open;
   private boolean closed;
 
-  /** {@code stage} is the metric that receives the time for which each batch has waited. */
-  protected Link(EventLoop loop, LatencyStage stage) {
+  /** {@code stage} is the metric that receives the time for which each batch has waited, if any. */
+  protected Link(EventLoop loop, @Nullable LatencyStage stage) {
     this.stage = stage;
     this.loop = loop;
     this.handshakeFlushTask = new CoalescedTask(loop, this::flushFrames);
@@ -148,6 +148,11 @@ public abstract class Link implements ConnectionHandler {
     return getConnection().computeQueueLimit(ownLimitBytes);
   }
 
+  /** See {@link Connection#notifyWhenDrained}. */
+  public final void notifyWhenDrained(long maxQueuedBytes, Runnable callback) {
+    getConnection().notifyWhenDrained(maxQueuedBytes, callback);
+  }
+
   /** Stops or resumes reading, for all channels. */
   public final void setReadEnabled(boolean enabled) {
     getConnection().setReadEnabled(enabled);
@@ -187,6 +192,17 @@ public abstract class Link implements ConnectionHandler {
     if (channels.containsKey(channelId)) {
       appendFrame(channelId, frameNumber, type, array, offset, length);
     }
+  }
+
+  /** Sends the current frame of {@code received} with its number. */
+  public final void copyFrame(long channelId, ChannelBatch received) {
+    sendFrame(
+        channelId,
+        received.getFrameNumber(),
+        received.getType(),
+        received.getArray(),
+        received.getOffset(),
+        received.getLength());
   }
 
   /** Returns whether there was anything to send. */
@@ -368,7 +384,7 @@ public abstract class Link implements ConnectionHandler {
 
   private void sendBatch(boolean requestsEcho) {
     long nowNanos = loop.getMonotonicNanos();
-    if (hasFrames()) {
+    if (stage != null && hasFrames()) {
       loop.recordLatency(stage, nowNanos - batchStartNanos, 1);
     }
     echoes

@@ -3,6 +3,7 @@ package io.rangelog.simulator.observation;
 import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.ChannelOpen;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.runtime.HostAndPort;
 import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.Frame;
@@ -12,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Presents each channel as a direct produce connection, as its leader sees it. The hop between the
- * client and a forwarder only repeats those frames, and is left out.
+ * Presents each channel as a direct connection, as the broker at its end sees it. The hop between
+ * the client and a forwarder or relay only repeats those frames, and is left out.
  */
 public final class ChannelUnpacker {
   private record ChannelKey(long linkId, long channelId) {}
@@ -32,6 +33,12 @@ public final class ChannelUnpacker {
 
   private List<Frame> unpackFrames(Frame batchFrame, String leaderHost, boolean fromClient) {
     List<Frame> frames = new ArrayList<>();
+    // A relay can be its own source, so the hosts alone do not identify that hop and its direction.
+    ConnectionKind kind = batchFrame.connection().hello().getKind();
+    if (kind == ConnectionKind.CLIENT_DELIVERY_RELAY
+        || (kind == ConnectionKind.PEER_DELIVERY_RELAY && batchFrame.fromClient() != fromClient)) {
+      return frames;
+    }
     ChannelBatch batch = new ChannelBatch(batchFrame.payload());
     while (batch.readFrame()) {
       ChannelKey key = new ChannelKey(batchFrame.connection().id(), batch.getChannelId());

@@ -48,6 +48,8 @@ public enum ProtocolStep {
   RECORD_REAPPENDED(false),
   /** A forwarder sent frames of produce channels to a leader, or a leader sent it their answers. */
   FORWARDED_FRAMES(true),
+  /** A relay passed frames of consume channels on to a client. */
+  RELAYED_FRAMES(true),
   DUPLICATE_OUTCOME(false),
   STALE_SEQUENCE_OUTCOME(false),
   OWNERSHIP_REDIRECT(false),

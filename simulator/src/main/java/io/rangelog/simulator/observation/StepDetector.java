@@ -8,6 +8,7 @@ import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.consensus.proto.LogEntry;
 import io.rangelog.consensus.proto.RaftMessage;
+import io.rangelog.protocol.ChannelBatch;
 import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.ProduceOutcome;
 import io.rangelog.protocol.ShardIds;
@@ -182,6 +183,10 @@ public final class StepDetector implements ClusterListener, FrameObserver {
       case CHANNEL_BATCH -> {
         if (frame.connection().hello().getKind() == ConnectionKind.PEER_FORWARDING) {
           reportStep(ProtocolStep.FORWARDED_FRAMES, frame);
+        } else if (frame.connection().hello().getKind() == ConnectionKind.CLIENT_DELIVERY_RELAY
+            && !frame.fromClient()
+            && frame.payload().length > ChannelBatch.HEADER_BYTES) {
+          reportStep(ProtocolStep.RELAYED_FRAMES, frame);
         }
       }
       case PEER_CONTROL -> detectControlSteps(frame);

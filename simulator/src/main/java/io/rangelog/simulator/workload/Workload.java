@@ -3,6 +3,7 @@ package io.rangelog.simulator.workload;
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ForwardingMode;
+import io.rangelog.client.RelayMode;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.IntervalMap;
@@ -338,6 +339,8 @@ public final class Workload {
         .setRequestTimeout(Duration.ofNanos(Draws.drawNanos(random, 2_000, 30_000)))
         .setSilenceTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 3_000)))
         .setMinFlushInterval(Duration.ofNanos(Draws.drawLogUniform(random, 1_000, 10_000_000)))
+        // No simulated consumer has enough sources to choose a relay by itself.
+        .setRelayMode(RelayMode.ALWAYS)
         .setAlwaysLinger(scenario.hasLingeringClients());
   }
 }

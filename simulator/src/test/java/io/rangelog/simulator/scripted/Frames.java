@@ -48,6 +48,21 @@ final class Frames {
     return Messages.parse(Subscribe.parser(), frame.payload()).getRequestsConfirmation();
   }
 
+  /** Matches the channel batches that contain a frame of {@code type}. */
+  static Predicate<Frame> hasChannelFrame(FrameType type) {
+    return hasType(FrameType.CHANNEL_BATCH)
+        .and(
+            frame -> {
+              ChannelBatch batch = new ChannelBatch(frame.payload());
+              while (batch.readFrame()) {
+                if (batch.getType() == type) {
+                  return true;
+                }
+              }
+              return false;
+            });
+  }
+
   static Predicate<Frame> isFrom(int brokerId) {
     return frame -> frame.getSourceHost().equals(Hosts.formatBrokerHost(brokerId));
   }

@@ -14,7 +14,6 @@ import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Credit;
-import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.IntervalPosition;
@@ -259,10 +258,7 @@ final class ConsumeConnection implements ConnectionHandler {
     hasStatusRequest = false;
     connection.send(
         FrameType.DELIVERY_STATUS,
-        DeliveryStatus.newBuilder()
-            .setBytesPerSecond(worker.sampleBytesPerSecond())
-            .setIsLimitedByQuota(isLimitedByQuota)
-            .build());
+        worker.createStatus().setIsLimitedByQuota(isLimitedByQuota).build());
   }
 
   private byte[] encodeReceipt() {

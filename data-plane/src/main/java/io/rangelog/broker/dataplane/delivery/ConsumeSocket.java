@@ -14,6 +14,7 @@ final class ConsumeSocket {
   private final CatchUpScheduler scheduler;
   private final TaskMeter meter;
   private final DeliveryCounters counters;
+  private final boolean isRelayed;
   private final ChunkPriorityQueue<Subscription> subscriptions = new ChunkPriorityQueue<>();
 
   /** Its queued bytes include those of all other sessions. */
@@ -27,7 +28,9 @@ final class ConsumeSocket {
   /** While the socket is being served or is full, it needs no turn from the scheduler. */
   private boolean isBusy;
 
-  ConsumeSocket(CatchUpScheduler scheduler, TaskMeter meter, DeliveryCounters counters) {
+  ConsumeSocket(
+      CatchUpScheduler scheduler, TaskMeter meter, DeliveryCounters counters, boolean isRelayed) {
+    this.isRelayed = isRelayed;
     this.scheduler = scheduler;
     this.meter = meter;
     this.counters = counters;
@@ -36,6 +39,9 @@ final class ConsumeSocket {
   /** Returns the task number that the session passes with its next delivery. */
   long countDelivery(int sizeBytes, long sessionTaskNumber) {
     lastTaskNumber = meter.countFrame(sizeBytes, lastTaskNumber, sessionTaskNumber);
+    if (isRelayed && sessionTaskNumber != lastTaskNumber) {
+      meter.countRelayedSession();
+    }
     return lastTaskNumber;
   }
 

@@ -10,6 +10,7 @@ final class DeliveryCounters {
   final LongAdder uncompressedBytes = new LongAdder();
   final LongAdder cacheHitCount = new LongAdder();
   final LongAdder cacheMissCount = new LongAdder();
+  volatile int relayClientCount;
 
   private long periodStartNanos;
   private long periodStartBytes;

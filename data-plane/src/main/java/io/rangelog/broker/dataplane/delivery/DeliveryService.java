@@ -9,18 +9,23 @@ import io.rangelog.runtime.Network;
 import io.rangelog.storage.StreamReader;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Spreads consume connections over the delivery loops, and passes stream views to them. */
 public final class DeliveryService {
+  /** The socket of a relay's link. {@code acceptor} admits the consumers that share it. */
+  public record RelaySocket(EventLoop loop, Function<Hello, Network.Admission> acceptor) {}
+
   private final PublishedViews views = new PublishedViews();
   private final DeliveryCounters counters = new DeliveryCounters();
   private final ChunkCache cache;
   private final BlockSource localSource;
   private final List<DeliveryWorker> workers;
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger relayLinkCount = new AtomicInteger();
 
   public DeliveryService(
       DataPlaneConfig config,
@@ -50,9 +55,21 @@ public final class DeliveryService {
 
   /** Any thread may call this. */
   public Network.Admission admitConsumer(Hello hello) {
-    return workers
-        .get(Math.floorMod(connectionCount.getAndIncrement(), workers.size()))
-        .admit(hello.getAcceptsCompression());
+    DeliveryWorker worker = selectWorker(connectionCount);
+    return worker.admit(worker.createSocket(/* isRelayed= */ false), hello.getAcceptsCompression());
+  }
+
+  /** Any thread may call this. */
+  public RelaySocket createRelaySocket() {
+    DeliveryWorker worker = selectWorker(relayLinkCount);
+    ConsumeSocket socket = worker.createSocket(/* isRelayed= */ true);
+    return new RelaySocket(
+        worker.getLoop(), hello -> worker.admit(socket, hello.getAcceptsCompression()));
+  }
+
+  /** Sets the count that consumers compare to choose their relay. Any thread may call this. */
+  public void setRelayClientCount(int count) {
+    counters.relayClientCount = count;
   }
 
   /** {@code newBlocks} are those by which the view has advanced, or none. */
@@ -130,5 +147,9 @@ public final class DeliveryService {
   /** Any thread may call this. */
   public long getDeliveredBytes() {
     return counters.deliveredBytes.sum();
+  }
+
+  private DeliveryWorker selectWorker(AtomicInteger counter) {
+    return workers.get(Math.floorMod(counter.getAndIncrement(), workers.size()));
   }
 }

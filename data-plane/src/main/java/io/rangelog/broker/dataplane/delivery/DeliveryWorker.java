@@ -2,6 +2,7 @@ package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
@@ -77,8 +78,15 @@ final class DeliveryWorker {
             storage, cache, counters, loop, config.maxReadBytes(), catchUpScheduler::hasBacklog);
   }
 
-  Network.Admission admit(boolean acceptsCompression) {
-    ConsumeSocket socket = new ConsumeSocket(catchUpScheduler, meter, counters);
+  EventLoop getLoop() {
+    return loop;
+  }
+
+  ConsumeSocket createSocket(boolean isRelayed) {
+    return new ConsumeSocket(catchUpScheduler, meter, counters, isRelayed);
+  }
+
+  Network.Admission admit(ConsumeSocket socket, boolean acceptsCompression) {
     return new Network.Accept(
         loop,
         connection -> {
@@ -119,9 +127,11 @@ final class DeliveryWorker {
     mayRedirect = value;
   }
 
-  /** Returns the uncompressed bytes that all loops deliver. */
-  long sampleBytesPerSecond() {
-    return counters.sampleBytesPerSecond(loop.getMonotonicNanos());
+  /** Describes the whole broker. */
+  DeliveryStatus.Builder createStatus() {
+    return DeliveryStatus.newBuilder()
+        .setBytesPerSecond(counters.sampleBytesPerSecond(loop.getMonotonicNanos()))
+        .setRelayClientCount(counters.relayClientCount);
   }
 
   void subscribe(
@@ -229,7 +239,7 @@ final class DeliveryWorker {
   }
 
   private void sampleLoad() {
-    sampleBytesPerSecond();
+    counters.sampleBytesPerSecond(loop.getMonotonicNanos());
     flushDelay.addSample(loop.getUsage());
     subscribedIntervalCount = connections.stream().mapToLong(ConsumeConnection::getStepCount).sum();
     saturation.addSample(

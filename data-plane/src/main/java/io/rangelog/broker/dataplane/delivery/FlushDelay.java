@@ -24,6 +24,14 @@ final class FlushDelay {
   /** As {@link #NANOS_PER_WRITE}, for each further session of a socket. */
   private static final long NANOS_PER_SESSION = 10_000;
 
+  /**
+   * Relayed sessions cause few writes. They are paced for their batches instead, which compress
+   * well only from about ten records (journal/delivery-relay.md).
+   */
+  private static final long NANOS_PER_RELAYED_SESSION = 150_000;
+
+  private static final long MAX_RELAYED_NANOS = 10_000_000;
+
   /** About four times the cost of delivering one byte. */
   private static final long NANOS_PER_BYTE = 2;
 
@@ -75,8 +83,11 @@ final class FlushDelay {
             ? Math.max(usualNanos, writeNanos) * MAX_FACTOR
             : Math.max(usualNanos, (long) (writeNanos * writeCostFactor));
     long receiverNanos = (socketCount - FEW_SOCKETS_COUNT) * RECEIVER_NANOS_PER_WRITE;
+    long relayedNanos =
+        Math.min(meter.getRelayedSessionCount() * NANOS_PER_RELAYED_SESSION, MAX_RELAYED_NANOS);
     return Math.max(
-        Math.min(Math.max(extendedNanos, receiverNanos), MAX_EXTENDED_NANOS),
+        Math.min(
+            Math.max(extendedNanos, Math.max(receiverNanos, relayedNanos)), MAX_EXTENDED_NANOS),
         policy.getIntervalNanos(Math.max(0, socketCount - UNPACED_WRITE_COUNT)));
   }
 }

@@ -16,6 +16,7 @@ final class TaskMeter {
   private long startNanos;
   private int socketCount;
   private int sessionCount;
+  private int relayedSessionCount;
   private long sentBytes;
 
   TaskMeter(EventLoop loop) {
@@ -27,6 +28,7 @@ final class TaskMeter {
     startNanos = loop.getMonotonicNanos();
     socketCount = 0;
     sessionCount = 0;
+    relayedSessionCount = 0;
     sentBytes = 0;
   }
 
@@ -39,6 +41,14 @@ final class TaskMeter {
     sessionCount += sessionTaskNumber == taskNumber ? 0 : 1;
     sentBytes += sizeBytes;
     return taskNumber;
+  }
+
+  void countRelayedSession() {
+    relayedSessionCount++;
+  }
+
+  int getRelayedSessionCount() {
+    return relayedSessionCount;
   }
 
   int getSocketCount() {

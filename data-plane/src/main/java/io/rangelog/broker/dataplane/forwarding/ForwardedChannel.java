@@ -93,13 +93,7 @@ final class ForwardedChannel {
 
   private void copyFrame(ChannelBatch batch, Link link, long channelId) {
     service.countForwardedFrame(batch.getLength());
-    link.sendFrame(
-        channelId,
-        batch.getFrameNumber(),
-        batch.getType(),
-        batch.getArray(),
-        batch.getOffset(),
-        batch.getLength());
+    link.copyFrame(channelId, batch);
   }
 
   void close(Failure failure) {

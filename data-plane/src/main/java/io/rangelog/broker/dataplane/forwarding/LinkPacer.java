@@ -6,27 +6,32 @@ import io.rangelog.runtime.PacedTask;
 import io.rangelog.runtime.channel.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleToLongFunction;
 
 /** Flushes a set of links together, at most once per interval of the {@link FlushPolicy}. */
-final class LinkPacer {
+public final class LinkPacer {
   private static final int SMOOTHING_DIVISOR = 8;
 
   private final PacedTask flushTask;
-  private final FlushPolicy policy;
+  private final DoubleToLongFunction intervalByWriteCount;
   private final List<Link> waitingLinks = new ArrayList<>();
   private double writesPerFlush = 1;
 
   LinkPacer(EventLoop loop, FlushPolicy policy) {
-    this.policy = policy;
+    this(loop, policy::getIntervalNanos);
+  }
+
+  public LinkPacer(EventLoop loop, DoubleToLongFunction intervalByWriteCount) {
+    this.intervalByWriteCount = intervalByWriteCount;
     this.flushTask = new PacedTask(loop, this::getIntervalNanos, this::flushLinks);
   }
 
   long getIntervalNanos() {
-    return policy.getIntervalNanos(writesPerFlush);
+    return intervalByWriteCount.applyAsLong(writesPerFlush);
   }
 
   /** Calls {@link Link#flushScheduledBatch} once. The link must not be waiting already. */
-  void requestFlush(Link link) {
+  public void requestFlush(Link link) {
     waitingLinks.add(link);
     flushTask.request();
   }

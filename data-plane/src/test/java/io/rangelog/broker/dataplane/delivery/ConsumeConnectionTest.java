@@ -39,7 +39,7 @@ class ConsumeConnectionTest {
       consumer =
           new ConsumeConnection(
               null,
-              new ConsumeSocket(scheduler, meter, new DeliveryCounters()),
+              new ConsumeSocket(scheduler, meter, new DeliveryCounters(), /* isRelayed= */ false),
               this,
               batcher,
               DeliveryCodec.ZSTD);
