@@ -45,6 +45,9 @@ Over a third is the control thread, which confirms the topic's name for each pol
 
 Netty's `HttpContentCompressor` would run on the server's only event loop, and keep a deflater for each open stream. `GzipEncoder` runs on the handler's thread, with a new deflater for each chunk.
 
+The Python and TypeScript clients accept gzip by default, as the Java client accepts zstd, because a large fleet runs out of network first. HTTP stays with gzip, since Python 3.12 and older versions of Node.js would need a native package for zstd.
+A topic's setting binds the gateway too, which looks it up at most every 5 s. A stream that has begun with gzip cannot change its encoding, so it continues with stored blocks.
+
 ## Overlapping the client and the broker
 
 Three brokers without TLS and one client shared six reserved cores of a busy 32-core AMD EPYC machine. Each figure is one pass over 1 M records of about 250 B, in 48 ranges, with no added fsync delay.

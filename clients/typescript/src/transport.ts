@@ -18,9 +18,8 @@ export interface ClientOptions {
   /** For how long a request is repeated through other brokers; by default, 60,000. */
   retryTimeoutMillis?: number;
   /**
-   * Asks for gzip, which makes JSON events several times smaller. It is off because it doubles a
-   * broker's CPU time per record. Turn it on when the network is the limit. See
-   * journal/http-record-encoding.md.
+   * Accepts gzip, which makes JSON events several times smaller; by default, true. Turn it off on a
+   * fast network, where that halves a broker's CPU time per record.
    */
   compression?: boolean;
   /** The only cluster that the client uses; by default, the first that answers. */
@@ -93,7 +92,7 @@ export class Transport {
       accept: `${MESSAGE_PACK_TYPE}, application/json`,
       // Asks for interim responses while a quota delays a request.
       prefer: "processing",
-      ...(options.compression && { "accept-encoding": "gzip" }),
+      ...(options.compression !== false && { "accept-encoding": "gzip" }),
       ...(token && { authorization: `Bearer ${token}` }),
     };
   }

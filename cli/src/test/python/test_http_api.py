@@ -273,6 +273,19 @@ class ConsumeTest(TopicTestCase):
                 self.assertEqual(response.headers["Content-Encoding"], "gzip")
                 self.assertEqual(gzip.decompress(response.read()).count(b'"parcel-'), 200)
 
+    def test_topic_without_compression_is_never_compressed(self) -> None:
+        topic = FIRST_BROKER.send_request("PATCH", self.path, {"compression": "none"})
+        self.assertEqual(topic["compression"], "none")
+        with self.assertRaisesRegex(ApiError, "400 INVALID_ARGUMENT: compression must be"):
+            FIRST_BROKER.send_request("PATCH", self.path, {"compression": "gzip"})
+        FIRST_BROKER.produce_records(self.topic, create_records(0, 200))
+        for resource in ["records", "events"]:
+            url = FIRST_BROKER.format_url(f"{self.path}/{resource}", {"untilEnd": True})
+            request = urllib.request.Request(url, headers={"Accept-Encoding": "gzip"})
+            with self.subTest(resource), FIRST_BROKER.opener.open(request) as response:
+                self.assertIsNone(response.headers["Content-Encoding"])
+                self.assertEqual(response.read().count(b'"parcel-'), 200)
+
     def test_invalid_start_is_refused(self) -> None:
         cases: list[tuple[dict[str, Any], str]] = [
             ({"cursor": ""}, "400 CURSOR_DAMAGED"),

@@ -31,9 +31,8 @@ class Client:
         token: The bearer token. It requires HTTPS.
         ca_file: The trusted certificates in PEM format; by default, those of the system.
         retry_timeout: For how many seconds a request is repeated through other brokers.
-        compression: Asks for gzip, which makes JSON events several times smaller. It is off
-            because it doubles a broker's CPU time per record. Turn it on when the network is
-            the limit. See journal/http-record-encoding.md.
+        compression: Accepts gzip, which makes JSON events several times smaller. Turn it off on
+            a fast network, where that halves a broker's CPU time per record.
         cluster_id: The only cluster that the client uses; by default, the first that answers.
     """
 
@@ -44,7 +43,7 @@ class Client:
         token: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         retry_timeout: float = 60.0,
-        compression: bool = False,
+        compression: bool = True,
         cluster_id: str | None = None,
     ) -> None:
         url_list = urls.replace(",", " ").split() if isinstance(urls, str) else urls

@@ -34,11 +34,13 @@ public final class Api implements AutoCloseable {
   public List<Route> createRoutes(Supplier<String> clusterId) {
     EncodingBudget encodingBudget =
         new EncodingBudget(limits.maxEncodingBytes(), limits.sharedHeap());
+    CompressionSettings compression = new CompressionSettings();
     List<Route> routes = new ArrayList<>(new TopicEndpoints().createRoutes(clients));
     OutageShedder shedder = new OutageShedder(clients::listClients);
     routes.add(new ProduceEndpoint(limits, clients.getProducers(), shedder).createRoute(clients));
-    routes.addAll(new ConsumeEndpoints(consumers, encodingBudget).createRoutes(clients));
-    routes.addAll(new WorkerEndpoints(workers, encodingBudget).createRoutes(clients));
+    routes.addAll(
+        new ConsumeEndpoints(consumers, encodingBudget).createRoutes(clients, compression));
+    routes.addAll(new WorkerEndpoints(workers, encodingBudget).createRoutes(clients, compression));
     routes.addAll(new GroupEndpoints().createRoutes(clients));
     routes.addAll(CursorEndpoints.createRoutes(clients, consumers.getStateBudget()));
     return routes.stream().map(new ClusterCheck(clusterId)::wrapRoute).toList();

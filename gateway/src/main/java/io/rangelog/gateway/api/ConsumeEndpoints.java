@@ -40,7 +40,7 @@ final class ConsumeEndpoints {
     this.consumers = consumers;
   }
 
-  List<Route> createRoutes(ClientPool clients) {
+  List<Route> createRoutes(ClientPool clients, CompressionSettings compression) {
     String[] parameters = {
       "from",
       "cursor",
@@ -60,11 +60,13 @@ final class ConsumeEndpoints {
         Route.create(
                 HttpMethod.GET,
                 "/v1/topics/{topic}/records",
-                clients.wrapHandler(this::pollRecords),
+                clients.wrapHandler(compression.wrapHandler(this::pollRecords)),
                 parameters)
             .withRepeatableParameters("filter"),
         Route.createEventStream(
-                "/v1/topics/{topic}/events", clients.wrapHandler(this::streamEvents), parameters)
+                "/v1/topics/{topic}/events",
+                clients.wrapHandler(compression.wrapHandler(this::streamEvents)),
+                parameters)
             .withRepeatableParameters("filter"));
   }
 

@@ -67,7 +67,7 @@ final class WorkerEndpoints {
     this.encodingBudget = encodingBudget;
   }
 
-  List<Route> createRoutes(ClientPool clients) {
+  List<Route> createRoutes(ClientPool clients, CompressionSettings compression) {
     return List.of(
         Route.create(HttpMethod.POST, WORKERS_PATH, clients.wrapHandler(this::joinGroup)),
         Route.create(HttpMethod.DELETE, WORKER_PATH, clients.wrapHandler(this::leaveGroup)),
@@ -76,7 +76,7 @@ final class WorkerEndpoints {
         Route.create(
             HttpMethod.POST,
             WORKER_PATH + "/poll",
-            clients.wrapHandler(this::pollBatch),
+            clients.wrapHandler(compression.wrapHandler(this::pollBatch)),
             "timeout",
             "maxRecords",
             "appendTime",

@@ -120,7 +120,8 @@ final class Exchange implements Request.Source {
   /** Returns null if {@code response} is sent as it is. */
   private @Nullable GzipEncoder startCompression(Response response) {
     if ((response.chunks == null && response.body.readableBytes() < MIN_COMPRESSED_BYTES)
-        || !GzipEncoder.isAccepted(head)) {
+        || !GzipEncoder.isAccepted(head)
+        || !response.allowsCompression.getAsBoolean()) {
       return null;
     }
     response.headers.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
@@ -151,6 +152,7 @@ final class Exchange implements Request.Source {
         chunk = Unpooled.EMPTY_BUFFER;
       }
       if (gzip != null) {
+        gzip.setEnabled(response.allowsCompression.getAsBoolean());
         chunk = gzip.compressChunk(chunk, isLast);
       }
       written = connection.submitWrite(new DefaultHttpContent(chunk), chunk.readableBytes());

@@ -22,12 +22,20 @@ final class GzipEncoder {
 
   private final CRC32 checksum = new CRC32();
   private boolean hasHeader;
+  private int level = Deflater.BEST_SPEED;
 
   /** Modulo 2^32, as in the trailer. */
   private int inputBytes;
 
   static boolean isAccepted(HttpRequest head) {
     return ACCEPTS_GZIP.matcher(head.headers().get(HttpHeaderNames.ACCEPT_ENCODING, "")).find();
+  }
+
+  /**
+   * A disabled encoder stores the chunks, so that their length reveals nothing of their content.
+   */
+  void setEnabled(boolean isEnabled) {
+    level = isEnabled ? Deflater.BEST_SPEED : Deflater.NO_COMPRESSION;
   }
 
   /** The peer can decompress all of {@code chunk} from the result. */
@@ -39,7 +47,7 @@ final class GzipEncoder {
     }
     checksum.update(chunk.nioBuffer());
     inputBytes += chunk.readableBytes();
-    try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true)) {
+    try (Deflater deflater = new Deflater(level, /* nowrap= */ true)) {
       deflater.setInput(chunk.nioBuffer());
       if (isLast) {
         deflater.finish();

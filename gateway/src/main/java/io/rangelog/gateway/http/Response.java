@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -30,6 +31,7 @@ public final class Response {
   ByteBuf body;
   final @Nullable ChunkSource chunks;
   boolean isRepeatable;
+  BooleanSupplier allowsCompression = () -> true;
 
   /** A body of unknown length. The server closes it exactly once, on the handler's thread. */
   public interface ChunkSource extends AutoCloseable {
@@ -96,6 +98,12 @@ public final class Response {
   /** Says that the request had no effect, like a GET, so an overloaded server may refuse it now. */
   public Response markRepeatable() {
     isRepeatable = true;
+    return this;
+  }
+
+  /** {@code check} may block. It runs only if the body could be compressed, and for each chunk. */
+  public Response withCompressionCheck(BooleanSupplier check) {
+    allowsCompression = check;
     return this;
   }
 

@@ -34,6 +34,22 @@ class GzipEncoderTest {
     assertThat(openStream(stream).readAllBytes()).isEqualTo(expected.toByteArray());
   }
 
+  @Test
+  void disabledEncoderContinuesTheStreamWithoutShrinkingIt() throws IOException {
+    GzipEncoder encoder = new GzipEncoder();
+    byte[] zeros = new byte[300_000];
+    ByteBuf first = encoder.compressChunk(Unpooled.wrappedBuffer(zeros), /* isLast= */ false);
+
+    encoder.setEnabled(false);
+    ByteBuf second = encoder.compressChunk(Unpooled.wrappedBuffer(zeros), /* isLast= */ false);
+    ByteBuf last = encoder.compressChunk(Unpooled.EMPTY_BUFFER, /* isLast= */ true);
+
+    assertThat(first.readableBytes()).isLessThan(zeros.length / 10);
+    assertThat(second.readableBytes()).isGreaterThan(zeros.length);
+    assertThat(openStream(Unpooled.copiedBuffer(first, second, last)).readAllBytes())
+        .isEqualTo(new byte[2 * zeros.length]);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
