@@ -1,0 +1,30 @@
+# A relay for live workers with filters
+
+## Problem
+
+In the fleet, a broker has about 200 workers with filters, even with replica sets. Each gets about 16 records per 10 ms at the peak, and under two at a tenth of it. A socket write costs more than those records, so the flush pause grows to 25 to 40 ms.
+The packet model gave a delivery p99 of 56 ms with a relay and 72 ms without, and the writes that the relay saved lowered the p99 of ingest from 311 to 80 ms.
+
+## Design
+
+A relayed session is a consume connection inside a channel. The source runs the same `ConsumeConnection`, access check and quota as for a socket, so no invariant is new.
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| Which broker is a worker's relay? | The less busy of two of its own sources | Workers with the same keys and rack have the same 15 sources, so this forms the modelled mesh of 15 by 15 without any assignment. A random broker would give each source 90 links. |
+| Which links? | Links of their own, on the delivery loops | The producers' links run on an I/O loop, and have their own pacing. Each delivery would cross two more threads, and a burst of deliveries would delay acknowledgements. |
+| When does a session use the relay? | After it has started directly, and its channel has opened | A new session through a relay has two brokers that may be silent, and the client cannot tell which. Failovers thus keep their old paths and times. The price is one handshake per source, as before. |
+| What if the relay is its own source? | It connects to itself. | A local shortcut would save a 15th of the copies, and need a second kind of channel. |
+| How does a slow client push back? | It does not. The relay closes its link at 4 MiB, and the client then reads directly. | A window per channel would be a third kind of credit, for clients that are not live anyway. |
+| What bounds the source's memory? | 512 KiB of subscriptions per channel, and 8 MiB for all. A session beyond that reads directly. | The clients' accounts count sockets, and these sessions have none. |
+| How often does a source flush? | It pauses 150 µs per relayed session of the last flush, up to 10 ms. | With five links per loop, the old rule would flush at every commit, in batches too small to compress. |
+| How often does a relay write? | It pauses 600 µs per client of the last flush, up to 8 ms, or longer if the flush policy says so. | Without a minimum, each batch of each source would cause a write to every client. |
+
+The client's link times out 250 ms before its sessions do. Otherwise a paused relay would make the client suspect all 15 sources.
+
+A slow relay delays all sessions alike, which looks like a general overload. The consumer therefore [races](replica-selection.md#slow-paths) one session against a direct connection to the same source, and drops the relay if that wins.
+The first version chose the latest session for the race, which is usually the one whose source is the relay itself. Both paths then crossed the slow broker, and the consumer stayed.
+
+## Not done
+
+The threshold of 8 sources is a guess: the client cannot see how many workers its sources have. A real network card makes writes much cheaper, so direct reads may win there. `relayMode` allows the comparison.
