@@ -106,6 +106,17 @@ At the fleet's peak, a broker thus spends 0.43 cores on compression with a flush
 | What bounds the expansion at the client? | 1 MiB, 1,024 times the frame, and the session's credit | Without the last, one read of small frames could fill the prefetch queue with gigabytes. |
 | What if the native library does not load? | That process logs a warning, and does without compression. | A default must not stop a consumer whose temporary directory forbids execution. |
 
+On the 90 brokers, zstd was then 41% of the delivery loops at the peak, and two fifths of that was entropy coding. One thread compressed parcel events with each setting, as the best of eight passes on a busy machine:
+
+| Records per frame | Level 1: bytes; ns per record | Level -1 | Level -7 | LZ4 |
+|---|---|---|---|---|
+| 5 | 95; 2,243 | 109; 1,125 | 152; 717 | 128; 447 |
+| 16 | 66; 932 | 83; 610 to 860 | 114; 698 | 105; 437 |
+| 330 | 45; 693 | 64; 627 | 91; 436 | 81; 344 |
+
+A byte costs those machines about 5 ns each time that it crosses their network. Level -1 therefore wins clearly for small frames, breaks even near 16 records, and loses for large ones. It is used up to 4 KiB.
+A smaller hash table and a longer minimum match changed nothing beyond the noise.
+
 Quotas counted compressed bytes, so the new default would have loosened them. They now count the full size.
 
 A consumer that replays alone has every frame compressed for itself, on a loop that live consumers share. Its effect on their latency was not measured.

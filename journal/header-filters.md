@@ -36,4 +36,8 @@ The table shows one thread's CPU time to encode a flush of three streams for 197
 | 330, which is 10 ms of the fleet's peak | 2,397, 2,215, 2,057 | 1,415, 1,146, 1,211 |
 | 1,320, which is 40 ms | 7,467, 7,372, 7,491 | 3,896, 3,723, 3,629 |
 
-What remains is about 0.7 µs per subscription and flush, and the copy of the matches. A hash table would build faster, but serves no prefix, and producers could choose values that collide.
+What remains is about 0.7 µs per subscription and flush, and the copy of the matches.
+
+On the 90 brokers, matching was still 18% of the delivery loops, because each of the three loops builds its own chunks and indexes. Three small changes followed. The values are collected in a hash table and sorted afterwards,
+a loop with several filters skips the first scan, and a filter without a match encodes no frame. In three alternating runs, the rows above went from 285-436 to 272-322, from 940-1,494 to 725-1,280, and from 3,133-3,779 to 2,116-3,115 µs.
+The loops cannot share chunks, since each flushes at its own times. One loop for all filtered sessions would share them, but would need about 0.6 cores at the peak.

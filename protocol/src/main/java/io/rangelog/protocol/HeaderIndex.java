@@ -24,14 +24,21 @@ public final class HeaderIndex {
    * @param records returns the record at an index, which must stay valid until the next call
    */
   public BitSet findMatches(HeaderFilter filter, IntFunction<RecordView> records) {
-    BitSet matches = new BitSet(recordCount);
-    matches.set(0, recordCount);
+    BitSet matches = null;
     for (HeaderCondition condition : filter.getConditions()) {
-      if (!matches.isEmpty()) {
-        BitSet conditionMatches = new BitSet(recordCount);
-        condition.addMatches(getOrBuildIndex(condition, records), conditionMatches);
-        matches.and(conditionMatches);
+      BitSet conditionMatches = new BitSet(recordCount);
+      condition.addMatches(getOrBuildIndex(condition, records), conditionMatches);
+      if (matches != null) {
+        conditionMatches.and(matches);
       }
+      matches = conditionMatches;
+      if (matches.isEmpty()) {
+        break;
+      }
+    }
+    if (matches == null) {
+      matches = new BitSet(recordCount);
+      matches.set(0, recordCount);
     }
     return matches;
   }

@@ -1,13 +1,16 @@
 package io.rangelog.protocol;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The distinct values of one header name in ascending order, each with the indexes of its records.
- * The order serves prefixes, and no choice of values can slow it as it could a hash table.
+ * The order serves prefixes.
  */
 final class HeaderValueIndex {
   /** The object, its arrays' headers and its entry in a map. */
@@ -15,7 +18,9 @@ final class HeaderValueIndex {
 
   /** Takes the records in ascending order, and allocates only for a new value. */
   static final class Builder {
-    private final TreeMap<Value, RecordList> recordsByValue = new TreeMap<>(Value::compareValues);
+    /** The keys are comparable, so values that were chosen to collide cost only a tree search. */
+    private final Map<Value, RecordList> recordsByValue = new HashMap<>();
+
     private final Value searchedValue = new Value();
     private int valueBytes;
     private int entryCount;
@@ -33,8 +38,10 @@ final class HeaderValueIndex {
 
     HeaderValueIndex build() {
       HeaderValueIndex index = new HeaderValueIndex(recordsByValue.size(), valueBytes, entryCount);
+      List<Map.Entry<Value, RecordList>> entries = new ArrayList<>(recordsByValue.entrySet());
+      entries.sort(Map.Entry.comparingByKey());
       int row = 0;
-      for (Map.Entry<Value, RecordList> entry : recordsByValue.entrySet()) {
+      for (Map.Entry<Value, RecordList> entry : entries) {
         byte[] value = entry.getKey().array;
         RecordList records = entry.getValue();
         System.arraycopy(value, 0, index.values, index.valueOffsets[row], value.length);
@@ -48,7 +55,7 @@ final class HeaderValueIndex {
     }
   }
 
-  private static final class Value {
+  private static final class Value implements Comparable<Value> {
     private byte[] array = {};
     private int start;
     private int end;
@@ -60,9 +67,20 @@ final class HeaderValueIndex {
       return this;
     }
 
-    static int compareValues(Value first, Value second) {
-      return Arrays.compareUnsigned(
-          first.array, first.start, first.end, second.array, second.start, second.end);
+    @Override
+    public int compareTo(Value other) {
+      return Arrays.compareUnsigned(array, start, end, other.array, other.start, other.end);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Value value
+          && Arrays.equals(array, start, end, value.array, value.start, value.end);
+    }
+
+    @Override
+    public int hashCode() {
+      return (int) Hashes.hashKey(array, start, end - start);
     }
   }
 

@@ -8,11 +8,16 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Independent zstd frames of level 1, each with a checksum. Thread-safe. The native contexts are
- * pooled, because one that belonged to a thread would leak when the thread ends.
+ * Independent zstd frames of a fast level, each with a checksum. Thread-safe. The native contexts
+ * are pooled, because one that belonged to a thread would leak when the thread ends.
  */
 public final class ZstdCodec {
   private static final int LEVEL = 1;
+
+  /** Omits the Huffman tables, which take up to half of a small frame's time. */
+  private static final int SMALL_FRAME_LEVEL = -1;
+
+  private static final int MAX_SMALL_FRAME_BYTES = 4 << 10;
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184d2a50;
   private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
   private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
@@ -24,9 +29,9 @@ public final class ZstdCodec {
     int maxLength = (int) Zstd.compressBound(length);
     target.ensureCapacity(maxLength);
     ZstdCompressCtx pooled = COMPRESSORS.poll();
-    ZstdCompressCtx context =
-        pooled != null ? pooled : new ZstdCompressCtx().setLevel(LEVEL).setChecksum(true);
+    ZstdCompressCtx context = pooled != null ? pooled : new ZstdCompressCtx().setChecksum(true);
     try {
+      context.setLevel(length <= MAX_SMALL_FRAME_BYTES ? SMALL_FRAME_LEVEL : LEVEL);
       target.advance(
           context.compressByteArray(
               target.getArray(), target.getSize(), maxLength, source, 0, length));

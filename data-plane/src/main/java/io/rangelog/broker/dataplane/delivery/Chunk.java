@@ -54,7 +54,7 @@ final class Chunk extends ReferenceCounted {
   private final Map<FrameKey, DeliveryFrame> frames = new HashMap<>();
   private final AtomicBoolean isReadAheadClaimed = new AtomicBoolean();
 
-  /** Created for the second filter, since a scan is the cheapest way to serve only one. */
+  /** Null while a scan has served the only filter, which is the cheapest way to do that. */
   private @Nullable HeaderIndex headerIndex;
 
   /** The hash codes of the keys of the frames that were encoded, but not kept. */
@@ -117,13 +117,16 @@ final class Chunk extends ReferenceCounted {
   /**
    * Returns the indexes of the records that match {@code filter}, which the caller must not change.
    *
+   * @param expectsOtherFilters builds the header index even for the first filter
    * @param scratchArrays returns an array of at least the given length
    */
-  synchronized BitSet findMatches(HeaderFilter filter, IntFunction<byte[]> scratchArrays) {
+  synchronized BitSet findMatches(
+      HeaderFilter filter, boolean expectsOtherFilters, IntFunction<byte[]> scratchArrays) {
     ByteString key = filter.getEncoded();
     BitSet matches = matchesByFilter.get(key);
     if (matches == null) {
-      matches = evaluateFilter(filter, scratchArrays.apply(slices.getSizeBytes()));
+      matches =
+          evaluateFilter(filter, expectsOtherFilters, scratchArrays.apply(slices.getSizeBytes()));
       matchesByFilter.put(key, matches);
       addWeight(0, (long) MATCHES_HEAP_BYTES + matches.size() / Byte.SIZE + key.size());
     }
@@ -199,11 +202,11 @@ final class Chunk extends ReferenceCounted {
     target.put(block.getArray(), sourceOffset, block.getRecordOffset(to) - sourceOffset);
   }
 
-  private BitSet evaluateFilter(HeaderFilter filter, byte[] array) {
+  private BitSet evaluateFilter(HeaderFilter filter, boolean expectsOtherFilters, byte[] array) {
     ByteBuffer source = slices.createView();
     RecordView record = new RecordView();
     IntFunction<RecordView> records = recordIndex -> readRecord(source, recordIndex, array, record);
-    if (matchesByFilter.isEmpty()) {
+    if (matchesByFilter.isEmpty() && !expectsOtherFilters) {
       BitSet matches = new BitSet(index.getRecordCount());
       for (int i = 0; i < index.getRecordCount(); i++) {
         if (filter.matchesRecord(records.apply(i))) {

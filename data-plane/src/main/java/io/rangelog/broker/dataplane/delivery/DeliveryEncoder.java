@@ -4,6 +4,7 @@ import io.rangelog.protocol.CompressedDelivery;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.DeliveryBatch;
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
@@ -40,6 +41,7 @@ final class DeliveryEncoder {
 
   private final EventLoop loop;
   private final DeliveryBatch batch = new DeliveryBatch();
+  private HeaderFilter lastFilter = HeaderFilter.MATCH_ALL;
   private byte[] scratchArray = NO_BYTES;
 
   DeliveryEncoder(EventLoop loop) {
@@ -113,6 +115,17 @@ final class DeliveryEncoder {
         new DeliveryFrame(FrameType.DELIVERY_BATCH, NO_BYTES, body, recordCount, sizeBytes));
   }
 
+  /** Returns false only if a frame of {@code chunk} for {@code filter} would have no record. */
+  boolean mayHaveMatches(Chunk chunk, HeaderFilter filter) {
+    return filter.matchesAll() || !findMatches(chunk, filter).isEmpty();
+  }
+
+  private BitSet findMatches(Chunk chunk, HeaderFilter filter) {
+    boolean expectsOtherFilters = !lastFilter.matchesAll() && !lastFilter.equals(filter);
+    lastFilter = filter;
+    return chunk.findMatches(filter, expectsOtherFilters, this::getScratchArray);
+  }
+
   private BitSet selectRecords(Selection selection, Chunk chunk) {
     IntervalSet intervals = selection.intervals();
     if (selection.positionsOnly()) {
@@ -123,8 +136,7 @@ final class DeliveryEncoder {
     ChunkIndex index = chunk.getIndex();
     return selection.filter().matchesAll()
         ? index.findRecords(intervals)
-        : index.findRecords(
-            intervals, () -> chunk.findMatches(selection.filter(), this::getScratchArray));
+        : index.findRecords(intervals, () -> findMatches(chunk, selection.filter()));
   }
 
   private DeliveryFrame encodeRecords(

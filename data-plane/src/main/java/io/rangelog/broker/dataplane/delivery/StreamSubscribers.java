@@ -372,6 +372,12 @@ final class StreamSubscribers {
     subscription.hasCaughtUp |= part.throughPosition() == view.readablePosition();
     long throughPosition = hasMoreRecords ? part.throughPosition() : maxPosition;
     Selection selection = subscription.getSelection();
+    // At a low rate, most filters match nothing in most flushes.
+    if (isTail && !encoder.mayHaveMatches(chunk, selection.filter())) {
+      subscription.hasUnsentAdvance = true;
+      advanceSubscription(subscription, throughPosition);
+      return;
+    }
     DeliveryFrame frame =
         throughPosition == part.throughPosition()
             ? encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ isTail)

@@ -40,7 +40,7 @@ class CatchUpSchedulerTest {
 
   private void startTaskAfter(long waitMillis) {
     scheduler.addSocket(
-        new ConsumeSocket(scheduler, meter, new DeliveryCounters()),
+        new ConsumeSocket(scheduler, meter, new DeliveryCounters(), /* isRelayed= */ false),
         new ChunkPriority(/* isUrgent= */ false, 0, 0),
         /* previousTurn= */ null);
     loop.nowNanos += MILLISECONDS.toNanos(waitMillis);
