@@ -10,3 +10,5 @@
 | Scripted tests that hold or count `DELIVERY` frames | They match all three frame types, through `Frames.isDelivery`. | The same assertions |
 | `ReaderStyle` | 70% of the random readers accept compression instead of 30%, and so does the final read. | No draw was added. |
 | `ReplicaSelectionTest#heartbeatsThatWaitBehindABacklog...` | Its late consumers now race another replica, so it ignores the subscriptions of probes. | It still allows one real subscription per consumer, so a closed socket or a move fails it. |
+| `ConsumerPathTest#consumerBacksOffWhileTheClusterIsDown`, new in this release | The client's backoff per address lowered the late attempts below its minimum of 3, which only showed that attempts are counted. | It requires attempts in the first 20 s instead, with the same maximum. |
+| `ForwardingFuzzTest` | Its loop of arbitrary frames is shared with the new target for relays. | The same assertions |

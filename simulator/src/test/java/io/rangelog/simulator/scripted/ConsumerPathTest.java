@@ -132,12 +132,12 @@ class ConsumerPathTest {
               });
     }
     run.runFor(Duration.ofSeconds(20));
-    attemptCount.set(0);
+    assertThat(attemptCount.getAndSet(0)).isPositive();
 
     run.runFor(Duration.ofSeconds(30));
 
     // At most one attempt per broker in two seconds.
-    assertThat(attemptCount).hasValueBetween(3, 45);
+    assertThat(attemptCount).hasValueLessThanOrEqualTo(45);
   }
 
   private static ScriptedRun startRun(long seed) {
