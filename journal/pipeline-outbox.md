@@ -30,6 +30,11 @@ Scaling a group also left 2,183 of 5,000 keys with stale state, because no worke
 - **A release waits only for the outputs before it.** The worker notes its count of outputs when the revoked keys are committed, so a busy worker need not become idle.
 - **A missing staged output blocks,** unless a `DATA_LOST` of the staging topic or a loss of the group's shard explains it. It is then reported to the workers as a loss.
 
+## Groups over several topics
+
+Each further topic is stored as a cursor and a filter inside the group of the first, and goes through the same code for timelines. A commit that exceeds a limit in one topic is undone in the others, or its outputs would be lost.
+A batch has the records of one topic, so a prefix of it is still one cursor per topic. A group is not dropped with a further topic, because its workers would then start again from earliest and repeat their outputs.
+
 ## Not done
 
 - Staged blocks are not authenticated, so tokens that share a group trust each other. A MAC with a secret in Raft would close that, at the cost of hashing every staged byte.

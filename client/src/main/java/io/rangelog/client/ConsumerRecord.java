@@ -7,6 +7,8 @@ import java.util.List;
 
 /** An immutable view of a stored record. It keeps its whole network frame in memory. */
 public interface ConsumerRecord {
+  String getTopic();
+
   /** Returns a copy of the key. */
   default byte[] getKey() {
     return Arrays.copyOfRange(getArray(), getKeyOffset(), getKeyOffset() + getKeyLength());

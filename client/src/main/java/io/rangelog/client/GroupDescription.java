@@ -11,6 +11,8 @@ import java.util.Optional;
  *
  * @param cursor what the group has committed. With a checkpoint store it is a copy, which lacks up
  *     to a second of a worker's commits, until that worker or its successor reports them.
+ * @param lag the highest of the group's topics
+ * @param furtherInputs the group's other topics, without those that the caller cannot describe
  * @param rebalancing whether some keys are moving between workers
  * @param failingBatch always empty in a list of groups, and for a token without the consume right
  * @param pendingSkipCount the skips that {@code cursor} has not passed, without cancelled ones
@@ -26,9 +28,11 @@ public record GroupDescription(
     HeaderFilter filter,
     Optional<FailingBatch> failingBatch,
     int pendingSkipCount,
-    List<BlockedOutput> blockedOutputs) {
+    List<BlockedOutput> blockedOutputs,
+    List<Input> furtherInputs) {
   public GroupDescription {
     workers = List.copyOf(workers);
+    furtherInputs = List.copyOf(furtherInputs);
     blockedOutputs = List.copyOf(blockedOutputs);
   }
 
@@ -62,6 +66,9 @@ public record GroupDescription(
    * @param waitingCount this output and the later ones of its worker
    */
   public record BlockedOutput(String id, long waitingCount, String error) {}
+
+  /** Another topic of a group over several topics. */
+  public record Input(String topic, Cursor cursor, Lag lag, HeaderFilter filter) {}
 
   /** Identifies a record for {@link GroupAdmin#skipRecord}. */
   public record RecordId(ByteString key, Instant appendTime) {}

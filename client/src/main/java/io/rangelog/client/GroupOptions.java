@@ -2,6 +2,8 @@ package io.rangelog.client;
 
 import io.rangelog.protocol.GroupLimits;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param checkpointStore holds the group's cursor instead of the cluster; all workers of a group
  *     must use the same store, or none
  * @param assignmentListener learns which keys this worker has
+ * @param filtersByTopic replace the filter of {@code consumerOptions} for some of the group's
+ *     topics
  */
 public record GroupOptions(
     StartPosition start,
@@ -27,11 +31,13 @@ public record GroupOptions(
     Duration processingTimeout,
     ConsumerOptions consumerOptions,
     @Nullable CheckpointStore checkpointStore,
-    @Nullable AssignmentListener assignmentListener) {
+    @Nullable AssignmentListener assignmentListener,
+    Map<String, HeaderFilter> filtersByTopic) {
   public GroupOptions {
     Objects.requireNonNull(start, "start");
     Objects.requireNonNull(workerName, "workerName");
     Objects.requireNonNull(consumerOptions, "consumerOptions");
+    filtersByTopic = Map.copyOf(filtersByTopic);
     if (consumerOptions.key() != null
         || consumerOptions.keys() != null
         || consumerOptions.until() != null
@@ -61,7 +67,8 @@ public record GroupOptions(
         Duration.ofSeconds(60),
         ConsumerOptions.createDefault(),
         /* checkpointStore= */ null,
-        /* assignmentListener= */ null);
+        /* assignmentListener= */ null,
+        Map.of());
   }
 
   public GroupOptions withStart(StartPosition newStart) {
@@ -72,7 +79,8 @@ public record GroupOptions(
         processingTimeout,
         consumerOptions,
         checkpointStore,
-        assignmentListener);
+        assignmentListener,
+        filtersByTopic);
   }
 
   public GroupOptions withWorkerName(String newName) {
@@ -83,7 +91,8 @@ public record GroupOptions(
         processingTimeout,
         consumerOptions,
         checkpointStore,
-        assignmentListener);
+        assignmentListener,
+        filtersByTopic);
   }
 
   public GroupOptions withSessionTimeout(Duration newTimeout) {
@@ -94,7 +103,8 @@ public record GroupOptions(
         processingTimeout,
         consumerOptions,
         checkpointStore,
-        assignmentListener);
+        assignmentListener,
+        filtersByTopic);
   }
 
   public GroupOptions withProcessingTimeout(Duration newTimeout) {
@@ -105,7 +115,8 @@ public record GroupOptions(
         newTimeout,
         consumerOptions,
         checkpointStore,
-        assignmentListener);
+        assignmentListener,
+        filtersByTopic);
   }
 
   public GroupOptions withConsumerOptions(ConsumerOptions newOptions) {
@@ -116,7 +127,8 @@ public record GroupOptions(
         processingTimeout,
         newOptions,
         checkpointStore,
-        assignmentListener);
+        assignmentListener,
+        filtersByTopic);
   }
 
   public GroupOptions withCheckpointStore(CheckpointStore newStore) {
@@ -127,7 +139,8 @@ public record GroupOptions(
         processingTimeout,
         consumerOptions,
         newStore,
-        assignmentListener);
+        assignmentListener,
+        filtersByTopic);
   }
 
   public GroupOptions withAssignmentListener(AssignmentListener newListener) {
@@ -138,6 +151,26 @@ public record GroupOptions(
         processingTimeout,
         consumerOptions,
         checkpointStore,
-        newListener);
+        newListener,
+        filtersByTopic);
+  }
+
+  public GroupOptions withFilter(String topic, HeaderFilter filter) {
+    Map<String, HeaderFilter> newFilters = new HashMap<>(filtersByTopic);
+    newFilters.put(topic, filter);
+    return new GroupOptions(
+        start,
+        workerName,
+        sessionTimeout,
+        processingTimeout,
+        consumerOptions,
+        checkpointStore,
+        assignmentListener,
+        newFilters);
+  }
+
+  /** Returns the options with which the worker reads {@code topic}. */
+  public ConsumerOptions getConsumerOptions(String topic) {
+    return consumerOptions.withFilter(filtersByTopic.getOrDefault(topic, consumerOptions.filter()));
   }
 }

@@ -127,7 +127,22 @@ public interface RangelogClient extends AutoCloseable {
     return awaitResult(joinGroupAsync(topic, group, options));
   }
 
-  CompletableFuture<GroupConsumer> joinGroupAsync(String topic, String group, GroupOptions options);
+  default CompletableFuture<GroupConsumer> joinGroupAsync(
+      String topic, String group, GroupOptions options) {
+    return joinGroupAsync(List.of(topic), group, options);
+  }
+
+  /**
+   * Adds a worker to a group that gives each key of all {@code topics} to one worker. All workers
+   * must name the same topics, in any order, and have no checkpoint store. The group belongs to the
+   * topic whose name sorts first.
+   */
+  default GroupConsumer joinGroup(List<String> topics, String group, GroupOptions options) {
+    return awaitResult(joinGroupAsync(topics, group, options));
+  }
+
+  CompletableFuture<GroupConsumer> joinGroupAsync(
+      List<String> topics, String group, GroupOptions options);
 
   Admin getAdmin();
 

@@ -49,6 +49,11 @@ class JsonValueFuzzTest {
     }
 
     @Override
+    public String getTopic() {
+      return "topic";
+    }
+
+    @Override
     public List<Header> getHeaders() {
       return List.of();
     }

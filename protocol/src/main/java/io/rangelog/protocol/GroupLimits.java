@@ -7,6 +7,7 @@ public final class GroupLimits {
   public static final Duration MIN_SESSION_TIMEOUT = Duration.ofSeconds(1);
   public static final Duration MAX_SESSION_TIMEOUT = Duration.ofMinutes(5);
   public static final int MAX_WORKER_NAME_LENGTH = 128;
+  public static final int MAX_TOPICS_PER_GROUP = 16;
   public static final int MAX_WORKERS_PER_GROUP = 1024;
   public static final int MAX_WORKERS_PER_SHARD = 8192;
   public static final int MAX_GROUPS_PER_SHARD = 1024;

@@ -238,16 +238,16 @@ public final class DefaultClient implements GatewayClient, OutboxClient {
 
   @Override
   public CompletableFuture<GroupConsumer> joinGroupAsync(
-      String topic, String group, GroupOptions options) {
-    Objects.requireNonNull(topic, "topic");
+      List<String> topics, String group, GroupOptions options) {
     Objects.requireNonNull(group, "group");
-    Objects.requireNonNull(options, "options");
+    List<String> sortedTopics =
+        GroupJoiner.sortTopics(topics, Objects.requireNonNull(options, "options"));
     GroupOptions namedOptions =
         options.workerName().isEmpty() ? options.withWorkerName(defaultWorkerName) : options;
     return calls.submitCall(
         future ->
             groupJoiner.joinGroup(
-                topic,
+                sortedTopics,
                 group,
                 namedOptions,
                 /* guard= */ null,
@@ -266,7 +266,7 @@ public final class DefaultClient implements GatewayClient, OutboxClient {
     return calls.submitCall(
         future ->
             groupJoiner.joinGroup(
-                topic,
+                List.of(topic),
                 group,
                 options,
                 guard,

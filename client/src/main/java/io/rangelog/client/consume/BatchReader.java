@@ -34,6 +34,7 @@ final class BatchReader {
   private static final IntervalMap<Integer> NO_LIMITS = new IntervalMap<>();
 
   private final PrefetchQueue queue;
+  private final String topic;
   private @Nullable IntervalMap<Long> endPositions;
 
   /** Null to return all keys. The cursor selects a hash, which other keys may share. */
@@ -59,6 +60,7 @@ final class BatchReader {
     this.filter = HeaderFilter.parseConditions(options.filter().formatConditions());
     this.key = key == null ? null : key.toByteArray();
     this.queue = queue;
+    this.topic = start.topicName();
     this.endPositions = findComparableEndPositions(start);
     this.cursor = new CursorHistory(start.cursor(), start.endPositions());
   }
@@ -163,7 +165,7 @@ final class BatchReader {
     Delivery delivery = item.delivery();
     IntervalSet intervals = removeMovedKeys(delivery.getIntervals());
     boolean hasMovedKeys = hasUnappliedMove() && !intervals.equals(delivery.getIntervals());
-    PolledRecord.Origin origin = new PolledRecord.Origin(batchToken, cursor, intervals);
+    PolledRecord.Origin origin = new PolledRecord.Origin(topic, batchToken, cursor, intervals);
     while (readRecordCount < delivery.getRecordCount() && records.size() < maxRecordCount) {
       if (!delivery.readRecord()) {
         throw new MalformedDataException(

@@ -19,7 +19,8 @@ final class PolledRecord implements ConsumerRecord {
    *
    * @param batchToken is shared with the batch, and with nothing else
    */
-  record Origin(Object batchToken, CursorHistory cursorBefore, IntervalSet intervals) {}
+  record Origin(
+      String topic, Object batchToken, CursorHistory cursorBefore, IntervalSet intervals) {}
 
   private final Origin origin;
   private final long position;
@@ -41,6 +42,11 @@ final class PolledRecord implements ConsumerRecord {
 
   Origin getOrigin() {
     return origin;
+  }
+
+  @Override
+  public String getTopic() {
+    return origin.topic();
   }
 
   @Override

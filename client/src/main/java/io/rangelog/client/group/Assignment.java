@@ -77,6 +77,23 @@ record Assignment(
         cursor.isEmpty() ? Timeline.INITIAL : CursorCodec.decode(cursor.toByteArray()).timeline());
   }
 
+  /** Returns {@code assignment} as it would be for a group of only the topic at {@code index}. */
+  static WorkerAssignment selectInput(WorkerAssignment assignment, int index) {
+    if (index == 0) {
+      return assignment;
+    }
+    // Before the first answer, a session has the default instance.
+    WorkerAssignment.Input input =
+        index <= assignment.getFurtherInputsCount()
+            ? assignment.getFurtherInputs(index - 1)
+            : WorkerAssignment.Input.getDefaultInstance();
+    return assignment.toBuilder()
+        .setCursor(input.getCursor())
+        .setTimeline(input.getTimeline())
+        .clearSkips()
+        .build();
+  }
+
   Assignment rebaseOnto(Timeline target) {
     return new Assignment(
         workerId,

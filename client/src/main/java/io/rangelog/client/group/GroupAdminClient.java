@@ -12,8 +12,10 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.client.control.CallGuard;
 import io.rangelog.protocol.outbox.OutputId;
 import io.rangelog.protocol.proto.ClusterStatus;
+import io.rangelog.protocol.proto.GroupInput;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
+import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.TopicState;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -79,7 +81,7 @@ public final class GroupAdminClient implements GroupAdmin {
             requestSummary(state, group)
                 .thenCompose(
                     response ->
-                        new GroupDescriber(context, state, 0).describeGroups(response).get(0)));
+                        describeGroups(new GroupDescriber(context, state, 0), response).get(0)));
   }
 
   @Override
@@ -132,7 +134,7 @@ public final class GroupAdminClient implements GroupAdmin {
         status.getShardsList().stream()
             .map(shard -> GroupRequest.ListGroups.newBuilder().setShard(shard.getShard()))
             .map(list -> sendRequest(topic, "", GroupRequest.newBuilder().setListGroups(list)))
-            .map(call -> call.thenCompose(response -> joinAll(describer.describeGroups(response))))
+            .map(call -> call.thenCompose(response -> joinAll(describeGroups(describer, response))))
             .toList();
     return joinAll(shardGroups)
         .thenApply(
@@ -173,12 +175,11 @@ public final class GroupAdminClient implements GroupAdmin {
         .thenApply(Optional::of)
         .exceptionallyCompose(
             error ->
-                // The previous stage has wrapped the failure.
-                error.getCause() instanceof RangelogException failure
-                        && (failure.getCode() == ErrorCode.TOPIC_NOT_FOUND
-                            || failure.getCode() == ErrorCode.PERMISSION_DENIED)
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(error));
+                recoverFrom(
+                    error,
+                    Optional.empty(),
+                    ErrorCode.TOPIC_NOT_FOUND,
+                    ErrorCode.PERMISSION_DENIED));
   }
 
   private CompletableFuture<SkippedRecords> skipRecords(
@@ -211,15 +212,81 @@ public final class GroupAdminClient implements GroupAdmin {
 
   private CompletableFuture<GroupResponse> resetGroup(
       TopicState topic, String name, StartPosition start) {
-    CompletableFuture<ByteString> cursor = new CompletableFuture<>();
-    context.resolveCursor(
-        new GroupId(topic.getName(), topic.getTopicId(), name),
-        start,
-        cursor::complete,
-        cursor::completeExceptionally);
-    return cursor
-        .thenApply(bytes -> GroupRequest.Reset.newBuilder().setCursor(bytes))
+    // After a loss, a reset can create a missing group.
+    return requestSummary(topic, name)
+        .thenApply(response -> response.getGroups(0).getFurtherInputsList())
+        .exceptionallyCompose(error -> recoverFrom(error, List.of(), ErrorCode.GROUP_NOT_FOUND))
+        .thenCompose(
+            furtherInputs -> {
+              List<GroupId> inputs =
+                  new ArrayList<>(List.of(new GroupId(topic.getName(), topic.getTopicId(), name)));
+              furtherInputs.forEach(
+                  input -> inputs.add(new GroupId(input.getTopicName(), input.getTopicId(), name)));
+              return joinAll(inputs.stream().map(input -> resolveInput(input, start)).toList());
+            })
+        .thenApply(
+            inputs ->
+                GroupRequest.Reset.newBuilder()
+                    .setCursor(inputs.get(0).getCursor())
+                    .addAllFurtherInputs(inputs.subList(1, inputs.size())))
         .thenCompose(reset -> sendRequest(topic, name, GroupRequest.newBuilder().setReset(reset)));
+  }
+
+  private CompletableFuture<GroupInput> resolveInput(GroupId input, StartPosition start) {
+    CompletableFuture<ByteString> cursor = new CompletableFuture<>();
+    context.resolveCursor(input, start, cursor::complete, cursor::completeExceptionally);
+    return cursor.thenApply(bytes -> input.describeInput(bytes).build());
+  }
+
+  /** Describes the groups of {@code response} in all their topics. */
+  private List<CompletableFuture<GroupDescription>> describeGroups(
+      GroupDescriber describer, GroupResponse response) {
+    List<CompletableFuture<GroupDescription>> groups =
+        new ArrayList<>(describer.describeGroups(response));
+    for (int index = 0; index < groups.size(); index++) {
+      GroupSummary summary = response.getGroups(index);
+      for (GroupInput input : summary.getFurtherInputsList()) {
+        GroupResponse.Builder view = response.toBuilder().clearGroups();
+        view.addGroupsBuilder()
+            .setName(summary.getName())
+            .addAllWorkers(summary.getWorkersList())
+            .setCursor(input.getCursor())
+            .setFilter(input.getFilter());
+        groups.set(
+            index,
+            groups
+                .get(index)
+                .thenCompose(group -> addInput(group, input, describer, view.build())));
+      }
+    }
+    return groups;
+  }
+
+  private CompletableFuture<GroupDescription> addInput(
+      GroupDescription group, GroupInput input, GroupDescriber describer, GroupResponse view) {
+    return admin
+        .describeTopicAsync(input.getTopicName(), /* includeRanges= */ false)
+        .thenCompose(
+            state ->
+                state.getTopicId() != input.getTopicId()
+                    ? CompletableFuture.completedFuture(group)
+                    : describer
+                        .withTopic(state)
+                        .describeGroups(view)
+                        .get(0)
+                        .thenApply(other -> GroupDescriber.addInput(group, other)))
+        .exceptionallyCompose(
+            error ->
+                recoverFrom(error, group, ErrorCode.TOPIC_NOT_FOUND, ErrorCode.PERMISSION_DENIED));
+  }
+
+  /** A previous stage has wrapped the failure in {@code error}. */
+  private static <T> CompletableFuture<T> recoverFrom(
+      Throwable error, T fallback, ErrorCode... codes) {
+    return error.getCause() instanceof RangelogException failure
+            && List.of(codes).contains(failure.getCode())
+        ? CompletableFuture.completedFuture(fallback)
+        : CompletableFuture.failedFuture(error);
   }
 
   private CompletableFuture<GroupResponse> sendRequest(

@@ -123,10 +123,10 @@ final class GroupConsumerHandle implements GroupConsumer {
       throw new IllegalStateException(
           "a worker with a checkpoint store must pass a transaction to commit, and no outputs");
     }
-    WorkerBatch workerBatch = toWorkerBatch(batch);
+    List<WorkerBatch> parts = JoinedBatch.listParts(batch);
     OptionalLong outputCount;
     try {
-      outputCount = worker.markCommitted(workerBatch, blocks);
+      outputCount = worker.markCommitted(parts, blocks);
     } catch (RangelogException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -138,7 +138,7 @@ final class GroupConsumerHandle implements GroupConsumer {
           worker.suspendProcessingTimeout();
           var unused = future.whenComplete((isStored, error) -> worker.resumeProcessingTimeout());
           session.commitProgress(
-              workerBatch.getOrigin().workerId(), outputCount.getAsLong(), future);
+              parts.get(0).getOrigin().workerId(), outputCount.getAsLong(), future);
         });
   }
 
@@ -148,7 +148,7 @@ final class GroupConsumerHandle implements GroupConsumer {
     if (store == null) {
       throw new IllegalStateException("a worker without a checkpoint store takes no transaction");
     }
-    WorkerBatch workerBatch = toWorkerBatch(batch);
+    WorkerBatch workerBatch = JoinedBatch.listParts(batch).get(0);
     Checkpoint expected = workerBatch.getOrigin().checkpoint();
     synchronized (storeLock) {
       if (!worker.isCurrent(workerBatch)) {
@@ -234,12 +234,5 @@ final class GroupConsumerHandle implements GroupConsumer {
     if (callback != null) {
       callback.run();
     }
-  }
-
-  private static WorkerBatch toWorkerBatch(GroupBatch batch) {
-    if (batch instanceof WorkerBatch workerBatch) {
-      return workerBatch;
-    }
-    throw new IllegalArgumentException("the batch was not returned by a group consumer");
   }
 }

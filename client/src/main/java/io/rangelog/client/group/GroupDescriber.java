@@ -23,10 +23,12 @@ import io.rangelog.protocol.proto.TopicState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the lag to the group summaries of one topic, for one admin call. Used on the loop. */
@@ -50,6 +52,10 @@ final class GroupDescriber {
     this.context = context;
     this.topic = topic;
     this.minProbedAgeNanos = minProbedAgeNanos;
+  }
+
+  GroupDescriber withTopic(TopicState otherTopic) {
+    return new GroupDescriber(context, otherTopic, minProbedAgeNanos);
   }
 
   List<CompletableFuture<GroupDescription>> describeGroups(GroupResponse response) {
@@ -239,7 +245,42 @@ final class GroupDescriber {
         toFilter(summary),
         failingBatch,
         summary.getPendingSkipsCount(),
-        summary.getBlockedOutboxesList().stream().map(GroupDescriber::toBlockedOutput).toList());
+        summary.getBlockedOutboxesList().stream().map(GroupDescriber::toBlockedOutput).toList(),
+        List.of());
+  }
+
+  /** Adds the description of the group's cursor in another of its topics. */
+  static GroupDescription addInput(GroupDescription group, GroupDescription input) {
+    List<GroupDescription.Input> inputs = new ArrayList<>(group.furtherInputs());
+    inputs.add(
+        new GroupDescription.Input(input.topic(), input.cursor(), input.lag(), input.filter()));
+    Comparator<GroupDescription.Worker> byAge =
+        Comparator.comparing(GroupDescription.Worker::cursorAge);
+    List<Lag> lags = List.of(group.lag(), input.lag());
+    return new GroupDescription(
+        group.topic(),
+        group.name(),
+        group.cursor(),
+        group.usesCheckpointStore(),
+        group.rebalancing(),
+        IntStream.range(0, group.workers().size())
+            .mapToObj(
+                index ->
+                    Collections.max(
+                        List.of(group.workers().get(index), input.workers().get(index)), byAge))
+            .toList(),
+        new Lag(
+            Collections.max(lags, Comparator.comparing(Lag::duration)).duration(),
+            lags.stream().allMatch(Lag::exact),
+            lags.stream()
+                .flatMap(lag -> lag.timeUntilExpiry().stream())
+                .min(Comparator.naturalOrder()),
+            lags.stream().anyMatch(Lag::expired)),
+        group.filter(),
+        group.failingBatch(),
+        group.pendingSkipCount(),
+        group.blockedOutputs(),
+        inputs);
   }
 
   private static GroupDescription.BlockedOutput toBlockedOutput(GroupSummary.BlockedOutbox outbox) {

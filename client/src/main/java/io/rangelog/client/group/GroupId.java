@@ -12,6 +12,7 @@ import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.GroupInput;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
@@ -50,6 +51,10 @@ record GroupId(String topic, long topicId, String name, TopicOrigins origins) {
 
   Cursor toCursor(IntervalMap<Long> positionMap, Timeline timeline) {
     return Cursor.parse(CursorCodec.encode(toTopicCursor(positionMap, timeline)));
+  }
+
+  GroupInput.Builder describeInput(ByteString cursor) {
+    return GroupInput.newBuilder().setTopicName(topic).setTopicId(topicId).setCursor(cursor);
   }
 
   ControlRequest.Builder createRequest(GroupRequest.Builder body) {

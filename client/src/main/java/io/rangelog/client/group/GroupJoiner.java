@@ -11,6 +11,7 @@ import io.rangelog.client.consume.ResolvedStart;
 import io.rangelog.client.consume.TopicOrigins;
 import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
@@ -20,6 +21,7 @@ import io.rangelog.protocol.proto.GetRoutes;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,14 +46,35 @@ public final class GroupJoiner {
       Predicate<JoinedWorker> onJoined,
       Consumer<RangelogException> onFailure) {}
 
+  /** Returns {@code topics} in a group's order, and throws if they do not fit {@code options}. */
+  public static List<String> sortTopics(List<String> topics, GroupOptions options) {
+    List<String> sorted = List.copyOf(new TreeSet<>(topics));
+    if (sorted.isEmpty()
+        || sorted.size() != topics.size()
+        || sorted.size() > GroupLimits.MAX_TOPICS_PER_GROUP) {
+      throw new IllegalArgumentException(
+          "topics must have 1 to %d different names, but is %s"
+              .formatted(GroupLimits.MAX_TOPICS_PER_GROUP, topics));
+    }
+    if (!sorted.containsAll(options.filtersByTopic().keySet())) {
+      throw new IllegalArgumentException(
+          "options has a filter for a topic that is not among " + topics);
+    }
+    if (sorted.size() > 1 && options.checkpointStore() != null) {
+      throw new IllegalArgumentException("a group over several topics takes no checkpoint store");
+    }
+    return sorted;
+  }
+
   /**
    * Adds a worker to a group.
    *
+   * @param topics in ascending order
    * @param previous restricts the join to that group, which is then never created
    * @param onJoined returns false if nobody takes the worker, which then leaves
    */
   public void joinGroup(
-      String topic,
+      List<String> topics,
       String name,
       GroupOptions options,
       @Nullable CallGuard guard,
@@ -59,31 +82,22 @@ public final class GroupJoiner {
       Predicate<JoinedWorker> onJoined,
       Consumer<RangelogException> onFailure) {
     JoinCall call = new JoinCall(options, guard, previous, onJoined, onFailure);
-    context
-        .control()
-        .sendRequest(
-            ControlRequest.newBuilder()
-                .setTopicName(topic)
-                .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
-            response -> {
-              GroupId group =
-                  new GroupId(
-                      topic,
-                      response.getRoutes().getTopicId(),
-                      name,
-                      TopicOrigins.fromRoutes(response.getRoutes()));
-              if (previous != null && previous.topicId() != group.topicId()) {
-                onFailure.accept(
-                    new RangelogException(
-                        ErrorCode.TOPIC_NOT_FOUND,
-                        "topic '" + topic + "' was deleted, and another one has its name"));
-              } else if (options.consumerOptions().stopAtEnd()) {
-                startWorkerWithEnd(group, call);
-              } else {
-                startWorker(group, call, null);
-              }
-            },
-            onFailure);
+    CallSequence.<String, GroupId>mapInOrder(
+        topics,
+        (topic, onFound) -> lookUpTopic(topic, name, onFound, onFailure),
+        inputs -> {
+          if (previous != null && previous.topicId() != inputs.get(0).topicId()) {
+            onFailure.accept(
+                new RangelogException(
+                    ErrorCode.TOPIC_NOT_FOUND,
+                    "topic '" + topics.get(0) + "' was deleted, and another one has its name"));
+          } else if (options.consumerOptions().stopAtEnd()) {
+            resolveCursors(
+                inputs, StartPosition.latest(), ends -> startWorker(inputs, call, ends), onFailure);
+          } else {
+            startWorker(inputs, call, List.of());
+          }
+        });
   }
 
   /** Makes all workers leave their groups, and then runs {@code onClosed}. */
@@ -102,25 +116,53 @@ public final class GroupJoiner {
     controlClients.closeClients();
   }
 
-  private void startWorkerWithEnd(GroupId group, JoinCall call) {
-    context.resolveCursor(
-        group,
-        StartPosition.latest(),
-        end -> startWorker(group, call, CursorCodec.decode(end.toByteArray())),
-        call.onFailure());
+  private void lookUpTopic(
+      String topic, String name, Consumer<GroupId> onFound, Consumer<RangelogException> onFailure) {
+    context
+        .control()
+        .sendRequest(
+            ControlRequest.newBuilder()
+                .setTopicName(topic)
+                .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME)),
+            response ->
+                onFound.accept(
+                    new GroupId(
+                        topic,
+                        response.getRoutes().getTopicId(),
+                        name,
+                        TopicOrigins.fromRoutes(response.getRoutes()))),
+            onFailure);
   }
 
-  private void startWorker(GroupId group, JoinCall call, @Nullable TopicCursor end) {
+  private void resolveCursors(
+      List<GroupId> inputs,
+      StartPosition start,
+      Consumer<List<ByteString>> onResolved,
+      Consumer<RangelogException> onFailure) {
+    CallSequence.mapInOrder(
+        inputs,
+        (input, onCursor) -> context.resolveCursor(input, start, onCursor, onFailure),
+        onResolved);
+  }
+
+  /** {@code ends} has a cursor for each input, or is empty. */
+  private void startWorker(List<GroupId> inputs, JoinCall call, List<ByteString> ends) {
     GroupOptions options = call.options();
-    SliceReader reader =
-        new SliceReader(
-            (positionMap, timeline) ->
-                startConsumer(group, options, group.toTopicCursor(positionMap, timeline), end),
-            options.checkpointStore() != null);
-    Worker worker = new Worker(context.getLoop(), group, reader, options);
+    GroupId group = inputs.get(0);
+    InputReaders readers =
+        new InputReaders(
+            inputs,
+            options.checkpointStore() != null,
+            (index, cursor) ->
+                startConsumer(
+                    inputs.get(index),
+                    options,
+                    cursor,
+                    ends.isEmpty() ? null : CursorCodec.decode(ends.get(index).toByteArray())));
+    Worker worker = new Worker(context.getLoop(), group, readers, options);
     ControlClient control = controlClients.acquireClient();
     GroupSession session =
-        new GroupSession(context, control, group, options, worker, call.previous());
+        new GroupSession(context, control, inputs, options, worker, call.previous());
     var unusedRelease =
         session.getStopFuture().thenRun(() -> controlClients.releaseClient(control));
     Consumer<RangelogException> onFailure =
@@ -143,7 +185,7 @@ public final class GroupJoiner {
         };
     // The start is resolved only for a new group, because "latest" needs a quorum for every key.
     session.joinGroup(
-        ByteString.EMPTY,
+        List.of(),
         call.guard(),
         onJoined,
         error -> {
@@ -151,10 +193,10 @@ public final class GroupJoiner {
             onFailure.accept(error);
             return;
           }
-          context.resolveCursor(
-              group,
+          resolveCursors(
+              inputs,
               options.start(),
-              cursor -> session.joinGroup(cursor, call.guard(), onJoined, onFailure),
+              cursors -> session.joinGroup(cursors, call.guard(), onJoined, onFailure),
               onFailure);
         });
   }
@@ -172,6 +214,6 @@ public final class GroupJoiner {
             endPositions,
             /* positionsOnly= */ false,
             /* stopsAtFork= */ true);
-    return context.consumerFactory().apply(start, options.consumerOptions());
+    return context.consumerFactory().apply(start, options.getConsumerOptions(group.topic()));
   }
 }

@@ -12,12 +12,7 @@ import io.rangelog.client.control.CallGuard;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.outbox.OutputBlock;
 import io.rangelog.protocol.HeaderFilter;
-import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.Timeline;
-import io.rangelog.protocol.cursor.TopicCursor;
-import io.rangelog.protocol.proto.ControlRequest;
-import io.rangelog.protocol.proto.GetRoutes;
+import io.rangelog.protocol.proto.GroupInput;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
@@ -25,7 +20,6 @@ import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +47,9 @@ final class GroupSession implements Ticker.Listener {
 
   private final GroupContext context;
   private final EventLoop loop;
+  private final List<GroupId> inputs;
   private final GroupId group;
+  private final SessionCursors cursors;
   private final GroupOptions options;
   private final Worker worker;
   private final ControlClient control;
@@ -62,9 +58,6 @@ final class GroupSession implements Ticker.Listener {
   private @Nullable RangelogException stopReason;
   private final List<Commit> queuedCommits = new ArrayList<>();
   private final List<Commit> sentCommits = new ArrayList<>();
-
-  /** What the cluster is known to have stored for the owned keys. */
-  private IntervalMap<Long> storedPositions = new IntervalMap<>();
 
   /** The latest answer that had an assignment. */
   private WorkerAssignment membership = WorkerAssignment.getDefaultInstance();
@@ -84,14 +77,16 @@ final class GroupSession implements Ticker.Listener {
   GroupSession(
       GroupContext context,
       ControlClient control,
-      GroupId group,
+      List<GroupId> inputs,
       GroupOptions options,
       Worker worker,
       @Nullable GroupMembership previous) {
+    this.inputs = inputs;
+    this.group = inputs.get(0);
+    this.cursors = new SessionCursors(control, inputs, worker);
     this.identity = previous != null ? previous : new GroupMembership(group.topicId(), 0, 0);
     this.context = context;
     this.loop = context.getLoop();
-    this.group = group;
     this.options = options;
     this.worker = worker;
     this.control = control;
@@ -107,9 +102,11 @@ final class GroupSession implements Ticker.Listener {
     return identity;
   }
 
-  /** Joins the group. A {@code startCursor} that is not empty creates it if necessary. */
+  /**
+   * Joins the group. With one of {@code startCursors} for each topic, that creates it if necessary.
+   */
   void joinGroup(
-      ByteString startCursor,
+      List<ByteString> startCursors,
       @Nullable CallGuard guard,
       Runnable onJoined,
       Consumer<RangelogException> onFailure) {
@@ -124,12 +121,19 @@ final class GroupSession implements Ticker.Listener {
                 Math.max(progress.maxSeenGeneration(), identity.maxSeenGeneration()))
             .setMaySkipRecords(
                 options.start() instanceof StartPosition.Latest
-                    || options.start() instanceof StartPosition.AtTime)
-            .setStartCursor(startCursor);
-    HeaderFilter filter =
-        HeaderFilter.parseConditions(options.consumerOptions().filter().formatConditions());
-    if (!filter.matchesAll()) {
-      join.setFilter(filter.toProto());
+                    || options.start() instanceof StartPosition.AtTime);
+    for (int index = 0; index < inputs.size(); index++) {
+      GroupInput input =
+          describeInput(
+              inputs.get(index),
+              startCursors.isEmpty() ? ByteString.EMPTY : startCursors.get(index));
+      if (index > 0) {
+        join.addFurtherInputs(input);
+      } else if (input.hasFilter()) {
+        join.setStartCursor(input.getCursor()).setFilter(input.getFilter());
+      } else {
+        join.setStartCursor(input.getCursor());
+      }
     }
     Worker.ClockReading sendTime = Worker.ClockReading.readClocks(loop);
     sendRequest(
@@ -138,7 +142,7 @@ final class GroupSession implements Ticker.Listener {
         response -> {
           if (response.getStatus() == GroupStatus.GROUP_STATUS_FENCED) {
             // The session timed out before a retry of this request was answered.
-            joinGroup(startCursor, guard, onJoined, onFailure);
+            joinGroup(startCursors, guard, onJoined, onFailure);
           } else if (response.getStatus() != GroupStatus.GROUP_STATUS_OK) {
             onFailure.accept(group.toException(response));
           } else {
@@ -148,6 +152,14 @@ final class GroupSession implements Ticker.Listener {
           }
         },
         onFailure);
+  }
+
+  private GroupInput describeInput(GroupId input, ByteString startCursor) {
+    GroupInput.Builder described = input.describeInput(startCursor);
+    HeaderFilter filter =
+        HeaderFilter.parseConditions(
+            options.getConsumerOptions(input.topic()).filter().formatConditions());
+    return (filter.matchesAll() ? described : described.setFilter(filter.toProto())).build();
   }
 
   /** Completes {@code future} once the cluster has the present progress of {@code workerId}. */
@@ -243,7 +255,7 @@ final class GroupSession implements Ticker.Listener {
       if (closing) {
         stop(new RangelogException(ErrorCode.CLOSED, "the worker is closed"));
       } else if (isDue && !worker.mustLeave()) {
-        joinGroup(ByteString.EMPTY, /* guard= */ null, () -> {}, this::stopUnlessTimeout);
+        joinGroup(List.of(), /* guard= */ null, () -> {}, this::stopUnlessTimeout);
       }
     } else if ((closing && !worker.hasUnpublishedOutputs())
         || (outbox != null && outbox.hasFailed())) {
@@ -268,7 +280,7 @@ final class GroupSession implements Ticker.Listener {
           boolean isSameSession = commit.workerId() == progress.assignment().workerId();
           boolean isSettled =
               !isSameSession
-                  || (progress.committedPositions().equals(storedPositions)
+                  || (cursors.areStored(progress.cursors())
                       && (commit.outputCount() == 0
                           || (outbox != null && outbox.isCommitted(commit.outputCount()))));
           if (isSettled) {
@@ -310,22 +322,18 @@ final class GroupSession implements Ticker.Listener {
     if (failures != null && membership.getSupportsSkips()) {
       heartbeat
           .setFailureCount(failures.failureCount())
-          .setFailedCursor(group.encodePositions(failures.endPositions(), progress.timeline()));
+          .setFailedCursor(
+              group.encodePositions(failures.endPositions(), progress.cursors().get(0).timeline()));
     }
     // The instance ID shows that the cluster has feature version 0.4.
     if (leave && membership.getInstanceId() != 0) {
       heartbeat.setTimedOutCursor(
-          group.encodePositions(worker.getTimedOutPositions(), progress.timeline()));
+          group.encodePositions(
+              worker.getTimedOutPositions(), progress.cursors().get(0).timeline()));
     }
-    if (!progress.committedPositions().equals(storedPositions)) {
-      heartbeat.setCursor(
-          group.encodePositions(progress.committedPositions(), progress.timeline()));
-      if (!membership.getTimeline().equals(progress.timeline().toBytes())) {
-        heartbeat.setSupersededTimeline(membership.getTimeline());
-      }
-      if (options.checkpointStore() != null) {
-        heartbeat.setCursorSequence(++lastCursorSequence);
-      }
+    cursors.addCursors(heartbeat, progress.cursors(), membership);
+    if (!heartbeat.getCursor().isEmpty() && options.checkpointStore() != null) {
+      heartbeat.setCursorSequence(++lastCursorSequence);
     }
     if (progress.claimRefused()) {
       LOG.warn(
@@ -344,7 +352,7 @@ final class GroupSession implements Ticker.Listener {
             stop(group.toException(response));
             return;
           }
-          storedPositions = progress.committedPositions();
+          cursors.markStored(progress.cursors());
           if (isAccepted && !leave) {
             renewSession(response, sendTime, progress);
             if (outbox != null) {
@@ -354,7 +362,6 @@ final class GroupSession implements Ticker.Listener {
             if (!leave) {
               LOG.warn("A worker of {} was replaced after its session timeout", group);
             }
-            storedPositions = new IntervalMap<>();
             endSession();
             // The coordinator has counted the expiry as a failure.
             var unused = worker.takeFailureReport();
@@ -375,7 +382,7 @@ final class GroupSession implements Ticker.Listener {
     lastLatencyNanos = loop.getMonotonicNanos() - sendTime.monotonicNanos();
     if (membership.getGeneration() != sent.assignment().generation()) {
       // A reset or a restore may have lowered what an earlier heartbeat has stored.
-      storedPositions = GroupId.decodePositions(membership.getCursor());
+      cursors.markStored(membership);
     }
     worker.renewSession(membership, sendTime, sent);
     nextRequestNanos =
@@ -391,6 +398,7 @@ final class GroupSession implements Ticker.Listener {
       Consumer<GroupResponse> onResponse,
       Consumer<RangelogException> onFailure) {
     requesting = true;
+    Consumer<RangelogException> failRequest = error -> finishRequest(() -> onFailure.accept(error));
     control.sendChange(
         group.createRequest(body),
         guard,
@@ -398,88 +406,25 @@ final class GroupSession implements Ticker.Listener {
           GroupResponse answer = response.getGroupResponse();
           Runnable handler = () -> onResponse.accept(answer);
           if (answer.getStatus() == GroupStatus.GROUP_STATUS_HISTORY_MISMATCH) {
-            lookUpTimeline(
-                Timeline.INITIAL,
-                current -> repeatHeartbeat(body, current, onResponse, onFailure),
-                onFailure);
-          } else if (answer.hasAssignment() && needsTimelineLookup(answer.getAssignment())) {
-            lookUpTimeline(
-                Timeline.fromBytes(answer.getAssignment().getTimeline()),
-                current -> finishRequest(handler),
-                onFailure);
+            cursors.lookUpTimelines(
+                WorkerAssignment.getDefaultInstance(),
+                timelines -> {
+                  if (cursors.rebaseCursors(body.getHeartbeatBuilder(), timelines)) {
+                    sendRequest(body, /* guard= */ null, onResponse, onFailure);
+                  } else {
+                    failRequest.accept(StartResolver.createDivergedError(group.topic()));
+                  }
+                },
+                failRequest);
+          } else if (answer.hasAssignment()
+              && cursors.needsTimelineLookup(answer.getAssignment(), membership)) {
+            cursors.lookUpTimelines(
+                answer.getAssignment(), timelines -> finishRequest(handler), failRequest);
           } else {
             finishRequest(handler);
           }
         },
-        error -> finishRequest(() -> onFailure.accept(error)));
-  }
-
-  /** Sends a refused commit again in the topic's {@code current} timeline, once per timeline. */
-  private void repeatHeartbeat(
-      GroupRequest.Builder body,
-      Timeline current,
-      Consumer<GroupResponse> onResponse,
-      Consumer<RangelogException> onFailure) {
-    GroupRequest.Heartbeat.Builder heartbeat = body.getHeartbeatBuilder();
-    if (current.equals(Timeline.fromBytes(heartbeat.getCurrentTimeline()))) {
-      finishRequest(() -> onFailure.accept(StartResolver.createDivergedError(group.topic())));
-      return;
-    }
-    TopicCursor cursor = CursorCodec.decode(heartbeat.getCursor().toByteArray());
-    heartbeat
-        .setCursor(ByteString.copyFrom(CursorCodec.encode(cursor.rebaseOnto(current))))
-        .setCurrentTimeline(current.toBytes());
-    sendRequest(body, /* guard= */ null, onResponse, onFailure);
-  }
-
-  /**
-   * A new epoch may follow a restore, and an unknown timeline a loss in the topic's shard. The
-   * worker's timeline is thus always at least as recent as that of {@link #membership}.
-   */
-  private boolean needsTimelineLookup(WorkerAssignment assignment) {
-    return assignment.getEpochId() != membership.getEpochId()
-        || !worker.getUnknownTimelines().isEmpty()
-        || hasSkipOfOtherTimeline(assignment)
-        || (!assignment.getTimeline().equals(membership.getTimeline())
-            && !Timeline.fromBytes(assignment.getTimeline())
-                .isPrefixOf(worker.getProgress().timeline()));
-  }
-
-  /** Such a skip is cancelled, or follows a loss that none of this worker's reads has met. */
-  private boolean hasSkipOfOtherTimeline(WorkerAssignment assignment) {
-    return assignment.getSkipsList().stream()
-        .map(skip -> Timeline.fromBytes(skip.getTimeline()))
-        .anyMatch(timeline -> !timeline.equals(worker.getProgress().timeline()));
-  }
-
-  /**
-   * Only the topic's coordinator knows which of the timelines of this worker, the group and the
-   * checkpoint store were abandoned.
-   */
-  private void lookUpTimeline(
-      Timeline groupTimeline, Consumer<Timeline> onRebased, Consumer<RangelogException> onFailure) {
-    Timeline ownTimeline = worker.getProgress().timeline();
-    Set<Timeline> storedTimelines = worker.getUnknownTimelines();
-    control.sendRequest(
-        ControlRequest.newBuilder()
-            .setTopicId(group.topicId())
-            .setGetRoutes(
-                GetRoutes.newBuilder()
-                    .setPurpose(GetRoutes.Purpose.CONSUME)
-                    .setNeedsCurrentTimeline(true)),
-        response -> {
-          Timeline current = Timeline.fromBytes(response.getRoutes().getTimeline());
-          if (!ownTimeline.equals(worker.getProgress().timeline())) {
-            // A poll has rebased the worker meanwhile, perhaps onto a later timeline.
-            lookUpTimeline(groupTimeline, onRebased, onFailure);
-          } else if (groupTimeline.divergesFrom(current) || ownTimeline.divergesFrom(current)) {
-            finishRequest(() -> onFailure.accept(StartResolver.createDivergedError(group.topic())));
-          } else {
-            worker.rebaseOnto(current, storedTimelines);
-            onRebased.accept(current);
-          }
-        },
-        error -> finishRequest(() -> onFailure.accept(error)));
+        failRequest);
   }
 
   private void finishRequest(Runnable handler) {
@@ -501,7 +446,6 @@ final class GroupSession implements Ticker.Listener {
       failCommits(queuedCommits, error);
     } else {
       // An application that repeats a commit after an exception would store its outputs twice.
-      storedPositions = new IntervalMap<>();
       endSession();
       takeCommits(sentCommits).forEach(commit -> commit.future().complete(false));
     }

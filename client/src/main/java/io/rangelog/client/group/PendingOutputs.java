@@ -2,7 +2,6 @@ package io.rangelog.client.group;
 
 import io.rangelog.client.outbox.OutputBlock;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.TopicCursor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +15,9 @@ final class PendingOutputs {
   /** Above this size, polls return nothing. */
   private static final long MAX_UNPUBLISHED_BYTES = 16 << 20;
 
-  /** {@code previousCursor} is what the worker had committed before. */
-  record Commit(long firstIndex, long endIndex, long sizeBytes, TopicCursor previousCursor) {}
+  /** {@code previousCursors} are what the worker had committed before. */
+  record Commit(
+      long firstIndex, long endIndex, long sizeBytes, List<InputPositions> previousCursors) {}
 
   private final ArrayDeque<Commit> unstagedCommits = new ArrayDeque<>();
   private final ArrayDeque<Commit> stagedCommits = new ArrayDeque<>();
@@ -26,12 +26,12 @@ final class PendingOutputs {
   private long publishedCount;
   private long unpublishedBytes;
 
-  void addCommit(List<OutputBlock> blocks, TopicCursor previousCursor) {
+  void addCommit(List<OutputBlock> blocks, List<InputPositions> previousCursors) {
     long firstIndex = acceptedCount;
     long sizeBytes = blocks.stream().mapToLong(block -> block.outputs().size()).sum();
     acceptedCount += blocks.stream().mapToLong(OutputBlock::getOutputCount).sum();
     unpublishedBytes += sizeBytes;
-    unstagedCommits.add(new Commit(firstIndex, acceptedCount, sizeBytes, previousCursor));
+    unstagedCommits.add(new Commit(firstIndex, acceptedCount, sizeBytes, previousCursors));
     newBlocks.addAll(blocks);
   }
 
@@ -68,15 +68,16 @@ final class PendingOutputs {
     return unpublishedBytes > MAX_UNPUBLISHED_BYTES;
   }
 
-  /** Returns the cursor that belongs to {@link #getStagedCount}, or null if that is the latest. */
-  @Nullable TopicCursor findStagedCursor() {
-    return unstagedCommits.isEmpty() ? null : unstagedCommits.getFirst().previousCursor();
+  /** Returns the cursors that belong to {@link #getStagedCount}, or null if they are the latest. */
+  @Nullable List<InputPositions> findStagedCursors() {
+    return unstagedCommits.isEmpty() ? null : unstagedCommits.getFirst().previousCursors();
   }
 
   /** Returns a position below the input of each staged, unpublished output, or 0 without one. */
   long findInputPosition() {
     return stagedCommits.stream()
-        .flatMap(commit -> commit.previousCursor().positions().getEntries().stream())
+        .flatMap(commit -> commit.previousCursors().stream())
+        .flatMap(cursor -> cursor.positions().getEntries().stream())
         .mapToLong(IntervalMap.Entry::value)
         .min()
         .orElse(0);

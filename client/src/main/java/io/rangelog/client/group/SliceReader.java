@@ -26,11 +26,12 @@ final class SliceReader {
 
   private final BiFunction<IntervalMap<Long>, Timeline, MovableConsumer> consumerFactory;
   private final boolean usesStore;
-  private final AnnouncedKeys announcedKeys = new AnnouncedKeys();
+  private final AnnouncedKeys announcedKeys;
   private Assignment assignment = Assignment.NONE;
   private Object epoch = new Object();
   private @Nullable MovableConsumer consumer;
   private boolean suspended;
+  private boolean hasForked;
 
   /**
    * The revoked keys that are no longer read. Those with uncommitted records flow until the next
@@ -58,7 +59,10 @@ final class SliceReader {
   private boolean passedLoss;
 
   SliceReader(
-      BiFunction<IntervalMap<Long>, Timeline, MovableConsumer> consumerFactory, boolean usesStore) {
+      BiFunction<IntervalMap<Long>, Timeline, MovableConsumer> consumerFactory,
+      boolean usesStore,
+      AnnouncedKeys announcedKeys) {
+    this.announcedKeys = announcedKeys;
     this.consumerFactory = consumerFactory;
     this.usesStore = usesStore;
   }
@@ -67,18 +71,27 @@ final class SliceReader {
     return assignment;
   }
 
-  AnnouncedKeys getAnnouncedKeys() {
-    return announcedKeys;
+  /** With a store, only a claim fences the previous owner's transactions. */
+  IntervalSet computeReadableKeys() {
+    return awaitsCheckpoint()
+        ? IntervalSet.EMPTY
+        : PositionMaps.getKeys(committedPositions).subtract(stoppedKeys);
   }
 
-  /** Returns the call of a listener that must precede the next read, if any. */
-  AnnouncedKeys.@Nullable ListenerCall findListenerCall() {
-    // Only a claim fences the previous owner's transactions.
-    IntervalSet readableKeys =
-        awaitsCheckpoint()
-            ? IntervalSet.EMPTY
-            : PositionMaps.getKeys(committedPositions).subtract(stoppedKeys);
-    return announcedKeys.findCall(canRelease() ? stoppedKeys : IntervalSet.EMPTY, readableKeys);
+  /** Returns whether the timeline has changed since the last call. */
+  boolean takeFork() {
+    boolean result = hasForked;
+    hasForked = false;
+    return result;
+  }
+
+  /**
+   * Is false for a batch of an earlier timeline, all of whose records a restore may have erased.
+   */
+  boolean coversBatch(WorkerBatch batch) {
+    return batch.getOrigin().timeline().equals(timeline)
+        && PositionMaps.raisePositions(committedPositions, computePositions(batch))
+            .equals(committedPositions);
   }
 
   IntervalMap<Long> getCommittedPositions() {
@@ -106,12 +119,8 @@ final class SliceReader {
       committedPositions = reported.rebasePositions(committedPositions, timeline);
       assignment = assignment.rebaseOnto(reported);
       timeline = reported;
-      if (announcedKeys.getKeys().isEmpty()) {
-        restartAt(polledPositions);
-      } else {
-        // The listener's state may include records that the topic has lost.
-        rewind();
-      }
+      hasForked = true;
+      restartAt(polledPositions);
     }
   }
 

@@ -2,13 +2,12 @@ package io.rangelog.client.group;
 
 import io.rangelog.client.Checkpoint;
 import io.rangelog.client.Consumer;
+import io.rangelog.client.GroupBatch;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.outbox.OutputBlock;
 import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
-import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import io.rangelog.runtime.EventLoop;
@@ -37,13 +36,12 @@ final class Worker {
    * @param maxSeenGeneration of all assignments, and of the checkpoints that refused a claim
    * @param hasReadToEnd the answer will tell whether keys were moving when the end was reached
    * @param correctionCount as in {@link Worker#correctionCount}
-   * @param committedPositions of the commits whose outputs are staged
-   * @param outputs has the counts that belong to {@code committedPositions}, and the input position
+   * @param cursors for each topic, of the commits whose outputs are staged
+   * @param outputs has the counts that belong to {@code cursors}, and the input position
    */
   record Progress(
       Assignment assignment,
-      IntervalMap<Long> committedPositions,
-      Timeline timeline,
+      List<InputPositions> cursors,
       boolean canRelease,
       long maxSeenGeneration,
       boolean claimRefused,
@@ -69,7 +67,11 @@ final class Worker {
 
   private final EventLoop loop;
   private final GroupId group;
+  private final InputReaders readers;
+
+  /** Of the first topic. */
   private final SliceReader reader;
+
   private final boolean hasListener;
   private final long leaseNanos;
   private final long processingTimeoutNanos;
@@ -126,10 +128,11 @@ final class Worker {
   /** The generation whose revoked keys {@link #moveOutputCount} covers, or 0. */
   private long releaseGeneration;
 
-  Worker(EventLoop loop, GroupId group, SliceReader reader, GroupOptions options) {
+  Worker(EventLoop loop, GroupId group, InputReaders readers, GroupOptions options) {
     this.group = group;
     this.loop = loop;
-    this.reader = reader;
+    this.readers = readers;
+    this.reader = readers.getFirst();
     this.hasListener = options.assignmentListener() != null;
     // The margin allows for a coordinator whose clock runs faster.
     this.leaseNanos = options.sessionTimeout().toNanos() / 20 * 19;
@@ -145,7 +148,7 @@ final class Worker {
     batchSizeLimit.finishBatch(lastPollNanos);
     if (reader.needsRewind()) {
       recordBatchFailure();
-      reader.rewind();
+      readers.getAll().forEach(SliceReader::rewind);
     }
     return canClaim() ? reader.getAssignment() : null;
   }
@@ -169,6 +172,7 @@ final class Worker {
       storeId = claim.getStoreId();
       IntervalMap<Long> expectedPositions = reader.getCommittedPositions();
       reader.startAtCheckpoint(checkpoint);
+      readers.rewindAfterFork();
       if (!reader.getCommittedPositions().equals(expectedPositions)) {
         correctionCount++;
       }
@@ -182,20 +186,20 @@ final class Worker {
     if (call == null || awaitsOutputs(call)) {
       return null;
     }
-    reader.getAnnouncedKeys().startCall(call);
+    readers.getAnnouncedKeys().startCall(call);
     suspendProcessingTimeout();
     return call;
   }
 
   synchronized void finishListenerCall(AnnouncedKeys.ListenerCall call, boolean hasReturned) {
     resumeProcessingTimeout();
-    reader.getAnnouncedKeys().finishCall(call, hasReturned);
+    readers.getAnnouncedKeys().finishCall(call, hasReturned);
     if (!call.isAssignment()) {
       moveOutputCount = outputs.getAcceptedCount();
     }
   }
 
-  synchronized WorkerBatch readBatch(int maxRecordCount) {
+  synchronized GroupBatch readBatch(int maxRecordCount) {
     checkFailure();
     if (mustReportLoss()) {
       throw lossReport.createException(
@@ -204,10 +208,10 @@ final class Worker {
           loop.getWallClockNanos());
     }
     if (!hasLease() || isReadSuspended()) {
-      return reader.createEmptyBatch();
+      return readers.createEmptyBatch();
     }
     int limit = Math.min(maxRecordCount, batchSizeLimit.getMaxRecordCount());
-    WorkerBatch batch = reader.readBatch(limit, batchFailures.getLimits());
+    GroupBatch batch = readers.readBatch(limit, batchFailures.getLimits());
     batchFailures.addPolledRecords(batch.getRecordCount());
     batchSizeLimit.startBatch(batch.getRecordCount(), loop.getMonotonicNanos());
     return batch;
@@ -218,7 +222,7 @@ final class Worker {
     if (failure != null) {
       return CompletableFuture.completedFuture(null);
     }
-    reader.resumeConsumer();
+    readers.getAll().forEach(SliceReader::resumeConsumer);
     if (readiness == null) {
       readiness = new CompletableFuture<>();
     }
@@ -237,26 +241,21 @@ final class Worker {
   }
 
   /**
-   * Adds {@code batch} to the first heartbeat after {@code blocks} and all earlier ones are staged.
+   * Adds a batch to the first heartbeat after {@code blocks} and all earlier ones are staged.
    * Returns the session's count of outputs, or nothing if the batch is outdated.
    */
-  synchronized OptionalLong markCommitted(WorkerBatch batch, List<OutputBlock> blocks) {
-    if (!isCurrent(batch) || (!blocks.isEmpty() && !isJoined())) {
+  synchronized OptionalLong markCommitted(List<WorkerBatch> parts, List<OutputBlock> blocks) {
+    if (!isCurrent(parts.get(0)) || (!blocks.isEmpty() && !isJoined())) {
       return OptionalLong.empty();
     }
-    IntervalMap<Long> positionMap = reader.computePositions(batch);
     if (!blocks.isEmpty()) {
-      IntervalMap<Long> previous = reader.getCommittedPositions();
-      // A restore may have erased all records of a batch.
-      if (!batch.isEmpty()
-          && batch.getOrigin().timeline().equals(reader.getTimeline())
-          && PositionMaps.raisePositions(previous, positionMap).equals(previous)) {
+      if (readers.isCommitted(parts)) {
         throw new IllegalStateException(
             "an earlier commit has covered this batch, so its outputs would not be stored exactly once; commit each batch once, and in order");
       }
-      outputs.addCommit(blocks, group.toTopicCursor(previous, reader.getTimeline()));
+      outputs.addCommit(blocks, readers.getCommittedCursors());
     }
-    reader.markCommitted(positionMap);
+    readers.markCommitted(parts);
     lossReport.markCommitted();
     recordCommit();
     watchReadiness();
@@ -292,7 +291,7 @@ final class Worker {
   synchronized void rewind() {
     if (failure == null) {
       recordBatchFailure();
-      reader.rewind();
+      readers.getAll().forEach(SliceReader::rewind);
       watchReadiness();
     }
   }
@@ -315,13 +314,17 @@ final class Worker {
   }
 
   /** Applies a lookup of {@code timeline} that began after {@code storedTimelines} were read. */
-  synchronized void rebaseOnto(Timeline timeline, Set<Timeline> storedTimelines) {
+  synchronized void rebaseOnto(int inputIndex, Timeline timeline, Set<Timeline> storedTimelines) {
     unknownTimelines.removeAll(storedTimelines);
     supersededTimelines.addAll(storedTimelines);
     if (failure == null) {
-      reader.rebaseOnto(timeline);
+      readers.rebaseOnto(inputIndex, timeline);
       watchReadiness();
     }
+  }
+
+  synchronized Timeline getTimeline(int inputIndex) {
+    return readers.getAll().get(inputIndex).getTimeline();
   }
 
   synchronized boolean isJoined() {
@@ -329,18 +332,18 @@ final class Worker {
   }
 
   synchronized boolean isAtEnd() {
-    return endConfirmed && hasLease() && reader.isAtEnd();
+    return endConfirmed && hasLease() && readers.isAtEnd();
   }
 
   /** Does nothing while the application waits, since no record would wake it. */
   synchronized void discardPrefetchedRecords() {
     if (readiness == null) {
-      reader.suspendConsumer();
+      readers.getAll().forEach(SliceReader::suspendConsumer);
     }
   }
 
   synchronized long getPrefetchedBytes() {
-    return reader.getPrefetchedBytes();
+    return readers.getAll().stream().mapToLong(SliceReader::getPrefetchedBytes).sum();
   }
 
   /** Returns the steps of the worker's largest position map, to which its heap is proportional. */
@@ -351,20 +354,17 @@ final class Worker {
   }
 
   synchronized Progress getProgress() {
-    TopicCursor staged = outputs.findStagedCursor();
+    List<InputPositions> staged = outputs.findStagedCursors();
     return new Progress(
         reader.getAssignment(),
-        staged == null
-            ? reader.getCommittedPositions()
-            : reader.getTimeline().rebasePositions(staged.positions(), staged.timeline()),
-        reader.getTimeline(),
+        staged == null ? readers.getCommittedCursors() : readers.rebaseCursors(staged),
         canRelease(),
         maxSeenGeneration,
         claimRefused,
         resetApplied,
         replacedCursorHash,
         storeId,
-        reader.isAtEnd(),
+        readers.isAtEnd(),
         correctionCount,
         OutboxProgress.newBuilder()
             .setCommittedCount(outputs.getStagedCount())
@@ -380,12 +380,12 @@ final class Worker {
         || resetApplied
         || hasUnreportedCorrection()
         || !unknownTimelines.isEmpty()
-        || (reader.isAtEnd() && !awaitsKeys && !endConfirmed);
+        || (readers.isAtEnd() && !awaitsKeys && !endConfirmed);
   }
 
   /** Returns whether the worker must stay out of the group, so that others get its keys. */
   synchronized boolean mustLeave() {
-    boolean blocksMove = !reader.getAssignment().revokedKeys().isEmpty() && !reader.canRelease();
+    boolean blocksMove = !reader.getAssignment().revokedKeys().isEmpty() && !readers.canRelease();
     return isPollOverdue()
         || (blocksMove && readProcessingClock() - revocationStartNanos > processingTimeoutNanos);
   }
@@ -420,11 +420,11 @@ final class Worker {
             && !awaitsKeys
             && assignment.getGeneration() == sent.assignment().generation();
     if (failure == null && assignment.getGeneration() != reader.getAssignment().generation()) {
-      if (reader.getAssignment().revokedKeys().isEmpty() || reader.canRelease()) {
+      if (reader.getAssignment().revokedKeys().isEmpty() || readers.canRelease()) {
         revocationStartNanos = loop.getMonotonicNanos();
       }
       claimRefused = false;
-      reader.setAssignment(Assignment.fromProto(assignment));
+      readers.setAssignment(assignment);
       batchSizeLimit.startReplay(GroupId.decodePositions(assignment.getTimedOutCursor()));
     }
     if (loop.getMonotonicNanos() - lastPollNanos > IDLE_POLL_INTERVAL_NANOS) {
@@ -445,7 +445,7 @@ final class Worker {
     outputs = new PendingOutputs();
     moveOutputCount = 0;
     releaseGeneration = 0;
-    reader.setAssignment(Assignment.NONE);
+    readers.getAll().forEach(each -> each.setAssignment(Assignment.NONE));
     watchReadiness();
   }
 
@@ -455,13 +455,13 @@ final class Worker {
       if (failure == null) {
         failure = reason;
       }
-      reader.closeConsumer();
+      readers.getAll().forEach(SliceReader::closeConsumer);
     }
     signalReadiness();
   }
 
   private AnnouncedKeys.@Nullable ListenerCall findListenerCall() {
-    return hasListener ? reader.findListenerCall() : null;
+    return hasListener ? readers.findListenerCall() : null;
   }
 
   /**
@@ -469,8 +469,8 @@ final class Worker {
    */
   private boolean canRelease() {
     Assignment assignment = reader.getAssignment();
-    if (!reader.canRelease()
-        || !reader.getAnnouncedKeys().getKeys().intersect(assignment.revokedKeys()).isEmpty()) {
+    if (!readers.canRelease()
+        || !readers.getAnnouncedKeys().getKeys().intersect(assignment.revokedKeys()).isEmpty()) {
       return false;
     }
     if (releaseGeneration != assignment.generation()) {
@@ -521,16 +521,20 @@ final class Worker {
     if (readiness == null) {
       return;
     }
-    Consumer consumer = isReadSuspended() ? null : reader.getReadableConsumer();
     AnnouncedKeys.ListenerCall call = findListenerCall();
     if (canClaim()
         || reader.needsRewind()
         || mustReportLoss()
         || (call != null && !awaitsOutputs(call))) {
       loop.execute(this::signalReadiness);
-    } else if (consumer != null && hasLease() && (isAtEnd() || !consumer.isAtEnd())) {
-      // A consumer at its end is always ready, which would make a waiting application spin.
-      consumer.notifyWhenReady(this::signalReadiness);
+    } else if (!isReadSuspended() && hasLease()) {
+      for (SliceReader each : readers.getAll()) {
+        Consumer consumer = each.getReadableConsumer();
+        // A consumer at its end is always ready, which would make a waiting application spin.
+        if (consumer != null && (isAtEnd() || !consumer.isAtEnd())) {
+          consumer.notifyWhenReady(this::signalReadiness);
+        }
+      }
     }
   }
 

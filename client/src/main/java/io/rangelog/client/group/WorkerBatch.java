@@ -102,7 +102,7 @@ final class WorkerBatch implements GroupBatch {
   }
 
   @Override
-  public GroupBatch truncateAfter(ConsumerRecord record) {
+  public WorkerBatch truncateAfter(ConsumerRecord record) {
     int prefixCount = 0;
     for (ConsumerRecord candidate : this) {
       prefixCount++;

@@ -23,7 +23,8 @@ class SliceReaderTest {
   void consumerThatTheBrokersRefuseIsReplacedAtItsCursor() {
     IntervalMap<Long> positionMap = new IntervalMap<>();
     positionMap.put(HashInterval.ALL, 10L);
-    SliceReader reader = new SliceReader(this::createRefusedConsumer, /* usesStore= */ false);
+    SliceReader reader =
+        new SliceReader(this::createRefusedConsumer, /* usesStore= */ false, new AnnouncedKeys());
     reader.setAssignment(
         new Assignment(
             1,

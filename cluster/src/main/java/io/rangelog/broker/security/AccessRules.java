@@ -1,8 +1,11 @@
 package io.rangelog.broker.security;
 
 import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.GroupInput;
+import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.Health;
 import io.rangelog.protocol.proto.Placement;
@@ -55,12 +58,12 @@ final class AccessRules {
             case JOIN, HEARTBEAT, WATCH, OPEN_OUTBOX ->
                 new Requirement.InGroup(
                     request.getGroupRequest().getGroupName(),
-                    requireOnTarget(request, Right.CONSUME));
+                    requireOnInputs(request, Right.CONSUME));
             case DESCRIBE, LIST_GROUPS -> requireOnTarget(request, Right.CONSUME, Right.ADMIN);
             case DELETE, DISCARD_OUTPUT -> requireOnTarget(request, Right.ADMIN);
             case RESET, SKIP ->
                 new Requirement.Both(
-                    requireOnTarget(request, Right.ADMIN), requireOnTarget(request, Right.CONSUME));
+                    requireOnTarget(request, Right.ADMIN), requireOnInputs(request, Right.CONSUME));
             case GET_STAGING_POSITION, BODY_NOT_SET -> new Requirement.NoRule();
           };
       case BODY_NOT_SET -> new Requirement.NoRule();
@@ -207,6 +210,19 @@ final class AccessRules {
 
   static boolean isVisible(Grant grant, String topicName) {
     return Stream.of(Right.values()).anyMatch(right -> grant.allowsTopic(right, topicName));
+  }
+
+  /** Covers each topic that a group request names. The coordinator refuses a longer list. */
+  private static Requirement requireOnInputs(ControlRequest request, Right right) {
+    GroupRequest body = request.getGroupRequest();
+    return Stream.of(
+            body.getJoin().getFurtherInputsList().stream().map(GroupInput::getTopicName),
+            body.getReset().getFurtherInputsList().stream().map(GroupInput::getTopicName),
+            body.getHeartbeat().getFurtherInputsList().stream()
+                .map(GroupRequest.Heartbeat.Input::getTopicName))
+        .flatMap(names -> names.limit(GroupLimits.MAX_TOPICS_PER_GROUP))
+        .<Requirement>map(name -> new Requirement.OnTopic(name, List.of(right)))
+        .reduce(requireOnTarget(request, right), Requirement.Both::new);
   }
 
   static Requirement requireOnTarget(ControlRequest request, Right... rights) {

@@ -12,6 +12,7 @@ import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.DrainResult;
 import io.rangelog.protocol.proto.Filter;
+import io.rangelog.protocol.proto.GroupInput;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.RecordSkip;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cursor of one group, and which worker owns which keys. */
@@ -78,6 +80,9 @@ final class Group {
   final PendingSkips skips = new PendingSkips();
   final Outboxes outboxes = new Outboxes();
 
+  /** The cursor and the filter of each other topic, as a group without workers. */
+  final List<Group> furtherInputs = new ArrayList<>();
+
   /** Lets a new coordinator return their slices to workers that have left. Empty without one. */
   List<GroupMember> workersBeforeLeave = List.of();
 
@@ -117,6 +122,9 @@ final class Group {
             worker -> group.workers.put(worker.getWorkerId(), GroupMember.fromSnapshot(worker)));
     group.workersBeforeLeave =
         snapshot.getWorkersBeforeLeaveList().stream().map(GroupMember::fromSnapshot).toList();
+    snapshot
+        .getFurtherInputsList()
+        .forEach(input -> group.furtherInputs.add(fromSnapshot(input, generations)));
     group.outboxes.loadSnapshot(snapshot.getOutboxes());
     group.updateNeedsTargets();
     return group;
@@ -127,6 +135,7 @@ final class Group {
     encodeFilter().ifPresent(snapshot::setFilter);
     outboxes.toSnapshot().ifPresent(snapshot::setOutboxes);
     return snapshot
+        .addAllFurtherInputs(furtherInputs.stream().map(Group::toSnapshot).toList())
         .setAwaitsFilter(filter == null)
         .addAllSkips(skips.listSkips(IntervalSet.ALL))
         .setTopicName(key.topicName())
@@ -165,7 +174,32 @@ final class Group {
   }
 
   void recordShardLoss() {
-    outboxes.recordShardLoss(PositionMaps.findMinPosition(positionMap));
+    outboxes.recordShardLoss(
+        streamInputs()
+            .mapToLong(input -> PositionMaps.findMinPosition(input.positionMap))
+            .min()
+            .orElseThrow());
+  }
+
+  /** Returns this group and its further inputs. */
+  Stream<Group> streamInputs() {
+    return Stream.concat(Stream.of(this), furtherInputs.stream());
+  }
+
+  void addInput(GroupInput input) {
+    Group added =
+        new Group(
+            new GroupKey(input.getTopicName(), input.getTopicId(), key.name()),
+            instanceId,
+            CursorCodec.decode(input.getCursor().toByteArray()),
+            generations);
+    added.filter = HeaderFilter.fromProto(input.getFilter());
+    furtherInputs.add(added);
+  }
+
+  /** Returns the steps of all topics. */
+  int getTotalStepCount() {
+    return streamInputs().mapToInt(Group::getStepCount).sum();
   }
 
   GroupKey getKey() {
@@ -346,6 +380,16 @@ final class Group {
             .setTimeline(timeline.toBytes())
             .setAwaitsKeys(needsTargets || !worker.ownedKeys().containsAll(worker.targetKeys()));
     outboxes.findUnreportedLoss().ifPresent(assignment::setOutputLoss);
+    for (Group input : furtherInputs) {
+      assignment
+          .addFurtherInputsBuilder()
+          .setTimeline(input.timeline.toBytes())
+          .setCursor(
+              knownGeneration == worker.generation()
+                  ? ByteString.EMPTY
+                  : input.encodePositions(
+                      PositionMaps.restrictPositions(input.positionMap, worker.ownedKeys())));
+    }
     if (knownGeneration != worker.generation()) {
       assignment
           .setCursor(
@@ -376,6 +420,15 @@ final class Group {
             .addAllPendingSkips(skips.summarizeSkips())
             .setRebalancing(isRebalancing());
     encodeFilter().ifPresent(summary::setFilter);
+    for (Group input : furtherInputs) {
+      GroupInput.Builder described =
+          summary
+              .addFurtherInputsBuilder()
+              .setTopicName(input.key.topicName())
+              .setTopicId(input.key.topicId())
+              .setCursor(input.encodePositions(input.positionMap));
+      input.encodeFilter().ifPresent(described::setFilter);
+    }
     for (GroupMember worker : workers.values()) {
       summary
           .addWorkersBuilder()

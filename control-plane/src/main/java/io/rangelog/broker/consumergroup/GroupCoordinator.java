@@ -231,7 +231,7 @@ final class GroupCoordinator {
             recordFailures(key, heartbeat);
           }
           if (outcome.isOk() && !heartbeat.getLeave()) {
-            if (!heartbeat.getCursor().isEmpty()) {
+            if (hasCursor(heartbeat)) {
               planner.recordCommit(key, workerId);
             }
             assignmentResponder.run();
@@ -270,9 +270,13 @@ final class GroupCoordinator {
     }
   }
 
+  private static boolean hasCursor(GroupRequest.Heartbeat heartbeat) {
+    return !heartbeat.getCursor().isEmpty() || heartbeat.getFurtherInputsCount() > 0;
+  }
+
   private boolean changesState(GroupKey key, GroupRequest.Heartbeat heartbeat) {
     GroupMember worker = findSender(key, heartbeat);
-    return !heartbeat.getCursor().isEmpty()
+    return hasCursor(heartbeat)
         || heartbeat.hasOutbox()
         || heartbeat.getReportedLossNumber() != 0
         || heartbeat.getRelease()

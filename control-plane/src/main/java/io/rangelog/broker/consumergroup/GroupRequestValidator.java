@@ -11,9 +11,13 @@ import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
 import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.protocol.proto.Filter;
+import io.rangelog.protocol.proto.GroupInput;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.RecordSkip;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,6 +46,7 @@ final class GroupRequestValidator {
     return findNameError("topic", key.topicName())
         .or(() -> body.hasListGroups() ? Optional.empty() : findNameError("group", key.name()))
         .or(() -> findBodyError(key, body))
+        .or(() -> findInputsError(key, body))
         .or(() -> findOutboxError(body.getHeartbeat().getOutbox()))
         .or(() -> findTimelineError(body.getHeartbeat().getCurrentTimeline()));
   }
@@ -78,6 +83,54 @@ final class GroupRequestValidator {
           Optional.empty();
       case BODY_NOT_SET -> Optional.of("the group request has no body that this broker knows");
     };
+  }
+
+  private static Optional<String> findInputsError(GroupKey key, GroupRequest body) {
+    List<GroupInput> inputs =
+        body.hasJoin()
+            ? body.getJoin().getFurtherInputsList()
+            : body.getReset().getFurtherInputsList();
+    int topicCount = 1 + inputs.size() + body.getHeartbeat().getFurtherInputsCount();
+    if (topicCount > GroupLimits.MAX_TOPICS_PER_GROUP) {
+      return Optional.of(
+          "the group has %d topics; the limit is %d"
+              .formatted(topicCount, GroupLimits.MAX_TOPICS_PER_GROUP));
+    }
+    if (!inputs.isEmpty() && body.getJoin().getUsesCheckpointStore()) {
+      return Optional.of("a group over several topics takes no checkpoint store");
+    }
+    boolean hasCursors = body.hasReset() || !body.getJoin().getStartCursor().isEmpty();
+    List<Optional<String>> errors = new ArrayList<>();
+    String previousName = key.topicName();
+    for (GroupInput input : inputs) {
+      errors.add(findNameError("topic", input.getTopicName()));
+      if (input.getTopicName().compareTo(previousName) <= 0) {
+        errors.add(Optional.of("the names of further_inputs must ascend from the request's topic"));
+      }
+      previousName = input.getTopicName();
+      errors.add(findFilterError(input.getFilter()));
+      if (hasCursors) {
+        GroupKey inputKey = new GroupKey(input.getTopicName(), input.getTopicId(), key.name());
+        errors.add(findCursorError(inputKey, input.getCursor(), /* needsAllKeys= */ true));
+      }
+    }
+    for (GroupRequest.Heartbeat.Input input : body.getHeartbeat().getFurtherInputsList()) {
+      GroupKey inputKey = new GroupKey(input.getTopicName(), input.getTopicId(), key.name());
+      errors.add(
+          findNameError("topic", input.getTopicName())
+              .or(() -> findCursorError(inputKey, input.getCursor(), /* needsAllKeys= */ false))
+              .or(() -> findTimelineError(input.getCurrentTimeline())));
+    }
+    return errors.stream().flatMap(Optional::stream).findFirst();
+  }
+
+  private static Optional<String> findFilterError(Filter filter) {
+    try {
+      var _ = HeaderFilter.fromProto(filter);
+      return Optional.empty();
+    } catch (MalformedDataException e) {
+      return Optional.ofNullable(e.getMessage());
+    }
   }
 
   private static Optional<String> findStagingNameError(GroupKey key) {
@@ -140,14 +193,12 @@ final class GroupRequestValidator {
           "worker name must have at most %d characters, and no control character"
               .formatted(GroupLimits.MAX_WORKER_NAME_LENGTH));
     }
-    try {
-      var _ = HeaderFilter.fromProto(join.getFilter());
-    } catch (MalformedDataException e) {
-      return Optional.ofNullable(e.getMessage());
-    }
-    return join.getStartCursor().isEmpty()
-        ? Optional.empty()
-        : findCursorError(key, join.getStartCursor(), /* needsAllKeys= */ true);
+    return findFilterError(join.getFilter())
+        .or(
+            () ->
+                join.getStartCursor().isEmpty()
+                    ? Optional.empty()
+                    : findCursorError(key, join.getStartCursor(), /* needsAllKeys= */ true));
   }
 
   private static Optional<String> findCursorError(

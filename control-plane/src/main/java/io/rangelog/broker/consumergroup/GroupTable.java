@@ -12,9 +12,8 @@ import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
-import io.rangelog.protocol.cursor.PositionMaps;
-import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupStatus;
 import io.rangelog.protocol.proto.RecordSkip;
@@ -43,6 +42,7 @@ final class GroupTable {
 
   private final GenerationCounter generations;
   private final GroupLoss loss;
+  private final GroupCursors cursors;
 
   private final GroupUsage usage = new GroupUsage(groups.values());
 
@@ -55,6 +55,7 @@ final class GroupTable {
   GroupTable(GroupSnapshot snapshot) {
     generations = new GenerationCounter(snapshot);
     loss = new GroupLoss(snapshot);
+    cursors = new GroupCursors(generations, usage);
     appliedKeys.addAll(snapshot.getAppliedIdempotencyKeysList());
     appliedJoinKeys.addAll(snapshot.getAppliedJoinKeysList());
     snapshot
@@ -199,7 +200,10 @@ final class GroupTable {
                 change.getInstanceId(),
                 decodeCursor(join.getStartCursor()),
                 generations::createGeneration);
-    group.ownerId = ownerId;
+    if (existing == null) {
+      join.getFurtherInputsList().forEach(group::addInput);
+    }
+    group.streamInputs().forEach(input -> input.ownerId = ownerId);
     Outcome admission = existing == null ? usage.checkNewGroup(group) : checkNewWorker(group, join);
     if (!admission.isOk()) {
       return admission;
@@ -237,7 +241,19 @@ final class GroupTable {
               ? "its workers use a checkpoint store, and this one has none"
               : "its workers use no checkpoint store, and this one has one");
     }
-    HeaderFilter filter = HeaderFilter.fromProto(join.getFilter());
+    if (!GroupCursors.hasTopics(group, join.getFurtherInputsList())) {
+      return GroupCursors.createTopicsMismatch(group);
+    }
+    Outcome outcome = checkFilter(group, join.getFilter());
+    for (int index = 0; outcome.isOk() && index < group.furtherInputs.size(); index++) {
+      outcome =
+          checkFilter(group.furtherInputs.get(index), join.getFurtherInputs(index).getFilter());
+    }
+    return outcome;
+  }
+
+  private static Outcome checkFilter(Group group, Filter workerFilter) {
+    HeaderFilter filter = HeaderFilter.fromProto(workerFilter);
     if (group.filter != null && !group.filter.equals(filter)) {
       // The worker would skip records that the others need, or get records that they skip.
       return Outcome.createRefusal(
@@ -261,20 +277,18 @@ final class GroupTable {
     if (group == null || worker == null) {
       return Outcome.FENCED;
     }
-    Outcome historyOutcome = matchHistory(group, heartbeat);
+    Outcome historyOutcome = cursors.matchHistories(group, heartbeat);
     if (!historyOutcome.isOk()) {
       return historyOutcome;
     }
     if (heartbeat.getStoreId() != 0 && heartbeat.getStoreId() != group.storeId) {
       // The progress so far is that of another store, and thus the start of this one.
       group.storeId = heartbeat.getStoreId();
-      setPositions(group, group.timeline, group.positionMap, null);
+      cursors.setPositions(group, group.timeline, group.positionMap, null);
     }
-    if (!heartbeat.getCursor().isEmpty()) {
-      Outcome outcome = commitCursor(group, worker, heartbeat);
-      if (!outcome.isOk()) {
-        return outcome;
-      }
+    Outcome cursorOutcome = cursors.commitCursors(group, worker, heartbeat);
+    if (!cursorOutcome.isOk()) {
+      return cursorOutcome;
     }
     if (heartbeat.hasOutbox()) {
       group.outboxes.advanceOutbox(heartbeat.getOutbox());
@@ -309,98 +323,19 @@ final class GroupTable {
         || (heartbeat.getClaimRefused() && worker.generation() <= heartbeat.getMaxSeenGeneration());
   }
 
-  /**
-   * Returns whether a commit has the forks of a restore that a later restore may have erased. Its
-   * worker must look up the topic's timeline first. The leader decides that before its proposal,
-   * because members of release 0.2.0 apply every such commit.
-   */
+  /** See {@link GroupCursors#needsTimelineLookup}. */
   boolean needsTimelineLookup(GroupKey key, GroupRequest.Heartbeat heartbeat) {
     Group group = groups.get(key);
-    if (group == null
-        || heartbeat.getCursor().isEmpty()
-        || heartbeat.getEpochId() == generations.getEpochId()
-        || group.findSender(heartbeat) == null) {
-      return false;
-    }
-    Timeline committed = decodeCursor(heartbeat.getCursor()).timeline();
-    return committed.hasRestoreUnknownTo(group.timeline)
-        && !committed.isPrefixOf(group.timeline)
-        && !committed.equals(Timeline.fromBytes(heartbeat.getCurrentTimeline()));
-  }
-
-  /**
-   * Refuses a commit with another history ID than the group's. A stale worker could otherwise move
-   * the group back, so only the result of a lookup moves it, and only to a descendant.
-   */
-  private Outcome matchHistory(Group group, GroupRequest.Heartbeat heartbeat) {
-    if (heartbeat.getCursor().isEmpty()) {
-      return Outcome.OK;
-    }
-    long historyId = CursorCodec.readHistoryId(heartbeat.getCursor());
-    if (historyId == group.timeline.history().id()) {
-      return Outcome.OK;
-    }
-    Timeline current = Timeline.fromBytes(heartbeat.getCurrentTimeline());
-    if (historyId == 0
-        || historyId != current.history().id()
-        || group.timeline.divergesFrom(current)) {
-      return Outcome.HISTORY_MISMATCH;
-    }
-    return setPositions(
-        group,
-        current.removeCuts(),
-        current.rebasePositions(group.positionMap, group.timeline),
-        group.startPositions == null
-            ? null
-            : current.rebasePositions(group.startPositions, group.timeline));
-  }
-
-  private Outcome commitCursor(Group group, GroupMember worker, GroupRequest.Heartbeat heartbeat) {
-    TopicCursor cursor = decodeCursor(heartbeat.getCursor());
-    Timeline timeline =
-        isSuperseded(group.timeline, cursor.timeline(), heartbeat)
-            ? group.timeline.advanceTo(cursor.timeline())
-            : group.timeline;
-
-    IntervalMap<Long> positionMap = timeline.rebasePositions(group.positionMap, group.timeline);
-    IntervalMap<Long> committed =
-        PositionMaps.restrictPositions(
-            cursor.forceRebaseOnto(timeline).positions(), worker.ownedKeys());
-    if (heartbeat.getCursorSequence() == 0) {
-      return setPositions(
-          group, timeline, PositionMaps.mergePositions(positionMap, committed), null);
-    }
-    if (heartbeat.getCursorSequence() < worker.cursorSequence()) {
-      return Outcome.OK;
-    }
-    // The store decides, and a restore of it moves the cursor back.
-    group.setCursorSequence(worker.workerId(), heartbeat.getCursorSequence());
-    return setPositions(
-        group,
-        timeline,
-        PositionMaps.overlayPositions(positionMap, committed),
-        timeline.rebasePositions(group.getStartPositions(), group.timeline));
-  }
-
-  /**
-   * Returns whether {@code committed} is known to be at least as recent as {@code stored}. A worker
-   * looks up the topic's timeline before it names a new epoch, which covers restores. A loss in the
-   * topic's shard starts no epoch in this one, so the worker must have seen {@code stored} itself.
-   */
-  private boolean isSuperseded(
-      Timeline stored, Timeline committed, GroupRequest.Heartbeat heartbeat) {
-    return stored.isPrefixOf(committed)
-        || (heartbeat.getEpochId() == generations.getEpochId()
-            && (!stored.hasLossUnknownTo(committed)
-                || stored.toBytes().equals(heartbeat.getSupersededTimeline())));
+    return group != null
+        && group.findSender(heartbeat) != null
+        && cursors.needsTimelineLookup(group, heartbeat);
   }
 
   private Outcome resetGroup(@Nullable Group group, GroupRequest.Reset reset, long resetId) {
     if (group == null || group.getSessionCount() > 0) {
       return refuseChange(group);
     }
-    TopicCursor cursor = decodeCursor(reset.getCursor());
-    Outcome outcome = setPositions(group, cursor.timeline(), cursor.positions(), null);
+    Outcome outcome = cursors.resetCursors(group, reset);
     if (outcome.isOk()) {
       group.startReset(resetId);
       usage.changeSkips(group, group.skips::clearSkips);
@@ -416,6 +351,9 @@ final class GroupTable {
             change.getInstanceId(),
             decodeCursor(reset.getCursor()),
             generations::createGeneration);
+    if (reset.getFurtherInputsCount() > 0) {
+      return Outcome.NOT_FOUND;
+    }
     Outcome admission = usage.checkNewGroup(group);
     if (!admission.isOk()) {
       return admission;
@@ -495,26 +433,6 @@ final class GroupTable {
   private void addGroup(Group group) {
     groups.put(group.getKey(), group);
     usage.addGroup(group);
-  }
-
-  private Outcome setPositions(
-      Group group,
-      Timeline timeline,
-      IntervalMap<Long> positionMap,
-      @Nullable IntervalMap<Long> startPositions) {
-    int stepCount = Group.countSteps(positionMap, startPositions);
-    Outcome outcome = usage.checkStepCount(group.ownerId, group.getStepCount(), stepCount);
-    if (outcome.isOk()) {
-      usage.addSteps(stepCount - group.getStepCount());
-      if (group.skips.getCount() > 0) {
-        usage.changeSkips(
-            group, () -> group.skips.removeObsoleteSkips(positionMap, timeline, group.timeline));
-      }
-      group.timeline = timeline;
-      group.positionMap = positionMap;
-      group.startPositions = startPositions;
-    }
-    return outcome;
   }
 
   private static TopicCursor decodeCursor(ByteString cursor) {

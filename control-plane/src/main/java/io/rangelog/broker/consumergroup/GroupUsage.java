@@ -54,7 +54,7 @@ final class GroupUsage {
     skipBytes += group.skips.estimateHeapBytes();
     workerCount += group.getSessionCount();
     rememberedWorkerCount += group.workersBeforeLeave.size();
-    stepCount += group.getStepCount();
+    stepCount += group.getTotalStepCount();
   }
 
   void removeGroup(Group group) {
@@ -62,7 +62,7 @@ final class GroupUsage {
     skipBytes -= group.skips.estimateHeapBytes();
     workerCount -= group.getSessionCount();
     rememberedWorkerCount -= group.workersBeforeLeave.size();
-    stepCount -= group.getStepCount();
+    stepCount -= group.getTotalStepCount();
   }
 
   void addWorkers(int count) {
@@ -121,11 +121,11 @@ final class GroupUsage {
     if (exceedsLimit(group.ownerId, groupCount + 1, GroupLimits.MAX_GROUPS_PER_SHARD)) {
       return Outcome.createLimitExceeded(GroupLimits.MAX_GROUPS_PER_SHARD, "groups per shard");
     }
-    Outcome outcome = checkStepCount(group.ownerId, 0, group.getStepCount());
+    Outcome outcome = checkStepCount(group.ownerId, 0, group.getTotalStepCount());
     return outcome.isOk()
         ? checkHeap(
             group.ownerId,
-            GroupLimits.estimateHeapBytes(1, 1, group.getStepCount()),
+            GroupLimits.estimateHeapBytes(1, 1, group.getTotalStepCount()),
             /* isAdmission= */ true)
         : outcome;
   }

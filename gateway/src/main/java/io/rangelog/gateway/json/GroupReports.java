@@ -51,6 +51,16 @@ public final class GroupReports {
           .put(RecordJson.APPEND_TIME, record.appendTime().toString())
           .setAll(RecordJson.describeKey(record.key()));
     }
+    ArrayNode inputRows = report.putArray("furtherTopics");
+    for (GroupDescription.Input input : group.furtherInputs()) {
+      ObjectNode row =
+          inputRows
+              .addObject()
+              .put("topic", input.topic())
+              .put("lagSeconds", input.lag().duration().toMillis() / 1000.0)
+              .put("cursor", input.cursor().encode());
+      input.filter().formatConditions().forEach(row.putArray("filter")::add);
+    }
     ArrayNode blockedRows = report.putArray("blockedOutputs");
     for (GroupDescription.BlockedOutput output : group.blockedOutputs()) {
       blockedRows

@@ -75,7 +75,13 @@ public final class Pipeline {
     this.irregularityProbability = random.nextDouble(0.05);
     for (int count = random.nextInt(1, 4); count > 0; count--) {
       String inputTopic = stages.isEmpty() ? sourceTopics.getFirst() : stages.getLast().outputTopic;
-      Stage stage = new Stage(stages.size(), List.of(inputTopic));
+      List<String> inputTopics = new ArrayList<>(List.of(inputTopic));
+      if (Draws.drawChance(random, 0.4)) {
+        // Its name sorts before or after the other one.
+        sourceTopics.add((random.nextBoolean() ? "pipeline-a" : "pipeline-z") + stages.size());
+        inputTopics.add(sourceTopics.getLast());
+      }
+      Stage stage = new Stage(stages.size(), inputTopics);
       stages.add(stage);
       topics.addAll(stage.inputTopics);
       topics.addAll(List.of(stage.outputTopic, stage.changelogTopic));
@@ -145,6 +151,7 @@ public final class Pipeline {
         1);
     counter.accept("pipeline inputs exact", exactCount);
     for (Stage stage : stages) {
+      counter.accept("pipeline joins", stage.inputTopics.size() - 1);
       counter.accept("pipeline inputs", stage.attemptsByInput.size());
       counter.accept(
           "pipeline attempts", stage.attemptsByInput.values().stream().mapToInt(List::size).sum());

@@ -16,6 +16,8 @@ import io.rangelog.client.StartPosition;
 import io.rangelog.client.common.HashKeySet;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.simulator.history.PipelineRecords;
+import io.rangelog.simulator.history.Property;
+import io.rangelog.simulator.history.Violation;
 import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.workload.ClientSession;
 import java.time.Duration;
@@ -59,7 +61,7 @@ final class StageWorker implements AssignmentListener {
             .withProcessingTimeout(Duration.ofMillis(random.nextLong(3_000, 20_000)))
             .withAssignmentListener(this);
     session.handleResult(
-        session.client().joinGroupAsync(stage.inputTopics.getFirst(), stage.group, options),
+        session.client().joinGroupAsync(stage.inputTopics, stage.group, options),
         consumer -> {
           awaitRecords(consumer);
           session.loop().schedule(Draws.drawNanos(random, 3_000, 200_000), () -> rescale(consumer));
@@ -176,6 +178,10 @@ final class StageWorker implements AssignmentListener {
 
   private Stage.Attempt processRecord(ConsumerRecord record, Outputs outputs) {
     PipelineRecords.Entry input = pipeline.getEntry(record);
+    if (!input.topic().equals(record.getTopic())) {
+      throw new Violation(
+          Property.PIPELINE, "%s was polled as a record of %s", input, record.getTopic());
+    }
     List<PipelineRecords.Entry> entries = new ArrayList<>();
     entries.add(pipeline.createEntry(stage.changelogTopic, input.key()));
     for (int count = random.nextInt(3); count > 0; count--) {

@@ -197,6 +197,21 @@ class OutboxTest {
   }
 
   @Test
+  void workerWithoutKeysCanCommitOutputs() {
+    Worker owner = new Worker();
+    sendInput();
+    assertThat(owner.poll()).hasSize(1);
+    GroupConsumer waiting = new Worker().consumer;
+
+    assertThat(
+            cluster.await(waiting.commitAsync(waiting.pollNow(), createOutputs(OUTPUT, "timer"))))
+        .isTrue();
+
+    cluster.runForSeconds(1);
+    assertThat(readValues(OUTPUT)).containsExactly("timer");
+  }
+
+  @Test
   void blockedOutboxIsReportedAndHoldsItsKeysUntilItsOutputsAreDiscarded() {
     createTopic("other");
     Outputs outputs = createOutputs(OUTPUT, "a");
