@@ -15,6 +15,7 @@
   <modules>
     <module>test-support</module>
     <module>billing</module>
+    <module>fraud</module>
     <module>scanner-gateway</module>
   </modules>
 

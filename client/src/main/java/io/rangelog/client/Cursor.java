@@ -3,7 +3,9 @@ package io.rangelog.client;
 import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.TopicCursor;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -91,6 +93,11 @@ public final class Cursor {
       throw new RangelogException(
           ErrorCode.CURSOR_WRONG_TOPIC, "cannot merge cursors: " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the latest append time through which all keys of this cursor's slice are consumed. */
+  public Instant getConsumedTime() {
+    return Instant.ofEpochSecond(0, PositionMaps.findMinPosition(state.positions()));
   }
 
   /** Returns whether {@code key} is in this cursor's key slice. */

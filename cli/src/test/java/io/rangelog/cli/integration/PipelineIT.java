@@ -8,6 +8,7 @@ import io.rangelog.cli.CommandResult;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.GroupConsumer;
+import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Outputs;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.localcluster.LocalCredentials;
@@ -90,6 +91,17 @@ class PipelineIT {
     TestCluster.waitUntil("the drain", () -> countRecords("alerts") == 2);
     assertThat(countRecords("audit")).isOne();
     assertThat(countRecords("secret")).isZero();
+  }
+
+  @Test
+  void groupOverSeveralTopicsNeedsTheConsumeRightOnEach() throws IOException {
+    try (RangelogClient client = connectClient(readToken("fraud"), 0)) {
+      assertThatThrownBy(
+              () ->
+                  client.joinGroup(
+                      List.of("scans", "secret"), "fraud.join", GroupOptions.createDefault()))
+          .hasMessageContainingAll("PERMISSION_DENIED", "consume right on topic 'secret'");
+    }
   }
 
   private static void checkStagingRights() throws IOException {

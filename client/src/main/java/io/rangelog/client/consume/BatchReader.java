@@ -6,7 +6,6 @@ import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
-import io.rangelog.client.RecordBatch;
 import io.rangelog.client.consume.PrefetchQueue.Advance;
 import io.rangelog.client.consume.PrefetchQueue.Item;
 import io.rangelog.client.consume.PrefetchQueue.Move;
@@ -65,11 +64,11 @@ final class BatchReader {
     this.cursor = new CursorHistory(start.cursor(), start.endPositions());
   }
 
-  RecordBatch readBatch(int maxRecordCount) {
+  PolledBatch readBatch(int maxRecordCount) {
     return readBatch(maxRecordCount, NO_LIMITS);
   }
 
-  synchronized RecordBatch readBatch(int maxRecordCount, IntervalMap<Integer> limits) {
+  synchronized PolledBatch readBatch(int maxRecordCount, IntervalMap<Integer> limits) {
     if (failure != null) {
       throw failure;
     }
@@ -116,7 +115,7 @@ final class BatchReader {
     keptKeysByMove.clear();
   }
 
-  private RecordBatch decodeBatch(int maxRecordCount, IntervalMap<Integer> limits) {
+  private PolledBatch decodeBatch(int maxRecordCount, IntervalMap<Integer> limits) {
     Object batchToken = new Object();
     ArrayList<ConsumerRecord> records = new ArrayList<>();
     long releasedBytes = 0;

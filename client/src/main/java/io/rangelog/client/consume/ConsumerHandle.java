@@ -72,7 +72,7 @@ public final class ConsumerHandle implements MovableConsumer {
   }
 
   @Override
-  public RecordBatch pollNow(int maxRecordCount, IntervalMap<Integer> limits) {
+  public PolledBatch pollNow(int maxRecordCount, IntervalMap<Integer> limits) {
     return reader.readBatch(maxRecordCount, limits);
   }
 

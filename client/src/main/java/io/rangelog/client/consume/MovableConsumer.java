@@ -1,7 +1,6 @@
 package io.rangelog.client.consume;
 
 import io.rangelog.client.Consumer;
-import io.rangelog.client.RecordBatch;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.proto.RecordSkip;
 import java.util.List;
@@ -16,7 +15,7 @@ public interface MovableConsumer extends Consumer {
   boolean tryMoveTo(IntervalMap<Long> positionMap);
 
   /** Like {@link #pollNow(int)}. A batch with keys of {@code limits} has at most their value. */
-  RecordBatch pollNow(int maxRecordCount, IntervalMap<Integer> limits);
+  PolledBatch pollNow(int maxRecordCount, IntervalMap<Integer> limits);
 
   /** Makes later polls omit the records of {@code skips}. The consumer must stop at a fork. */
   void setSkips(List<RecordSkip> skips);

@@ -3,11 +3,13 @@ package io.rangelog.client.consume;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.RecordBatch;
+import io.rangelog.protocol.IntervalMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The records of one poll, and the cursor after them. */
-final class PolledBatch implements RecordBatch {
+public final class PolledBatch implements RecordBatch {
   private final Object batchToken;
   private final List<ConsumerRecord> records;
   private final CursorHistory cursorAfter;
@@ -43,6 +45,12 @@ final class PolledBatch implements RecordBatch {
   @Override
   public Cursor getCursor() {
     return cursorAfter.computeCursor();
+  }
+
+  /** Computes the positions of {@link #getCursor} on demand, and keeps no record alive. */
+  public Supplier<IntervalMap<Long>> createPositionsSupplier() {
+    CursorHistory history = cursorAfter;
+    return () -> history.computeTopicCursor().positions();
   }
 
   @Override

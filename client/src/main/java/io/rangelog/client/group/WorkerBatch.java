@@ -4,11 +4,14 @@ import io.rangelog.client.Checkpoint;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.GroupBatch;
 import io.rangelog.client.RecordBatch;
+import io.rangelog.client.consume.PolledBatch;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.Timeline;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -35,37 +38,46 @@ final class WorkerBatch implements GroupBatch {
   private final @Nullable RecordBatch records;
   private final int recordCount;
 
-  /** Not null if this is a proper prefix of {@code records}. */
-  private final @Nullable ConsumerRecord lastRecord;
+  /** Null if the batch says nothing about the consumer's progress. */
+  private final @Nullable Supplier<IntervalMap<Long>> consumerPositions;
 
-  WorkerBatch(Origin origin, @Nullable RecordBatch records) {
-    this(origin, records, records == null ? 0 : records.getRecordCount(), null);
+  /** Most batches are never committed themselves, so this is computed on demand. */
+  private volatile @Nullable IntervalMap<Long> positionMap;
+
+  WorkerBatch(Origin origin, @Nullable PolledBatch records) {
+    this(
+        origin,
+        records,
+        records == null ? 0 : records.getRecordCount(),
+        records == null ? null : records.createPositionsSupplier());
   }
 
   private WorkerBatch(
       Origin origin,
       @Nullable RecordBatch records,
       int recordCount,
-      @Nullable ConsumerRecord lastRecord) {
+      @Nullable Supplier<IntervalMap<Long>> consumerPositions) {
     this.origin = origin;
     this.records = records;
     this.recordCount = recordCount;
-    this.lastRecord = lastRecord;
+    this.consumerPositions = consumerPositions;
   }
 
   Origin getOrigin() {
     return origin;
   }
 
-  /** Returns the positions after this batch and all earlier ones. */
+  /** Returns the positions after this batch and all earlier ones. They must not be modified. */
   IntervalMap<Long> computePositions() {
-    if (records == null) {
-      return origin.startPositions();
+    IntervalMap<Long> result = positionMap;
+    if (result == null) {
+      result =
+          consumerPositions == null
+              ? origin.startPositions()
+              : PositionMaps.mergePositions(origin.startPositions(), consumerPositions.get());
+      positionMap = result;
     }
-    return PositionMaps.mergePositions(
-        origin.startPositions(),
-        GroupId.toPositions(
-            lastRecord == null ? records.getCursor() : records.getCursorAfter(lastRecord)));
+    return result;
   }
 
   @Override
@@ -73,7 +85,7 @@ final class WorkerBatch implements GroupBatch {
     if (records == null) {
       return Collections.emptyIterator();
     }
-    return lastRecord == null
+    return recordCount == records.getRecordCount()
         ? records.iterator()
         : StreamSupport.stream(records.spliterator(), false).limit(recordCount).iterator();
   }
@@ -90,15 +102,7 @@ final class WorkerBatch implements GroupBatch {
 
   @Override
   public WorkerBatch withoutRecords() {
-    return new WorkerBatch(
-        new Origin(
-            origin.epoch(),
-            origin.workerId(),
-            origin.generation(),
-            computePositions(),
-            origin.timeline(),
-            origin.checkpoint()),
-        null);
+    return new WorkerBatch(origin, null, 0, consumerPositions);
   }
 
   @Override
@@ -107,9 +111,11 @@ final class WorkerBatch implements GroupBatch {
     for (ConsumerRecord candidate : this) {
       prefixCount++;
       if (candidate.equals(record)) {
+        IntervalMap<Long> prefixPositions =
+            GroupId.toPositions(Objects.requireNonNull(records).getCursorAfter(record));
         return prefixCount == recordCount
             ? this
-            : new WorkerBatch(origin, records, prefixCount, record);
+            : new WorkerBatch(origin, records, prefixCount, () -> prefixPositions);
       }
     }
     throw new IllegalArgumentException(
