@@ -31,6 +31,7 @@ import io.rangelog.protocol.proto.Filter;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupResponse;
 import io.rangelog.protocol.proto.GroupStatus;
+import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.RecordSkip;
 import io.rangelog.protocol.proto.Routes;
 import io.rangelog.protocol.proto.StatusCode;
@@ -514,6 +515,87 @@ class GroupShardTest {
 
   private TopicShard createTopicShard() {
     return new TopicShard(0, CoordinatorConfig.createDefault(), RangeBudget.createDefault(), loop);
+  }
+
+  @Test
+  void commitThatOneTopicRefusesChangesNeitherTheOtherTopicNorTheOutbox() {
+    ControlRequest.Builder join = createJoin("group").toBuilder();
+    join.getGroupRequestBuilder()
+        .getJoinBuilder()
+        .addFurtherInputsBuilder()
+        .setTopicName("zones")
+        .setTopicId(9)
+        .setCursor(createZonesCursor(1));
+    WorkerAssignment worker = sendRequest(join.build()).getAssignment();
+    openOutbox(worker);
+    IntervalMap<Long> fragmented = new IntervalMap<>();
+    for (long hash = 0; hash < GroupLimits.MAX_CURSOR_STEPS_PER_GROUP; hash++) {
+      fragmented.put(new HashInterval(hash, hash), 2 + hash % 2);
+    }
+    GroupRequest.Heartbeat.Builder heartbeat =
+        createHeartbeat(worker).setOutbox(createProgress(3, 0));
+    heartbeat
+        .addFurtherInputsBuilder()
+        .setTopicName("zones")
+        .setTopicId(9)
+        .setCursor(createZonesCursor(5));
+    GroupSnapshot.Group before = readSnapshot().getGroups(0);
+
+    assertThat(sendHeartbeat(heartbeat.setCursor(encodePositions(fragmented))).getStatus())
+        .isEqualTo(GroupStatus.GROUP_STATUS_LIMIT_EXCEEDED);
+    assertThat(readSnapshot().getGroups(0)).isEqualTo(before);
+
+    assertThat(sendHeartbeat(heartbeat.setCursor(createCursor(5))).getStatus())
+        .isEqualTo(GroupStatus.GROUP_STATUS_OK);
+    GroupSnapshot.Group after = readSnapshot().getGroups(0);
+    assertThat(after.getFurtherInputs(0).getCursor()).isEqualTo(createZonesCursor(5));
+    assertThat(after.getOutboxes().getOutboxes(0).getProgress()).isEqualTo(createProgress(3, 0));
+  }
+
+  @Test
+  void outboxIgnoresALateHeartbeatAndFencesOneOfAnotherOutbox() {
+    WorkerAssignment worker = joinGroup("group").getAssignment();
+    openOutbox(worker);
+    sendHeartbeat(
+        createHeartbeat(worker).setCursor(createCursor(5)).setOutbox(createProgress(4, 2)));
+
+    sendHeartbeat(
+        createHeartbeat(worker).setCursor(createCursor(3)).setOutbox(createProgress(2, 0)));
+    GroupResponse foreign =
+        sendHeartbeat(
+            createHeartbeat(worker)
+                .setCursor(createCursor(9))
+                .setOutbox(createProgress(9, 0).toBuilder().setOutboxId(2)));
+
+    assertThat(foreign.getStatus()).isEqualTo(GroupStatus.GROUP_STATUS_FENCED);
+    GroupSnapshot.Group group = readSnapshot().getGroups(0);
+    assertThat(group.getCursor()).isEqualTo(createCursor(5));
+    assertThat(group.getOutboxes().getOutboxes(0).getProgress()).isEqualTo(createProgress(4, 2));
+  }
+
+  private void openOutbox(WorkerAssignment worker) {
+    GroupRequest.Builder body = GroupRequest.newBuilder();
+    body.getOpenOutboxBuilder()
+        .setWorkerId(worker.getWorkerId())
+        .setJoinKey(worker.getJoinKey())
+        .setOutboxId(1);
+    sendRequest(createRequest("group", body));
+  }
+
+  private static OutboxProgress createProgress(long committedCount, long publishedCount) {
+    return OutboxProgress.newBuilder()
+        .setOutboxId(1)
+        .setCommittedCount(committedCount)
+        .setPublishedCount(publishedCount)
+        .build();
+  }
+
+  private static ByteString createZonesCursor(long position) {
+    IntervalMap<Long> positionMap = new IntervalMap<>();
+    positionMap.put(HashInterval.ALL, position);
+    return ByteString.copyFrom(
+        CursorCodec.encode(
+            new TopicCursor(9, TopicCursor.hashTopicName("zones"), positionMap, Timeline.INITIAL)));
   }
 
   private GroupShard<Effects> createShard(TopicShard topics) {
