@@ -50,7 +50,11 @@ class JoinedGroupTest {
 
     for (GroupConsumer worker : List.of(first, second)) {
       List<String> records = readRecords(worker);
-      List<String> keys = records.stream().map(record -> record.split(" ")[1]).distinct().toList();
+      List<String> keys =
+          records.stream()
+              .map(record -> record.substring(record.indexOf(' ') + 1))
+              .distinct()
+              .toList();
       assertThat(keys).hasSize(2);
       assertThat(records)
           .containsExactlyInAnyOrderElementsOf(

@@ -87,7 +87,7 @@ public final class FraudWorker {
               ? store.get(key).withRoute(value)
               : store.get(key).withScan(value);
     } catch (IllegalArgumentException e) {
-      addDeadLetter(record, e.getMessage(), outputs);
+      addDeadLetter(record, String.valueOf(e.getMessage()), outputs);
       return;
     }
     for (String hub : parcel.listUnexpectedHubs()) {

@@ -1,5 +1,7 @@
 package io.rangelog.examples.fraud;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.rangelog.client.AssignmentListener;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
@@ -13,7 +15,6 @@ import io.rangelog.client.Outputs;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -44,7 +45,7 @@ final class ParcelStore implements AssignmentListener {
   private final RangelogClient client;
   private final Duration rewriteAge;
   private final boolean acceptsLostState;
-  private final Map<ByteBuffer, Entry> entriesByKey = new HashMap<>();
+  private final Map<String, Entry> entriesByKey = new HashMap<>();
   private Instant nextRewriteTime = Instant.MIN;
 
   /** The changelog's retention must exceed twice {@code rewriteAge} plus the longest downtime. */
@@ -55,7 +56,7 @@ final class ParcelStore implements AssignmentListener {
   }
 
   Parcel get(byte[] key) {
-    Entry entry = entriesByKey.get(ByteBuffer.wrap(key));
+    Entry entry = entriesByKey.get(toText(key));
     return entry == null ? Parcel.UNKNOWN : entry.parcel();
   }
 
@@ -78,7 +79,7 @@ final class ParcelStore implements AssignmentListener {
           if (entry.writeTime().plus(rewriteAge).isAfter(now)) {
             return entry;
           }
-          outputs.add(FraudWorker.CHANGELOG, key.array(), entry.parcel().encode());
+          outputs.add(FraudWorker.CHANGELOG, key.getBytes(ISO_8859_1), entry.parcel().encode());
           return new Entry(entry.parcel(), now);
         });
   }
@@ -95,7 +96,7 @@ final class ParcelStore implements AssignmentListener {
 
   @Override
   public void onRevoked(KeySet keys) {
-    entriesByKey.keySet().removeIf(key -> keys.contains(key.array()));
+    entriesByKey.keySet().removeIf(key -> keys.contains(key.getBytes(ISO_8859_1)));
   }
 
   /**
@@ -145,9 +146,14 @@ final class ParcelStore implements AssignmentListener {
 
   private void setEntry(byte[] key, Parcel parcel, Instant writeTime) {
     if (parcel.equals(Parcel.UNKNOWN)) {
-      entriesByKey.remove(ByteBuffer.wrap(key));
+      entriesByKey.remove(toText(key));
     } else {
-      entriesByKey.put(ByteBuffer.wrap(key), new Entry(parcel, writeTime));
+      entriesByKey.put(toText(key), new Entry(parcel, writeTime));
     }
+  }
+
+  /** This encoding preserves any bytes. */
+  private static String toText(byte[] key) {
+    return new String(key, ISO_8859_1);
   }
 }
