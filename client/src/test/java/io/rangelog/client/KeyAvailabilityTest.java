@@ -43,6 +43,25 @@ class KeyAvailabilityTest {
     assertAllSendsSucceed();
   }
 
+  @Test
+  void pauseOfTheClientDuringAHandoffFailsNoSend() {
+    Producer producer = simulation.createProducer();
+    simulation.cluster.commitDelayNanos = Duration.ofMillis(10).toNanos();
+    keepBufferFull(producer, 700);
+    simulation.topic.moveInterval(LOWER_HALF, 1);
+    simulation.cluster.sendsHints = false;
+    simulation.cluster.metadataAvailable = false;
+    keepBufferFull(producer, 50);
+
+    simulation.clientProcess.pause();
+    simulation.cluster.metadataAvailable = true;
+    simulation.runForMillis(4000);
+    simulation.clientProcess.resume();
+
+    keepBufferFull(producer, 700);
+    assertAllSendsSucceed();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void idleRoutesDoNotHideATotalOutage(boolean hasIdleTopic) {

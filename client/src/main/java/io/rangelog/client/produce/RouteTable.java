@@ -1,5 +1,6 @@
 package io.rangelog.client.produce;
 
+import io.rangelog.client.common.Ticker;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
@@ -55,6 +56,14 @@ final class RouteTable {
           count + 1, answered ? nowNanos : firstNanos, nowNanos, /* answered= */ false);
     }
 
+    Failures excludePause(long pauseNanos, long nowNanos) {
+      return new Failures(
+          count,
+          firstNanos + Math.min(pauseNanos, nowNanos - firstNanos),
+          lastNanos + Math.min(pauseNanos, nowNanos - lastNanos),
+          answered);
+    }
+
     Failures markAnswered() {
       return new Failures(count, firstNanos, lastNanos, /* answered= */ true);
     }
@@ -93,6 +102,7 @@ final class RouteTable {
   private final IntervalMap<Route> routes = new IntervalMap<>();
   private final BiConsumer<HashInterval, Route> onChange;
   private boolean hasFailures;
+  private long lastTickNanos;
 
   /** {@code onChange} receives each interval whose route has changed. */
   RouteTable(BiConsumer<HashInterval, Route> onChange) {
@@ -219,6 +229,22 @@ final class RouteTable {
         route ->
             new Route(
                 route.address(), Phase.BOUND, acknowledged ? Failures.NONE : route.failures()));
+  }
+
+  /** Runs at each tick. A paused client could not retry, so that time is no sign of an outage. */
+  void excludePause(long nowNanos) {
+    long pauseNanos = nowNanos - lastTickNanos - 2 * Ticker.INTERVAL_NANOS;
+    lastTickNanos = nowNanos;
+    if (hasFailures && pauseNanos > 0) {
+      updateRoutes(
+          HashInterval.ALL,
+          route -> route.failures().count() > 0,
+          route ->
+              new Route(
+                  route.address(),
+                  route.phase(),
+                  route.failures().excludePause(pauseNanos, nowNanos)));
+    }
   }
 
   /**

@@ -386,6 +386,7 @@ final class TopicSender {
 
   void onTick(long nowNanos) {
     List<HashInterval> waitingIntervals = listWaitingIntervals(route -> true);
+    routes.excludePause(nowNanos);
     routes.expireFailures(nowNanos, waitingIntervals);
     // Only a record can show that a route works again, so an idle route must get one.
     unavailableKeys =

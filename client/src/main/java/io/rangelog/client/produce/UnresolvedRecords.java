@@ -133,7 +133,7 @@ final class UnresolvedRecords {
                   Outcome.UNKNOWN,
                   "sequence "
                       + record.sequence
-                      + " is too old for the broker to tell whether it is stored"));
+                      + " is too old for the broker to tell whether it is stored: this producer ID has left too many gaps above it, as when several workers share the ID"));
       case PRODUCER_STATE_LOST ->
           failRecord(
               record,
