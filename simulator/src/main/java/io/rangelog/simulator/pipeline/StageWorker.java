@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.rangelog.client.AssignmentListener;
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.Cursor;
 import io.rangelog.client.DataLostException;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.GroupBatch;
@@ -15,6 +16,8 @@ import io.rangelog.client.RangelogException;
 import io.rangelog.client.StartPosition;
 import io.rangelog.client.common.HashKeySet;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.cursor.CursorCodec;
+import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.simulator.history.PipelineRecords;
 import io.rangelog.simulator.history.Property;
 import io.rangelog.simulator.history.Violation;
@@ -22,6 +25,7 @@ import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.workload.ClientSession;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,9 +109,46 @@ final class StageWorker implements AssignmentListener {
         || (ClientSession.hasCode(failure, ErrorCode.GROUP_NOT_FOUND)
             && pipeline.isLossAccepted())) {
       joinAgain();
+    } else if (ClientSession.hasCode(failure, ErrorCode.CURSOR_DIVERGED)
+        && pipeline.isLossAccepted()) {
+      session.handleResult(
+          hasDivergedGroup(),
+          hasDiverged -> {
+            if (hasDiverged) {
+              pipeline.fail(failure);
+            } else {
+              joinAgain();
+            }
+          },
+          this::handleFailure);
     } else {
       pipeline.fail(failure);
     }
+  }
+
+  /** Is false if only this worker's own positions belong to an erased history. */
+  private CompletableFuture<Boolean> hasDivergedGroup() {
+    return session
+        .client()
+        .getGroupAdmin()
+        .describeGroupAsync(Collections.min(stage.inputTopics), stage.group)
+        .thenCompose(
+            group ->
+                group.furtherInputs().stream()
+                    .map(input -> hasDivergedCursor(input.topic(), input.cursor()))
+                    .reduce(
+                        hasDivergedCursor(group.topic(), group.cursor()),
+                        (first, second) -> first.thenCombine(second, Boolean::logicalOr)));
+  }
+
+  private CompletableFuture<Boolean> hasDivergedCursor(String topic, Cursor cursor) {
+    long historyId = CursorCodec.decode(cursor.toBytes()).timeline().history().id();
+    return session
+        .client()
+        .getAdmin()
+        .describeTopicAsync(topic, /* includeRanges= */ false)
+        .thenApply(
+            state -> !Timeline.fromBytes(state.getTimeline()).history().containsId(historyId));
   }
 
   private void awaitRecords(GroupConsumer consumer) {
