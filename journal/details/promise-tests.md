@@ -38,7 +38,7 @@ mvn -pl simulator -am test -Dtest='io.rangelog.simulator.scripted.*Test' -Drange
 | The coordinator is cut from the majority of a stream | 3 s | 1.80 s | `PartitionTest#coordinatorRecoversAStreamWhoseMajorityItReachesOnlyThroughOtherBrokers` |
 | A producer is cut from a healthy leader | 1.5 s | 0.81 s | `PartitionTest#producerCutFromAHealthyLeaderUsesARelayUntilTheCutHeals` |
 | A forwarder is killed | 50 ms | 18 ms | `ForwarderFailureTest#killedForwarderIsReplacedAtOnce` |
-| A forwarder is paused | 0.5 s | 0.29 s | `ForwarderFailureTest#pausedForwarderDelaysNoRecordByMoreThan500Milliseconds` |
+| A forwarder is paused | 0.5 s | 0.29 s | `ForwarderFailureTest#pausedForwarderDelaysNoRecordByMoreThan500Milliseconds`, `GridTest` |
 | A roll, a follower replacement or a change of leader, with the coordinator stalled after the seal | 40 ms | Within the limit | `StreamSwitchTest` |
 | Graceful rolling restart | 100 ms | 18 ms | `ReplicaReplacementTest#rollingRestartDelaysNoRecordByMoreThan100Millis` |
 | Clock steps of +6 h and -12 h | 100 ms | 16 ms | `ReplicaReplacementTest#clockStepsOfHoursBreakNoPromiseAndDeleteNothingEarly` |

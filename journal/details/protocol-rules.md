@@ -90,7 +90,7 @@ pulls the entries that changed since its last pull, in one scan, from the previo
 or from its own stream's.
 
 A broker sees only the sequences of its own keys, so its rows have gaps. Clients close most of them by reporting the spans that they saw acknowledged
-since they last connected to a broker process that may be new, which no restore can have dropped. Reports are only an optimization. Before a broker drops a span or an idle row of a
+since they last met a leader process that a restore may have started (`LeaderProcesses`). Reports are only an optimization. Before a broker drops a span or an idle row of a
 named producer, it looks the row up on the topic's leaders, and it waits until their intervals tile the key space (`RowReconciler`). Shortly before it would
 refuse records, it also trims the rows in which a sample has confirmed real gaps (`GapSampler`). `SpanBudget` bounds the
 spans of all topics, also during imports and at start-up.
@@ -228,7 +228,7 @@ the others.
 
 With very many clients, even one link per group carries few records per packet. Each forwarder
 therefore reports how many clients send to it as a leader. When that exceeds twice the product of the rack
-size and the group size, which is about 570 on 90 brokers, a client treats each whole rack as one group.
+size and the group size, which is about 570 on 90 brokers, a client treats all brokers as [one group](../one-link.md), or each whole rack until an upgrade is finalized.
 
 ## Pacing
 
@@ -246,6 +246,8 @@ A failed link closes its channels, and only the client opens new ones. [Guarante
 |---|---|
 | The forwarder is killed | Moves to the standby at once |
 | The forwarder is paused, 300 ms slow, or cut from the client | Moves once the standby has answered a probe that the forwarder has not |
+| A second forwarder is killed, silent for about 175 ms, or slower than 25 ms plus four times the median peer for 0.5 s | Reopens its channels on its forwarder's request, which then bypasses that broker |
+| Its records queue for 2 s, and spend most of their delay on the path | Takes [another path](../producer-paths.md) whose probe is twice as fast |
 | The forwarder is cut from a leader, or a channel is silent | Connects to that leader directly, after about 1 s |
 | The client is cut from a rack, or from a leader that it uses directly, even in one direction | Connects through a broker of another rack, after about 1 s |
 

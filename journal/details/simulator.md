@@ -28,7 +28,7 @@ SECONDS`: it runs a prefix of its seeds, and all end together. A seed that runs 
 | Filters | About a third of the readers and groups have one of four header filters, and as many ask for compression |
 | Consumer groups | In 3 of 5 topics, one or two groups of 1 to 5 workers that leave, rejoin, stall, rewind, and commit late or in part; half of them with a checkpoint store whose calls fail, or complete late |
 | Operator | Forced splits, merges and handoffs, beside the automatic ones; a topic that is deleted amid sends and seals and created again, while its old producer keeps sending; `broker declare-lost` for the destroyed disks that health names; a new machine for a destroyed one |
-| Faults | A subset of `FaultKind`: kill (broker, cluster), power loss (broker, rack, cluster), repeated restarts, outages and pauses of up to 60 s, full, partial and one-way partitions, connection reset or stall, slow CPU, slow, hung or full disk, all disks full, a correctable bit flip on every broker, torn tail, failed write or fsync, graceful stop, rolling restart, a second cluster at a stopped broker's address, a restart at a new address, clock step up to 6 h, client crash or pause |
+| Faults | A subset of `FaultKind`: kill (broker, cluster), power loss (broker, rack, cluster), repeated restarts, outages and pauses of up to 60 s, full, partial and one-way partitions, connection reset or stall, a slow path from the clients to a broker, slow CPU, slow, hung or full disk, all disks full, a correctable bit flip on every broker, torn tail, failed write or fsync, graceful stop, rolling restart, a second cluster at a stopped broker's address, a restart at a new address, clock step up to 6 h, client crash or pause |
 | Data loss | Empty disk, old disk, bit flips in any file, a truncated file, a broker that never returns. Each comes with or without a reboot, on one broker at a time or on several. |
 | Fault timing | At random; just after a `ProtocolStep` such as an end marker, a fence or a copy; just after another fault starts or just before it ends; or as a quorum shift |
 

@@ -44,6 +44,11 @@ public interface Connection {
    */
   int getWireVersion();
 
+  /** Returns whether a link carries this connection, and so detects failures and bounds queues. */
+  default boolean isChannel() {
+    return false;
+  }
+
   /**
    * Returns the bytes that were sent but that the operating system has not accepted yet. Any thread
    * may call this on a socket.

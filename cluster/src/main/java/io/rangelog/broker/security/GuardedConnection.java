@@ -121,6 +121,11 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public boolean isChannel() {
+    return connection.isChannel();
+  }
+
+  @Override
   public int getWireVersion() {
     return connection.getWireVersion();
   }

@@ -59,6 +59,11 @@ final class BridgedConnection implements Connection {
   }
 
   @Override
+  public boolean isChannel() {
+    return socketHandler.getSocket().isChannel();
+  }
+
+  @Override
   public int getWireVersion() {
     return wireVersion;
   }

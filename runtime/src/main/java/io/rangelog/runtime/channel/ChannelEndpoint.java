@@ -29,6 +29,11 @@ public abstract class ChannelEndpoint implements Connection, ChannelHandler {
   }
 
   @Override
+  public final boolean isChannel() {
+    return true;
+  }
+
+  @Override
   public void send(FrameType type, byte[] array, int offset, int length) {
     link.sendFrame(channelId, sentFrameCount++, type, array, offset, length);
   }

@@ -15,7 +15,9 @@ import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.Tokens;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulated.ConnectionInfo;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
 import io.rangelog.simulated.Scheduler;
@@ -229,6 +231,33 @@ class QuotaTest {
 
     assertThat(sends).noneMatch(CompletableFuture::isCompletedExceptionally);
     assertRateIsReached((int) sends.stream().filter(CompletableFuture::isDone).count());
+  }
+
+  @Test
+  void forwardedProducerReachesTheRate() {
+    createTopic("parcels");
+    cluster.addBroker();
+    scheduler.runFor(Duration.ofSeconds(10).toNanos());
+    Producer producer =
+        waitForResult(createClient("limited", "remote").createProducerAsync("parcels"));
+    waitForResult(producer.trySend(KEY, KEY));
+    scheduler.runFor(Duration.ofSeconds(1).toNanos());
+    listConnections(ConnectionKind.CLIENT_PRODUCE)
+        .forEach(direct -> network.blockLink("remote", direct.serverHost()));
+    List<CompletableFuture<SendResult>> sends = new ArrayList<>();
+
+    sendRepeatedly(producer, sends);
+    scheduler.runFor(Duration.ofSeconds(DURATION_SECONDS).toNanos());
+
+    assertThat(listConnections(ConnectionKind.PEER_FORWARDING)).isNotEmpty();
+    assertThat(sends).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertRateIsReached((int) sends.stream().filter(CompletableFuture::isDone).count());
+  }
+
+  private List<ConnectionInfo> listConnections(ConnectionKind kind) {
+    return network.listConnections().stream()
+        .filter(connection -> connection.hello().getKind() == kind)
+        .toList();
   }
 
   @Test

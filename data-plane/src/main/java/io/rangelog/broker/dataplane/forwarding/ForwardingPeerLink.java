@@ -102,7 +102,7 @@ final class ForwardingPeerLink extends Link {
 
   @Override
   protected void scheduleFlush() {
-    service.getPeerPacer().requestFlush(this);
+    service.selectPeerPacer(brokerId).requestFlush(this);
   }
 
   /** A relayed channel ends at the next broker, so no channel has a third forwarder. */

@@ -54,6 +54,10 @@ public final class ForwardingService {
   private final FlushPolicy flushPolicy;
   private final LinkPacer clientPacer;
   private final LinkPacer peerPacer;
+
+  /** The two links to the other racks carry much of the grid's traffic in few writes. */
+  private final LinkPacer replicaSetPacer;
+
   private final Set<ClientLink> clientLinks = new LinkedHashSet<>();
   private final Set<ForwardingPeerLink> peerLinks = new LinkedHashSet<>();
 
@@ -96,6 +100,7 @@ public final class ForwardingService {
     this.flushPolicy = flushPolicy;
     this.clientPacer = new LinkPacer(loop, flushPolicy);
     this.peerPacer = new LinkPacer(loop, flushPolicy);
+    this.replicaSetPacer = new LinkPacer(loop, flushPolicy);
     this.relays = new RelaySelector(loop);
   }
 
@@ -149,6 +154,10 @@ public final class ForwardingService {
 
   LinkPacer getClientPacer() {
     return clientPacer;
+  }
+
+  LinkPacer selectPeerPacer(int brokerId) {
+    return grid.isRemoteSetMember(brokerId) ? replicaSetPacer : peerPacer;
   }
 
   LinkPacer getPeerPacer() {

@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.BrokerInfo;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ final class GridRouter {
   private final Map<Integer, BrokerInfo> brokersById = new HashMap<>();
   private final Map<Integer, BrokerInfo> secondForwardersByLeaderId = new HashMap<>();
   private final Map<Integer, Bypass> bypassesByBrokerId = new TreeMap<>();
+  private final Set<Integer> remoteSetMemberIds = new HashSet<>();
   private int tickCount;
 
   GridRouter(ForwardingService service) {
@@ -53,16 +55,31 @@ final class GridRouter {
 
   void setBrokers(List<BrokerInfo> brokers) {
     brokersById.clear();
+    remoteSetMemberIds.clear();
     secondForwardersByLeaderId.clear();
     brokers.forEach(broker -> brokersById.put(broker.getBrokerId(), broker));
     bypassesByBrokerId.keySet().retainAll(brokersById.keySet());
     BrokerInfo self = brokersById.get(service.getBrokerId());
     for (BrokerInfo leader : brokers) {
-      BrokerInfo forwarder = self == null ? null : findSecondForwarder(self, leader);
-      if (forwarder != null) {
-        secondForwardersByLeaderId.put(leader.getBrokerId(), forwarder);
+      if (self == null || isInRackOf(self, leader)) {
+        continue;
+      }
+      if (self.replicaSets().areInOneSet(self.getBrokerId(), leader.getBrokerId())) {
+        remoteSetMemberIds.add(leader.getBrokerId());
+      } else {
+        self.replicaSets().getSetsOfBroker(leader.getBrokerId()).stream()
+            .flatMap(set -> set.brokerIds().stream())
+            .map(brokersById::get)
+            .filter(member -> member != null && isInRackOf(self, member))
+            .findFirst()
+            .ifPresent(member -> secondForwardersByLeaderId.put(leader.getBrokerId(), member));
       }
     }
+  }
+
+  /** Returns whether {@code brokerId} is in a replica set of this broker, but in another rack. */
+  boolean isRemoteSetMember(int brokerId) {
+    return remoteSetMemberIds.contains(brokerId);
   }
 
   /** Returns the link to the second forwarder of a new channel, or null if it takes none. */
@@ -155,17 +172,7 @@ final class GridRouter {
     return service.getOrConnectPeer(endpoint.getBrokerId(), endpoint.getAddress());
   }
 
-  private @Nullable BrokerInfo findSecondForwarder(BrokerInfo self, BrokerInfo leader) {
-    String rack = self.endpoint().getRack();
-    if (leader.endpoint().getRack().equals(rack)
-        || self.replicaSets().areInOneSet(self.getBrokerId(), leader.getBrokerId())) {
-      return null;
-    }
-    return self.replicaSets().getSetsOfBroker(leader.getBrokerId()).stream()
-        .flatMap(set -> set.brokerIds().stream())
-        .map(brokersById::get)
-        .filter(member -> member != null && member.endpoint().getRack().equals(rack))
-        .findFirst()
-        .orElse(null);
+  private static boolean isInRackOf(BrokerInfo broker, BrokerInfo other) {
+    return other.endpoint().getRack().equals(broker.endpoint().getRack());
   }
 }

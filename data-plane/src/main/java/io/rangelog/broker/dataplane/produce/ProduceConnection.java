@@ -238,12 +238,19 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   void onTick() {
     if (closed) {
+      service.stopTicks(this);
       return;
     }
     if (quotaPauseNanos > 0) {
       setQuotaPause(quotaPauseNanos - DataPlaneConfig.TICK_NANOS);
     }
     if (quotaPauseNanos <= 0 && !admitHeldRequests()) {
+      return;
+    }
+    if (connection.isChannel()) {
+      if (quotaPauseNanos <= 0 && !quota.hasHeldRequests()) {
+        service.stopTicks(this);
+      }
       return;
     }
     heartbeat.onTick();
@@ -265,6 +272,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
       onProduce(payload);
       return;
     }
+    service.startTicks(this);
     long pauseNanos = quota.holdRequest(payload);
     if (pauseNanos > 0) {
       startQuotaPause(pauseNanos);
@@ -350,6 +358,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
 
   /** The notice precedes the request's acknowledgement, which would release further requests. */
   private void startQuotaPause(long pauseNanos) {
+    service.startTicks(this);
     setQuotaPause(pauseNanos);
 
     int pauseMillis = Math.clamp(TimeUnit.NANOSECONDS.toMillis(pauseNanos), 1, Integer.MAX_VALUE);

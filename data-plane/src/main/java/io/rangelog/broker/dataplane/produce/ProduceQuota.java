@@ -25,6 +25,10 @@ final class ProduceQuota {
     return !heldRequests.isEmpty() || (!hasCharged && connection.chargeQuota(0) > 0);
   }
 
+  boolean hasHeldRequests() {
+    return !heldRequests.isEmpty();
+  }
+
   /** Returns the pause that starts now, or 0 for a request that was read before the pause. */
   long holdRequest(byte[] payload) {
     heldRequests.add(payload);

@@ -48,6 +48,10 @@ public final class ProduceService {
   private final Long2ObjectHashMap<TopicRouter> routersByTopicId = new Long2ObjectHashMap<>();
   private final List<TopicRouter> routers = new ArrayList<>();
   private final Map<Long, ProduceConnection> connectionsByClientId = new LinkedHashMap<>();
+
+  /** The direct connections, and the few of thousands of channels that wait for a quota. */
+  private final Set<ProduceConnection> tickedConnections = new LinkedHashSet<>();
+
   private final Set<ProduceConnection> pausedConnections = new LinkedHashSet<>();
 
   // Paused because their topics fill the admission queue, in the order in which they will resume.
@@ -93,6 +97,9 @@ public final class ProduceService {
         existing.close();
       }
       connectionsByClientId.put(hello.getClientId(), accepted);
+      if (!connection.isChannel()) {
+        startTicks(accepted);
+      }
       if (hello.getRequestsProcessId() && connection.getWireVersion() >= WireVersion.V0_5) {
         connection.send(FrameType.CREDIT, Credit.newBuilder().setProcessId(processId).build());
       }
@@ -111,7 +118,7 @@ public final class ProduceService {
     // Each idle connection costs a socket write.
     TickSpreader.runInGroups(
         context.loop(),
-        List.copyOf(connectionsByClientId.values()),
+        List.copyOf(tickedConnections),
         CONNECTIONS_PER_TICK_TASK,
         ProduceConnection::onTick);
     routers.forEach(router -> router.onTick(context.config().holdTimeoutNanos()));
@@ -157,6 +164,15 @@ public final class ProduceService {
 
   void removeConnection(long clientId, ProduceConnection connection) {
     connectionsByClientId.remove(clientId, connection);
+    stopTicks(connection);
+  }
+
+  void startTicks(ProduceConnection connection) {
+    tickedConnections.add(connection);
+  }
+
+  void stopTicks(ProduceConnection connection) {
+    tickedConnections.remove(connection);
   }
 
   void addHeldBytes(long deltaBytes) {
