@@ -79,6 +79,7 @@ public final class LeaderPath {
   private @Nullable Handler handler;
   private @Nullable ForwarderLink link;
   private Kind kind = Kind.DIRECT;
+  private boolean hasOpened;
 
   /** Null selects the preferred path. */
   private @Nullable Kind nextKind;
@@ -166,6 +167,7 @@ public final class LeaderPath {
       nextKind = link != null && link.isOpen() ? Kind.DIRECT : Kind.FALLBACK;
     }
     handler = null;
+    hasOpened = false;
     link = null;
     tickCount = 0;
     slowPath.onClose();
@@ -194,12 +196,15 @@ public final class LeaderPath {
   }
 
   void onTick() {
-    if (handler == null ? tickCount > FAILURE_EXPIRY_TICK_COUNT : handler.isOpen()) {
-      search.reset();
-    } else if (handler != null && !triedForwarderAddresses.isEmpty()) {
-      search.onHandshakeTick();
+    if (!hasOpened) {
+      hasOpened = handler != null && handler.isOpen();
+      if (hasOpened || (handler == null && tickCount > FAILURE_EXPIRY_TICK_COUNT)) {
+        search.reset();
+      } else if (handler != null && !triedForwarderAddresses.isEmpty()) {
+        search.onHandshakeTick();
+      }
     }
-    if (++tickCount % REVIEW_TICK_COUNT != 0 || handler == null || !handler.isOpen()) {
+    if (++tickCount % REVIEW_TICK_COUNT != 0 || handler == null || !hasOpened) {
       return;
     }
     triedForwarderAddresses.clear();

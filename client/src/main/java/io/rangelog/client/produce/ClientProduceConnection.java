@@ -31,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The produce connection to one broker: its send queues, its window and its attempt number. */
@@ -90,6 +91,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private final LoopContext context;
   private final String address;
   private final Listener listener;
+  private final Consumer<ClientProduceConnection> scheduleTick;
   private final RequestEncoder encoder;
   private final LeaderPath path;
   private final Connection connection;
@@ -114,6 +116,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private long lastRequestNanos;
   private long lastProgressNanos = Long.MIN_VALUE;
   private boolean pacingTimerScheduled;
+  private boolean tickScheduled;
   private long attempt;
   private int handshakeTickCount;
   private int drainTickCount;
@@ -132,14 +135,16 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   private boolean closed;
   private boolean pathSuspected;
 
-  /** Starts to connect. */
+  /** Starts to connect. {@code scheduleTick} must arrange one call of {@link #onTick}. */
   ClientProduceConnection(
       LoopContext context,
       String address,
       LeaderPath path,
       Hello hello,
       RequestEncoder encoder,
-      Listener listener) {
+      Listener listener,
+      Consumer<ClientProduceConnection> scheduleTick) {
+    this.scheduleTick = scheduleTick;
     this.context = context;
     this.address = address;
     this.encoder = encoder;
@@ -162,6 +167,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     this.path = path;
     this.connection = path.connect(hello, this);
     this.channel = connection instanceof ClientChannel clientChannel ? clientChannel : null;
+    requestTick();
   }
 
   /** Returns whether the connection ended in a way that another network path might avoid. */
@@ -236,6 +242,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   void onRecordsAdded(TopicSender topic, long sizeBytes) {
     lacksSendTime |= !hasAcknowledgement && topic.lacksSendTime(context.loop().getMonotonicNanos());
     path.addOfferedBytes(sizeBytes);
+    requestTick();
     flushTask.request();
   }
 
@@ -282,9 +289,20 @@ final class ClientProduceConnection implements LeaderPath.Handler {
     }
   }
 
+  private void requestTick() {
+    if (!tickScheduled) {
+      tickScheduled = true;
+      scheduleTick.accept(this);
+    }
+  }
+
   void onTick(long timeoutClockNanos) {
+    tickScheduled = false;
     if (closed) {
       return;
+    }
+    if (channel == null || !open || draining || getBacklogBytes() > 0) {
+      requestTick();
     }
     checkLinkProgress();
     if (hasAcknowledgementSinceTick) {
@@ -306,6 +324,7 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   @Override
   public void requestPathChange() {
     draining = true;
+    requestTick();
     changePathIfDrained();
   }
 

@@ -6,6 +6,7 @@ import io.rangelog.client.forwarding.LeaderPath;
 import io.rangelog.client.forwarding.LeaderPaths;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Hello;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +20,9 @@ final class ConnectionPool {
   private final ClientProduceConnection.Listener listener;
   private final Map<String, ClientProduceConnection> connections = new LinkedHashMap<>();
   private final RequestEncoder encoder;
+
+  /** The connections that need the next tick. Most channels of a light client are idle. */
+  private List<ClientProduceConnection> tickedConnections = new ArrayList<>();
 
   /** The brokers whose last connection closed, perhaps because they were overloaded. */
   private final Set<String> disconnectedAddresses = new HashSet<>();
@@ -53,7 +57,15 @@ final class ConnectionPool {
               .setConnectionNumber(++connectionCount)
               .build();
       LeaderPath path = paths.getOrCreatePath(address);
-      connection = new ClientProduceConnection(context, address, path, hello, encoder, listener);
+      connection =
+          new ClientProduceConnection(
+              context,
+              address,
+              path,
+              hello,
+              encoder,
+              listener,
+              ticked -> tickedConnections.add(ticked));
       if (disconnectedAddresses.remove(address) || path.avoidsSlowPath()) {
         connection.restartCongestionWindow();
       }
@@ -80,7 +92,9 @@ final class ConnectionPool {
   void onTick(long timeoutClockNanos) {
     paths.onTick();
     pollIntervalNanos = paths.computePollIntervalNanos();
-    listConnections().forEach(connection -> connection.onTick(timeoutClockNanos));
+    List<ClientProduceConnection> dueConnections = tickedConnections;
+    tickedConnections = new ArrayList<>();
+    dueConnections.forEach(connection -> connection.onTick(timeoutClockNanos));
   }
 
   void close() {
