@@ -52,9 +52,26 @@ public final class ErrorCorrection {
    * Consumes {@code parts}, and puts their concatenation's check bytes in a little-endian buffer.
    */
   public static void putCheckBytes(ByteBuffer target, ByteBuffer... parts) {
-    CRC32 checksum = new CRC32();
-    int chunkBytes = 0;
+    Encoder encoder = new Encoder(target);
     for (ByteBuffer part : parts) {
+      encoder.addData(part);
+    }
+    encoder.finishData();
+  }
+
+  /** Computes the check bytes of data that arrives in parts. */
+  public static final class Encoder {
+    private final ByteBuffer target;
+    private final CRC32 checksum = new CRC32();
+    private int chunkBytes;
+
+    /** {@code target} is little-endian. */
+    public Encoder(ByteBuffer target) {
+      this.target = target;
+    }
+
+    /** Consumes {@code part}. */
+    public void addData(ByteBuffer part) {
       for (int end = part.limit(); part.position() < end; ) {
         int length = Math.min(end - part.position(), CHUNK_BYTES - chunkBytes);
         checksum.update(part.limit(part.position() + length));
@@ -65,8 +82,11 @@ public final class ErrorCorrection {
         }
       }
     }
-    if (chunkBytes > 0) {
-      target.putInt((int) checksum.getValue());
+
+    public void finishData() {
+      if (chunkBytes > 0) {
+        target.putInt((int) checksum.getValue());
+      }
     }
   }
 

@@ -1,10 +1,10 @@
 package io.rangelog.runtime.netty;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.util.internal.PlatformDependent;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,11 +65,7 @@ final class FrameDecoder {
           isPreallocating
               ? receivedBytes * MAX_ALLOCATION_FACTOR
               : Math.max(receivedBytes, 2 * payload.length);
-      // No handler sees the array before all of it is written.
-      byte[] grownPayload =
-          PlatformDependent.allocateUninitializedArray(Math.min(payloadLength, capacity));
-      System.arraycopy(payload, 0, grownPayload, 0, payloadByteCount);
-      payload = grownPayload;
+      payload = Arrays.copyOf(payload, Math.min(payloadLength, capacity));
     }
     input.readBytes(payload, payloadByteCount, copiedBytes);
     payloadByteCount = receivedBytes;

@@ -1,21 +1,17 @@
 package io.rangelog.storage.stream;
 
-import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
 import io.rangelog.storage.BlockBoundary;
-import io.rangelog.storage.ErrorCorrection;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.proto.BlockExtent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,35 +135,17 @@ public final class StreamFileWriter {
     }
     DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.CREATE_DIRECT);
     unsyncedFiles.accept(file);
+    long endOffset = start.offsetBytes() + selection.sizeBytes();
+    ExtentBuilder extent = new ExtentBuilder(endOffset - sizeBytes, sizeBytes);
     if (!copyBlocks(
-        selection, start.offsetBytes(), (offset, _, end) -> writePadded(file, offset, end))) {
+        selection,
+        start.offsetBytes(),
+        (offset, from, end) -> extent.addBytes(offset + from, buffer.slice(from, end - from)),
+        (offset, _, end) -> writePadded(file, offset, end))) {
       return null;
     }
-    long endOffset = start.offsetBytes() + selection.sizeBytes();
     stream.writeThroughEnd = new BlockBoundary(endOffset, lastPosition);
-    return describeExtent(blocks, endOffset - sizeBytes, sizeBytes);
-  }
-
-  private static BlockExtent describeExtent(List<Block> blocks, long offsetBytes, int sizeBytes) {
-    CRC32C checksum = new CRC32C();
-    ByteBuffer[] parts = new ByteBuffer[blocks.size()];
-    for (int i = 0; i < parts.length; i++) {
-      Block block = blocks.get(i);
-      checksum.update(block.getArray(), block.getOffset(), block.getSizeBytes());
-      parts[i] = ByteBuffer.wrap(block.getArray(), block.getOffset(), block.getSizeBytes());
-    }
-    ByteBuffer checkBytes = ByteBuffer.allocate(ErrorCorrection.countCheckBytes(sizeBytes));
-    ErrorCorrection.putCheckBytes(checkBytes.order(ByteOrder.LITTLE_ENDIAN), parts);
-    return BlockExtent.newBuilder()
-        .setStreamId(blocks.getFirst().getStreamId())
-        .setPreviousPosition(blocks.getFirst().getPreviousPosition())
-        .setLastPosition(blocks.getLast().getLastPosition())
-        .setLastRecordPosition(blocks.getLast().getLastRecordPosition())
-        .setOffsetBytes(offsetBytes)
-        .setSizeBytes(sizeBytes)
-        .setChecksum((int) checksum.getValue())
-        .setCheckBytes(ByteString.copyFrom(checkBytes.flip()))
-        .build();
+    return extent.buildExtent(blocks);
   }
 
   /** Puts the bytes of the sector before {@code offset} in the buffer, unless they are evicted. */
@@ -192,8 +170,13 @@ public final class StreamFileWriter {
     file.write(buffer.slice(0, end + paddingBytes), bufferOffset);
   }
 
-  /** Passes the blocks to {@code sink}, a buffer at a time. Returns false if one is evicted. */
-  private boolean copyBlocks(CachedBlocks.Selection selection, long offset, BufferSink sink)
+  /**
+   * Passes the blocks to {@code sink}, a buffer at a time. Returns false if one is evicted.
+   *
+   * @param partSink receives each copied part of a block while it is in the processor's cache
+   */
+  private boolean copyBlocks(
+      CachedBlocks.Selection selection, long offset, BufferSink partSink, BufferSink sink)
       throws IOException {
     // The buffer mirrors the file from an aligned offset, as direct I/O requires.
     int start = (int) (offset % disk.getAlignmentBytes());
@@ -207,6 +190,7 @@ public final class StreamFileWriter {
         if (!cache.copy(address, length, buffer)) {
           return false;
         }
+        partSink.write(bufferOffset, buffer.position() - length, buffer.position());
         address += length;
         if (!buffer.hasRemaining()) {
           sink.write(bufferOffset, start, buffer.position());
@@ -226,6 +210,7 @@ public final class StreamFileWriter {
     if (!copyBlocks(
         selection,
         stream.writtenBytes,
+        (_, _, _) -> {},
         (bufferOffset, start, end) ->
             writeBuffer(stream, bufferOffset, start, end, minDirectBytes))) {
       throw createEvictionError(stream);
