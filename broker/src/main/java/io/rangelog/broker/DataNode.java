@@ -20,6 +20,7 @@ import io.rangelog.broker.dataplane.leader.LeaderServices;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
 import io.rangelog.broker.dataplane.leader.OutboundReplicationConnections;
 import io.rangelog.broker.dataplane.leader.StreamLeader;
+import io.rangelog.broker.dataplane.produce.KeyHashes;
 import io.rangelog.broker.dataplane.produce.ProduceService;
 import io.rangelog.broker.dataplane.producerstate.ProducerStates;
 import io.rangelog.broker.dataplane.producerstate.table.ProducerAdmission;
@@ -255,6 +256,7 @@ final class DataNode {
   /** Returns the work that an I/O loop does on the frames of an accepted connection. */
   static FrameParser selectParser(ConnectionKind kind) {
     return switch (kind) {
+      case CLIENT_PRODUCE -> KeyHashes::parseFrame;
       case PEER_REPLICATION -> InboundReplicationConnection::parseFrame;
       default -> FrameParser.NONE;
     };

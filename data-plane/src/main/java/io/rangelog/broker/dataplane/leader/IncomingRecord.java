@@ -65,11 +65,11 @@ public final class IncomingRecord {
   }
 
   /** Points this instance at the next record of its section. */
-  public void set(long newSerial, long newSequence, RecordView record) {
+  public void set(long newSerial, long newSequence, RecordView record, long newKeyHash) {
     recordCount++;
     serial = newSerial;
     sequence = newSequence;
-    keyHash = record.computeKeyHash();
+    keyHash = newKeyHash;
     offset = record.getOffset();
     length = record.getLength();
   }

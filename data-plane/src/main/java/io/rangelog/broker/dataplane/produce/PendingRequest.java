@@ -19,6 +19,10 @@ final class PendingRequest {
   private final ProduceConnection connection;
   private final byte[] payload;
   private final ProduceRequest request;
+
+  /** Null unless an I/O loop has parsed the request. */
+  private final @Nullable KeyHashes keyHashes;
+
   private final long firstSerial;
   private long nextSerial;
   private int prefetchedSectionCount;
@@ -26,7 +30,12 @@ final class PendingRequest {
   /** Null between two sections. */
   private @Nullable ProducerSummary section;
 
-  PendingRequest(ProduceConnection connection, byte[] payload, long firstSerial) {
+  PendingRequest(
+      ProduceConnection connection,
+      byte[] payload,
+      @Nullable KeyHashes keyHashes,
+      long firstSerial) {
+    this.keyHashes = keyHashes;
     this.connection = connection;
     this.payload = payload;
     this.request = new ProduceRequest(payload);
@@ -56,7 +65,9 @@ final class PendingRequest {
   }
 
   long getHeapBytes() {
-    return (long) payload.length + OBJECT_BYTES;
+    return (long) payload.length
+        + OBJECT_BYTES
+        + (keyHashes == null ? 0 : keyHashes.getHeapBytes());
   }
 
   boolean isFinished() {
@@ -68,6 +79,9 @@ final class PendingRequest {
    * later step throws {@link MalformedDataException}.
    */
   long computeEndSerial() {
+    if (keyHashes != null) {
+      return firstSerial + keyHashes.getRecordCount();
+    }
     return isFinished() ? nextSerial : firstSerial + ProduceRequest.countRecords(payload);
   }
 
@@ -115,7 +129,11 @@ final class PendingRequest {
     record.setLingerNanos(request.getHeader().lingerNanos());
     long usedBytes = 0;
     while (usedBytes < budgetBytes && request.readRecord()) {
-      record.set(nextSerial++, request.getSequence(), request.getRecord());
+      long keyHash =
+          keyHashes == null
+              ? request.getRecord().computeKeyHash()
+              : keyHashes.getKeyHash((int) (nextSerial - firstSerial));
+      record.set(nextSerial++, request.getSequence(), request.getRecord(), keyHash);
       usedBytes += ITEM_OVERHEAD_BYTES;
       if (isDropped || connection.isRejected(topicId, record.getKeyHash(), attempt)) {
         continue;

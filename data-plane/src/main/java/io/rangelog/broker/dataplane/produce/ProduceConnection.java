@@ -112,12 +112,17 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
   @Override
   public void onFrame(FrameType type, byte[] payload) {
     switch (type) {
-      case PRODUCE -> holdOrAdmitRequest(payload);
+      case PRODUCE -> holdOrAdmitRequest(payload, /* keyHashes= */ null);
       case BARRIER_REQUEST, LEADER_PROBE ->
           onBarrier(type, Messages.parse(BarrierRequest.parser(), payload));
       case HEARTBEAT -> {}
       default -> throw new MalformedDataException("unexpected " + type + " from a producer");
     }
+  }
+
+  @Override
+  public void onParsedFrame(FrameType type, byte[] payload, Object parsed) {
+    holdOrAdmitRequest(payload, (KeyHashes) parsed);
   }
 
   @Override
@@ -267,9 +272,9 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     confirmAttempt();
   }
 
-  private void holdOrAdmitRequest(byte[] payload) {
+  private void holdOrAdmitRequest(byte[] payload, @Nullable KeyHashes keyHashes) {
     if (!quota.mustHoldRequest()) {
-      onProduce(payload);
+      onProduce(payload, keyHashes);
       return;
     }
     service.startTicks(this);
@@ -284,7 +289,7 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     try {
       for (byte[] payload : quota.takeHeldRequests()) {
         if (!closed) {
-          onProduce(payload);
+          onProduce(payload, /* keyHashes= */ null);
         }
       }
     } catch (MalformedDataException e) {
@@ -294,8 +299,8 @@ final class ProduceConnection implements ConnectionHandler, RecordSender {
     return !closed;
   }
 
-  private void onProduce(byte[] payload) {
-    PendingRequest request = new PendingRequest(this, payload, nextSerial);
+  private void onProduce(byte[] payload, @Nullable KeyHashes keyHashes) {
+    PendingRequest request = new PendingRequest(this, payload, keyHashes, nextSerial);
     startRequest(request.getAttempt());
     addRecentTopic(request.getTopicId());
     announceStateLosses(request.getTopicId());
