@@ -102,7 +102,7 @@ final class DataNode {
             new CommitWatcher(replicas, transferClient),
             reportSender,
             totals);
-    produceService = new ProduceService(context, totals, commitCycle);
+    produceService = new ProduceService(context, ioLoops, totals, commitCycle);
     forwarding =
         new ForwardingService(
             ioLoops.getForwardingLoop(),

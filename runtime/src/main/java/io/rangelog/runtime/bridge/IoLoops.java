@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 
 /**
@@ -25,6 +26,11 @@ public final class IoLoops {
 
   private record Flow(ConnectionKind kind, boolean isInbound) {}
 
+  /** Half of what a follower reads from one socket in a pass. */
+  private static final long MAX_ADMITTED_BYTES_PER_PASS = 1 << 20;
+
+  private static final int REPORTS_PER_PASS = 4;
+
   private final EventLoop dataLoop;
   private final List<EventLoop> loops;
   private final List<LoopBridge> bridges;
@@ -35,9 +41,16 @@ public final class IoLoops {
   private final AtomicInteger unansweredProbeCount = new AtomicInteger();
   private int unansweredTickCount;
 
+  /** Per I/O loop, the value of {@link #reportedBytes} that it has reached. */
+  private final AtomicLongArray reachedBytes;
+
+  private long admittedBytes;
+  private long reportedBytes;
+
   public IoLoops(EventLoop dataLoop, List<EventLoop> loops, SharedHeapBudget heapBudget) {
     this.dataLoop = dataLoop;
     this.loops = List.copyOf(loops);
+    this.reachedBytes = new AtomicLongArray(loops.size());
     this.bridges =
         loops.stream().map(loop -> new LoopBridge(loop, dataLoop, heapBudget, () -> 0)).toList();
   }
@@ -120,6 +133,34 @@ public final class IoLoops {
         return network.getMaxWireVersion();
       }
     };
+  }
+
+  /**
+   * Returns how many bytes of records the data loop may admit now, which may be negative. A data
+   * loop that outran its I/O loops would overflow the queues to its followers, and then have to
+   * read their blocks from the disk again. Only the data loop may call this.
+   */
+  public long computeAdmissibleBytes() {
+    long allowedBytes = Long.MAX_VALUE;
+    for (int index = 0; index < loops.size(); index++) {
+      allowedBytes =
+          Math.min(
+              allowedBytes, reachedBytes.get(index) + MAX_ADMITTED_BYTES_PER_PASS - admittedBytes);
+    }
+    return allowedBytes;
+  }
+
+  /** Only the data loop may call this. */
+  public void addAdmittedBytes(long sizeBytes) {
+    admittedBytes += sizeBytes;
+    if (admittedBytes - reportedBytes >= MAX_ADMITTED_BYTES_PER_PASS / REPORTS_PER_PASS) {
+      long totalBytes = admittedBytes;
+      reportedBytes = totalBytes;
+      for (int index = 0; index < loops.size(); index++) {
+        int loopIndex = index;
+        bridges.get(index).runOnSocketLoop(() -> reachedBytes.set(loopIndex, totalBytes));
+      }
+    }
   }
 
   /** Probes the I/O loops. The data loop calls this once per tick. */

@@ -3,6 +3,7 @@ package io.rangelog.broker.dataplane.produce;
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
+import io.rangelog.runtime.bridge.IoLoops;
 import io.rangelog.storage.Storage;
 
 /** Decides how many bytes of records one round of the {@link AdmissionQueue} may route. */
@@ -21,6 +22,7 @@ final class AdmissionBudget {
   private final long blockBytes;
   private final long quantumBytes;
 
+  private final IoLoops ioLoops;
   private final Storage storage;
   private final LeaderTotals totals;
   private final CatchUpThrottle catchUpThrottle;
@@ -32,7 +34,8 @@ final class AdmissionBudget {
   /** The uncommitted bytes that are admitted whatever the state of this broker's own disk. */
   private long commitWindowBytes;
 
-  AdmissionBudget(DataContext context, LeaderTotals totals) {
+  AdmissionBudget(DataContext context, IoLoops ioLoops, LeaderTotals totals) {
+    this.ioLoops = ioLoops;
     this.blockBytes = context.config().maxBlockBytes();
     this.quantumBytes = Math.ceilDiv(blockBytes, QUANTUM_DIVISOR);
     this.storage = context.storage();
@@ -60,12 +63,13 @@ final class AdmissionBudget {
             storage.getWriteHeadroomBytes() / HEADROOM_DIVISOR,
             quantumBytes + commitWindowBytes - totals.getUncommittedBytes());
     return Math.min(
-        diskBytes,
+        Math.min(diskBytes, ioLoops.computeAdmissibleBytes()),
         Math.min(catchUpThrottle.computeAllowedBytes(), replicationWindow.computeAllowedBytes()));
   }
 
   void addAdmittedBytes(long sizeBytes) {
     currentTickBytes += sizeBytes;
+    ioLoops.addAdmittedBytes(sizeBytes);
     catchUpThrottle.addAdmittedBytes(sizeBytes);
     replicationWindow.addAdmittedBytes(sizeBytes);
   }

@@ -16,6 +16,7 @@ import io.rangelog.protocol.proto.Hello;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.SharedHeapBudget;
+import io.rangelog.runtime.bridge.IoLoops;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -59,13 +60,14 @@ public final class ProduceService {
   private final long processId;
   private long heldBytes;
 
-  public ProduceService(DataContext context, LeaderTotals leaderTotals, CommitCycle commitCycle) {
+  public ProduceService(
+      DataContext context, IoLoops ioLoops, LeaderTotals leaderTotals, CommitCycle commitCycle) {
     this.commitCycle = commitCycle;
     this.context = context;
     this.processId = context.loop().getRandom().nextLong();
     this.heapAccount = context.sharedHeap().createAccount(1);
     this.leaderTotals = leaderTotals;
-    this.admissionBudget = new AdmissionBudget(context, leaderTotals);
+    this.admissionBudget = new AdmissionBudget(context, ioLoops, leaderTotals);
     this.admissionQueue = new AdmissionQueue(context.loop(), admissionBudget);
   }
 
