@@ -12,10 +12,10 @@ import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.Placement;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,11 +39,49 @@ class CapacityPlacementTest {
     assertThat(slow.backlogCount).isZero();
     cluster.runForSeconds(14);
     assertThat(slow.utilizationPercent).isBetween(55, 80);
-    assertThat(cluster.brokers).allMatch(broker -> broker.ledRecordsPerSecond < 13_000);
+    assertThat(cluster.brokers).allMatch(broker -> broker.utilizationPercent <= 80);
     assertThat(slow.share.getWeightReductionPercent()).isBetween(40, 85);
     long handoffCount = getHandoffCount(cluster);
     cluster.runForSeconds(300);
     assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
+  }
+
+  @Test
+  void keysOfASlowBrokerStayInItsSetIfTheOtherMembersHaveRoom() {
+    FakeCluster cluster = startLoadedCluster(30);
+    cluster.brokers.forEach(broker -> broker.capacity = 2 * CAPACITY);
+    cluster.runForSeconds(10);
+    List<Set<Integer>> replicaSets = listReplicaSetsByRange(cluster);
+    FakeBroker slow = cluster.brokers.get(1);
+
+    slow.capacity = CAPACITY / 2;
+    cluster.runForSeconds(30);
+    assertThat(slow.ledRecordsPerSecond).isLessThan(5_000);
+    slow.capacity = 2 * CAPACITY;
+    cluster.runForSeconds(90);
+
+    assertThat(slow.ledRecordsPerSecond).isGreaterThan(7_500);
+    assertThat(listReplicaSetsByRange(cluster)).isEqualTo(replicaSets);
+  }
+
+  @Test
+  void brokerThatIsSlowOnceAMinuteSaturatesLessAndLessOften() {
+    FakeCluster cluster = startLoadedCluster(9);
+    FakeBroker slow = cluster.brokers.get(1);
+    List<Integer> saturatedMinutes = new ArrayList<>();
+
+    for (int minute = 0; minute < 12; minute++) {
+      slow.capacity = CAPACITY / 2;
+      cluster.runForSeconds(2);
+      if (slow.backlogCount > 0) {
+        saturatedMinutes.add(minute);
+      }
+      cluster.runForSeconds(3);
+      slow.capacity = CAPACITY;
+      cluster.runForSeconds(55);
+    }
+
+    assertThat(saturatedMinutes).startsWith(0).filteredOn(minute -> minute >= 6).hasSizeLessThan(3);
   }
 
   @Test
@@ -284,22 +322,18 @@ class CapacityPlacementTest {
     FakeCluster cluster = startLoadedCluster(6);
     assertThat(Placements.listWarnings(getPlacement(cluster))).isEmpty();
 
+    cluster.setUniformTraffic(6.5 * RECORDS_PER_SECOND_PER_BROKER);
     cluster.brokers.get(1).capacity = CAPACITY / 2;
     cluster.runForSeconds(20);
 
     Placement placement = getPlacement(cluster);
     assertThat(Placements.listWarnings(placement))
-        .singleElement(InstanceOfAssertFactories.STRING)
-        .startsWith("broker 1 has a leader weight")
-        .endsWith("its CPU");
+        .satisfiesExactly(
+            warning ->
+                assertThat(warning).startsWith("broker 1 has a leader weight").endsWith("its CPU"),
+            warning -> assertThat(warning).startsWith("without the largest rack"));
     assertThat(Placements.describeMove(placement.getMoves(0)))
         .contains("of topic parcels from broker 1 to", "waited for a saturated leader");
-
-    cluster.setUniformTraffic(7.5 * RECORDS_PER_SECOND_PER_BROKER);
-    cluster.runForSeconds(20);
-
-    assertThat(Placements.listWarnings(getPlacement(cluster)).getLast())
-        .startsWith("without the largest rack");
   }
 
   @Test
@@ -347,6 +381,13 @@ class CapacityPlacementTest {
     return cluster.getTopic().getSealLog().getHandoffCount();
   }
 
+  private static List<Set<Integer>> listReplicaSetsByRange(FakeCluster cluster) {
+    Topic topic = cluster.getTopic();
+    return topic.getRanges().stream()
+        .map(range -> Set.copyOf(topic.getOwner(range.interval().first()).getBrokerIds()))
+        .toList();
+  }
+
   private static Placement getPlacement(FakeCluster cluster) {
     return cluster
         .executeRequest(cluster.createRequest().setGetHealth(GetHealth.getDefaultInstance()))
@@ -360,6 +401,8 @@ class CapacityPlacementTest {
 
   private static FakeCluster startLoadedCluster(int brokerCount, long seed) {
     FakeCluster cluster = new FakeCluster(brokerCount, seed);
+    // No stream then reaches the size at which it rolls, which would count as a handoff.
+    cluster.recordBytes = 20;
     cluster.brokers.forEach(broker -> broker.capacity = CAPACITY);
     cluster.createTopic(
         FakeCluster.TOPIC_NAME,

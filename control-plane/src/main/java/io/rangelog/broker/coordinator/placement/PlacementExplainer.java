@@ -63,7 +63,7 @@ final class PlacementExplainer {
                     .addSlowBrokersBuilder()
                     .setBrokerId(brokerId)
                     .setBottleneck(condition.bottleneck())
-                    .setWeightPercent((int) Math.ceil(100 * weight))
+                    .setWeightPercent((int) Math.ceil(100 * Math.min(1, weight)))
                     .setDelayMillis(
                         condition.isSaturated()
                             ? Math.ceilDiv(condition.delayNanos(), 1_000_000)

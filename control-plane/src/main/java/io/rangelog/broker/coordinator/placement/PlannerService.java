@@ -164,7 +164,7 @@ public final class PlannerService {
         (brokerId, reported) -> {
           BrokerCondition condition = conditions.getOrDefault(brokerId, BrokerCondition.IDLE);
           double weight = assignment.weightsByBrokerId().getOrDefault(brokerId, 1.0);
-          int reductionPercent = 100 - (int) Math.ceil(100 * weight);
+          int reductionPercent = 100 - (int) Math.ceil(100 * Math.min(1, weight));
           BrokerShare share =
               BrokerShare.newBuilder()
                   .setWeightReductionPercent(

@@ -49,6 +49,7 @@ final class IncrementalLayout {
   private record Piece(int startIndex, int endIndex, Leader leader, Handoff.Target target) {}
 
   private final PlanningRound round;
+  private final boolean isUrgent;
   private final List<Slice> slices;
   private final double[] cumulativeLoads;
   private final List<Leader> leaders = new ArrayList<>();
@@ -70,7 +71,7 @@ final class IncrementalLayout {
       double[] loads,
       List<Integer> addedIds,
       List<Integer> overloadedIds) {
-    boolean isUrgent = !overloadedIds.isEmpty();
+    isUrgent = !overloadedIds.isEmpty();
     this.round = round;
     this.slices = slices;
     cumulativeLoads = new double[loads.length + 1];
@@ -149,7 +150,14 @@ final class IncrementalLayout {
   }
 
   private boolean canReceive(Leader donor, Leader receiver) {
+    // A move between sets copies producer state, which a small gain does not repay.
+    boolean isWorthMoving =
+        isUrgent
+            || receiver.setId == donor.setId
+            || receiver.normalizeLoad(0) < minLoad
+            || donor.normalizeLoad(0) > maxLoad + (maxLoad - shareLoad) / 2;
     return !receiver.equals(donor)
+        && isWorthMoving
         && round.canTransfer(donor.target.leaderId(), receiver.target.leaderId());
   }
 

@@ -25,6 +25,9 @@ final class LeaderShares {
   /** Of the mean share. A broker without any load would give no evidence of its recovery. */
   private static final double MIN_SHARE = 0.1;
 
+  /** No commit waits for one slow follower, so following may use this much of a capacity. */
+  private static final double FOLLOWER_RATIO = 0.9;
+
   /** A follower that cannot keep up lowers its leaders' shares to no less than this fraction. */
   private static final double MIN_FOLLOWER_FACTOR = 0.5;
 
@@ -79,10 +82,10 @@ final class LeaderShares {
     ratio = findTotal(TARGET_RATIO, value -> sumShares(value, Double.POSITIVE_INFINITY));
     double level = findTotal(totalLoad / brokerIds.size(), value -> sumShares(ratio, value));
     double[] shares = computeShares(ratio, level);
-    double maxShare = Arrays.stream(shares).max().orElseThrow();
-    isLimited = ratio > TARGET_RATIO || Arrays.stream(shares).anyMatch(share -> share < maxShare);
+    double fullShare = Math.min(level, Arrays.stream(shares).max().orElseThrow());
+    isLimited = ratio > TARGET_RATIO || Arrays.stream(shares).anyMatch(share -> share < fullShare);
     for (int index = 0; index < shares.length; index++) {
-      weightsByBrokerId.put(brokerIds.get(index), shares[index] / maxShare);
+      weightsByBrokerId.put(brokerIds.get(index), shares[index] / fullShare);
     }
   }
 
@@ -90,7 +93,7 @@ final class LeaderShares {
     return weightsByBrokerId;
   }
 
-  /** Returns the broker's share relative to the largest, or 1 if it is no leader candidate. */
+  /** Returns the broker's share relative to a full one, or 1 if it is no leader candidate. */
   double getWeight(int brokerId) {
     return weightsByBrokerId.getOrDefault(brokerId, 1.0);
   }
@@ -217,7 +220,10 @@ final class LeaderShares {
       }
       for (Map.Entry<Integer, Double> entry : fractions.entrySet()) {
         Integer followerIndex = indexesById.get(entry.getKey());
-        if (followerIndex != null && followerIndex != index && isMeasured(entry.getKey())) {
+        if (followerIndex != null
+            && followerIndex != index
+            && entry.getValue() > 0
+            && isMeasured(entry.getKey())) {
           edges.add(new Edge(index, followerIndex, entry.getValue()));
         }
       }
@@ -279,19 +285,47 @@ final class LeaderShares {
         shares[index] = iteration == ITERATION_COUNT - 1 ? share : (shares[index] + share) / 2;
       }
     }
-    // Every member stores its whole set's records, so the weakest one limits the set.
-    double[] factors = new double[count];
-    Arrays.fill(factors, 1);
-    for (Edge edge : edges) {
-      double spareWork = budgets[edge.followerIndex] - minShare;
-      if (edge.fraction > 0 && spareWork < followerWorks[edge.followerIndex]) {
-        double factor =
-            Math.max(MIN_FOLLOWER_FACTOR, spareWork / followerWorks[edge.followerIndex]);
-        factors[edge.leaderIndex] =
-            Math.min(factors[edge.leaderIndex], 1 - edge.fraction * (1 - factor));
-      }
+    double[] spareShares = new double[count];
+    for (int index = 0; index < count; index++) {
+      double spareWork =
+          (budgets[index] - followerWorks[index] - shares[index])
+              * (isMeasured(brokerIds.get(index)) ? 1 : 1 + 2 * FOLLOWER_COST);
+      spareShares[index] = Math.max(0, spareWork) / (1 - FOLLOWER_COST);
     }
-    Arrays.setAll(shares, index -> Math.max(minShare, shares[index] * factors[index]));
+    double[] changes = computeSetChanges(capacityRatio, level, shares, followerWorks);
+    Arrays.setAll(
+        shares, i -> Math.max(minShare, shares[i] + Math.min(changes[i], spareShares[i])));
     return shares;
+  }
+
+  /**
+   * Returns how each share changes for the sake of a slow follower. Its leaders take what it cannot
+   * lead, because a move inside a set copies no producer state. But it stores all of their records,
+   * so the weakest member also limits the set.
+   */
+  private double[] computeSetChanges(
+      double capacityRatio, double level, double[] shares, double[] followerWorks) {
+    double[] gains = new double[shares.length];
+    double[] maxGains = new double[shares.length];
+    Arrays.fill(maxGains, Double.POSITIVE_INFINITY);
+    for (Edge edge : edges) {
+      int followerId = brokerIds.get(edge.followerIndex);
+      double followerWork = followerWorks[edge.followerIndex];
+      if (followerWork == 0) {
+        continue;
+      }
+      double followedShare = edge.fraction * shares[edge.leaderIndex];
+      double missingShare = Math.min(level, totalLoad) - shares[edge.followerIndex];
+      gains[edge.leaderIndex] += missingShare * FOLLOWER_COST * followedShare / followerWork;
+      double allowedWork =
+          Math.max(capacityRatio, FOLLOWER_RATIO) * getCapacity(followerId)
+              - loads.getPinnedLoad(followerId)
+              - shares[edge.followerIndex];
+      double factor = Math.max(MIN_FOLLOWER_FACTOR, allowedWork / followerWork);
+      maxGains[edge.leaderIndex] =
+          Math.min(maxGains[edge.leaderIndex], followedShare * (factor - 1));
+    }
+    Arrays.setAll(gains, index -> Math.min(Math.max(0, gains[index]), maxGains[index]));
+    return gains;
   }
 }

@@ -36,6 +36,10 @@ final class TopicLayout {
 
   private static final double MAX_QUIET_RUNS_PER_LEADER = 1.25;
 
+  // One plan relieves only the most overloaded leaders, because handoffs add to a general overload.
+  private static final int MIN_RELIEF_COUNT = 4;
+  private static final int LEADERS_PER_RELIEF = 12;
+
   /** A member of a set is often only restarting, so keys leave that set this much later. */
   private static final int MISSING_MEMBER_DELAY_FACTOR = 3;
 
@@ -55,7 +59,13 @@ final class TopicLayout {
     slices = topic.slices();
     runs = Slice.groupRuns(slices);
     leaderIds = runs.stream().map(run -> run.getFirst().getLeaderId()).distinct().toList();
-    overloadedIds = leaderIds.stream().filter(round::needsRelief).toList();
+    overloadedIds =
+        leaderIds.stream()
+            .filter(round::needsRelief)
+            .sorted(
+                Comparator.comparingDouble(id -> -round.snapshot.getCondition(id).demandFactor()))
+            .limit(Math.max(MIN_RELIEF_COUNT, leaderIds.size() / LEADERS_PER_RELIEF))
+            .toList();
     load = Slice.sumLoads(slices);
   }
 
