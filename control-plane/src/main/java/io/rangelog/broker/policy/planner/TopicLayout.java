@@ -40,6 +40,8 @@ final class TopicLayout {
   private static final int MIN_RELIEF_COUNT = 4;
   private static final int LEADERS_PER_RELIEF = 12;
 
+  private static final double NEAR_CAPACITY_RATIO = 0.9;
+
   /** A member of a set is often only restarting, so keys leave that set this much later. */
   private static final int MISSING_MEMBER_DELAY_FACTOR = 3;
 
@@ -244,9 +246,18 @@ final class TopicLayout {
       List<Handoff.Target> layout, List<Handoff.Target> best, double[] loads) {
     DoubleSummaryStatistics ratios = summarizeWork(layout, loads);
     DoubleSummaryStatistics bestRatios = summarizeWork(best, loads);
-    return ratios.getMax() > bestRatios.getMax() * (1 + config.imbalanceTolerance())
+    // After a backlog, the estimates still change and the load may return. A move then pays only if
+    // it prevents a saturation, or the imbalance is large.
+    boolean isPremature = topic.hadBacklog() && leaderIds.stream().noneMatch(this::isNearCapacity);
+    double tolerance = config.imbalanceTolerance() * (isPremature ? 2 : 1);
+    return ratios.getMax() > bestRatios.getMax() * (1 + tolerance)
         || (ratios.getMax() >= bestRatios.getMax()
-            && ratios.getMin() < bestRatios.getMin() * (1 - config.imbalanceTolerance()));
+            && ratios.getMin() < bestRatios.getMin() * (1 - tolerance));
+  }
+
+  private boolean isNearCapacity(int brokerId) {
+    return round.loads.getWork(brokerId)
+        > NEAR_CAPACITY_RATIO * round.snapshot.getCondition(brokerId).capacity();
   }
 
   /**
