@@ -54,6 +54,7 @@ class ConsoleIT {
       assertPendingRateIsNotShownAsZero(browser);
       assertEmptyListNamesItsTopic(browser);
       assertEqualFindingsShareOneLine(browser);
+      assertPlacementIsExplained(browser);
       assertExpiredGroupComesFirstAndUnmeasuredGroupLast(browser);
       assertOnlyRunningConsolesAreLinked(browser);
       assertProxyErrorNamesItsStatus(browser);
@@ -213,6 +214,19 @@ class ConsoleIT {
     browser.waitForText("#groups-error", "The request has no answer yet");
     browser.driver.navigate().refresh();
     browser.waitForText("#counters", "Ranges 2");
+  }
+
+  private static void assertPlacementIsExplained(Browser browser) {
+    Object lines =
+        evaluateWithPanels(
+            browser,
+            """
+            panels.createPlacementItems({
+              loadWarnings: [{ warning: "a warning" }],
+              recentMoves: [{ ageSeconds: 5, move: "a move" }],
+            }).map((item) => item.textContent)
+            """);
+    assertThat(lines).isEqualTo(List.of("Load: a warning.", "Moved 5.0 s ago: a move."));
   }
 
   private static void assertEqualFindingsShareOneLine(Browser browser) {

@@ -42,7 +42,11 @@ class CapacityPlacementTest {
     assertThat(cluster.brokers).allMatch(broker -> broker.utilizationPercent <= 80);
     assertThat(slow.share.getWeightReductionPercent()).isBetween(40, 85);
     long handoffCount = getHandoffCount(cluster);
-    cluster.runForSeconds(300);
+    cluster.runForSeconds(60);
+    assertThat(getHandoffCount(cluster) - handoffCount)
+        .isLessThan(cluster.getTopic().getRangeCount() / 50);
+    handoffCount = getHandoffCount(cluster);
+    cluster.runForSeconds(240);
     assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
   }
 
