@@ -54,7 +54,11 @@ public enum ProtocolStep {
   STALE_SEQUENCE_OUTCOME(false),
   OWNERSHIP_REDIRECT(false),
   REPLICA_REDIRECT(false),
-  CURSOR_EXPIRED(false);
+  CURSOR_EXPIRED(false),
+  /** A coordinator received moves from the placement planner. */
+  PLANNER_ASSIGNMENT(false),
+  /** Some of them relieve a saturated leader. */
+  PLANNER_RELIEF(false);
 
   private final boolean trigger;
 

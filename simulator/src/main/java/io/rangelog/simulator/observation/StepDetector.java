@@ -4,6 +4,7 @@ import io.rangelog.broker.cluster.proto.PeerFrame;
 import io.rangelog.broker.proto.LeaderStatus;
 import io.rangelog.broker.proto.Operation;
 import io.rangelog.broker.proto.ReplicaStatus;
+import io.rangelog.broker.proto.ShardAssignment;
 import io.rangelog.broker.proto.StreamCommand;
 import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.consensus.proto.LogEntry;
@@ -18,6 +19,7 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Locations;
 import io.rangelog.protocol.proto.Marker;
+import io.rangelog.protocol.proto.Placement;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulated.FrameObserver;
@@ -133,6 +135,13 @@ public final class StepDetector implements ClusterListener, FrameObserver {
 
   @Override
   public void onReports(int coordinatorId, StreamReports reports) {
+    List<ShardAssignment.Move> moves = reports.getAssignment().getMovesList();
+    if (!moves.isEmpty()) {
+      listener.onStep(ProtocolStep.PLANNER_ASSIGNMENT, List.of(coordinatorId));
+    }
+    if (moves.stream().anyMatch(move -> move.getReason() == Placement.Reason.BACKLOG)) {
+      listener.onStep(ProtocolStep.PLANNER_RELIEF, List.of(coordinatorId));
+    }
     for (LeaderStatus status : reports.getLeaderStatusesList()) {
       if (status.getCompletionsCount() > 0) {
         reportStep(ProtocolStep.COMPLETION_REPORT, model.getStream(status.getStreamId()));

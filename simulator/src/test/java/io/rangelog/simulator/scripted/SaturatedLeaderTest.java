@@ -2,11 +2,13 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.coordinator.placement.PlannerService;
 import io.rangelog.protocol.proto.BrokerDelays;
 import io.rangelog.protocol.proto.Health.Finding;
 import io.rangelog.simulated.SimulatedCpu;
 import io.rangelog.simulator.cluster.BrokerCosts;
 import io.rangelog.simulator.observation.Hosts;
+import io.rangelog.simulator.observation.ProtocolStep;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,6 +80,25 @@ class SaturatedLeaderTest {
     slowDownBroker(run, Resource.CPU, secondId);
 
     assertThat(collectLeaderIds(run, 30).getLast()).isNotIn(firstId, secondId);
+  }
+
+  @Test
+  void slowLeaderLosesItsKeysAlthoughThePlannersBrokerCrashes() {
+    ScriptedRun run = startRun(6);
+    int plannerId =
+        run.await(run.getAdmin().getClusterStatusAsync())
+            .getShards(PlannerService.SHARD)
+            .getCoordinatorBrokerId();
+    int slowId = (plannerId + 3) % 6;
+    run.handOff(Keys.UPPER, List.of(slowId, (slowId + 1) % 6, (slowId + 2) % 6));
+    slowDownBroker(run, Resource.CPU, slowId);
+    run.runFor(Duration.ofSeconds(1));
+
+    run.getBroker(plannerId).crash();
+    run.runFor(Duration.ofSeconds(6));
+
+    assertThat(collectLeaderIds(run, 5)).hasSize(1).doesNotContain(slowId);
+    assertThat(run.getStepCount(ProtocolStep.PLANNER_RELIEF)).isPositive();
   }
 
   @Test

@@ -50,7 +50,7 @@ final class RunBalancer {
         candidateIds.stream().mapToDouble(round.loads::getLedLoad).sum()
             / candidateIds.stream().mapToDouble(round.shares::getWeight).sum();
     topics.stream()
-        .filter(topic -> topic.state() == State.SETTLED && !round.hasMoves(topic))
+        .filter(topic -> topic.state() != State.MOVING && !round.hasMoves(topic))
         .forEach(this::addRuns);
   }
 
@@ -71,7 +71,10 @@ final class RunBalancer {
         }
         if (isUrgent && computeRatio(sourceId, 0) > round.shares.getRatio() && mayRelieve(run)) {
           moveRun(run, Reason.BACKLOG, id -> hasMoreCapacity(run, id));
-        } else if (!isUrgent && !run.pinned && round.getLevel(sourceId) > meanLevel) {
+        } else if (!isUrgent
+            && !run.pinned
+            && run.topic.state() == State.SETTLED
+            && round.getLevel(sourceId) > meanLevel) {
           moveRun(run, Reason.IMBALANCE, id -> hasLowerLevel(run, id));
         }
       }
