@@ -27,6 +27,8 @@ Scaling a group also left 2,183 of 5,000 keys with stale state, because no worke
 - **Only the group deletes its staging topic.** A topic that deleted itself when its group is missing would do so during a restore, which imports groups after topics. If a coordinator fails right after a group's deletion, the topic stays until an operator deletes it.
 - **The drain acts as the worker's token name.** With a broker's full rights, any worker could write to any topic by staging a block and leaving. The producer namespace must match too.
   Brokers hold only the hashes of tokens, and accepting a hash would turn the tokens file into a list of passwords. Each broker process therefore draws a secret and gossips its hash. That also works through forwarders, which a client certificate would not.
+- **Staged records carry an HMAC,** under a secret that the worker stores in Raft with its outbox. Without it, a drain published what any other token of the group had staged under that outbox's key, with the worker's rights.
+  A secret record key would need no hashing, but workers read the staging topic to learn its positions.
 - **A release waits only for the outputs before it.** The worker notes its count of outputs when the revoked keys are committed, so a busy worker need not become idle.
 - **A missing staged output blocks,** unless a `DATA_LOST` of the staging topic or a loss of the group's shard explains it. It is then reported to the workers as a loss.
 
@@ -37,5 +39,5 @@ A batch has the records of one topic, so a prefix of it is still one cursor per 
 
 ## Not done
 
-- Staged blocks are not authenticated, so tokens that share a group trust each other. A MAC with a secret in Raft would close that, at the cost of hashing every staged byte.
+- Staged records are not encrypted, so a token that may join a group can read its outputs.
 - A group that had no outputs at a restore keeps the report until its first ones, however much later they come.

@@ -18,6 +18,9 @@ public interface EventLoop {
 
   RandomGenerator getRandom();
 
+  /** Returns a generator for secrets. The values of {@link #getRandom} are predictable. */
+  RandomGenerator getSecureRandom();
+
   /**
    * Queues {@code task}, in call order. It never runs inline. Called on the loop itself, it runs
    * after the input that is already being processed, which makes it the way to batch per pass.

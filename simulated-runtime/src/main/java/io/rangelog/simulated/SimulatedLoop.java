@@ -71,6 +71,11 @@ public final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public RandomGenerator getSecureRandom() {
+    return random;
+  }
+
+  @Override
   public void execute(Runnable task) {
     if (process.isAlive()) {
       tasks.add(task);

@@ -25,6 +25,7 @@ import io.rangelog.protocol.Messages;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.outbox.FragmentAuthenticator;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Filter;
@@ -578,7 +579,8 @@ class GroupShardTest {
     body.getOpenOutboxBuilder()
         .setWorkerId(worker.getWorkerId())
         .setJoinKey(worker.getJoinKey())
-        .setOutboxId(1);
+        .setOutboxId(1)
+        .setStagingSecret(ByteString.copyFrom(new byte[FragmentAuthenticator.SECRET_BYTES]));
     sendRequest(createRequest("group", body));
   }
 

@@ -71,6 +71,11 @@ final class ExceptionScope implements EventLoop, Network {
   }
 
   @Override
+  public RandomGenerator getSecureRandom() {
+    return loop.getSecureRandom();
+  }
+
+  @Override
   public LoopUsage getUsage() {
     return loop.getUsage();
   }

@@ -1,9 +1,11 @@
 package io.rangelog.client.group;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.RangelogException;
 import io.rangelog.client.control.ControlClient;
 import io.rangelog.client.outbox.OutboxWriter;
+import io.rangelog.protocol.outbox.FragmentAuthenticator;
 import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.OutboxProgress;
@@ -42,17 +44,20 @@ final class SessionOutbox {
       Runnable onChange) {
     this.worker = worker;
     long outboxId = context.getLoop().getRandom().nextLong();
+    ByteString secret = FragmentAuthenticator.createSecret(context.getLoop().getSecureRandom());
     GroupRequest.Builder open = GroupRequest.newBuilder();
     open.getOpenOutboxBuilder()
         .setWorkerId(membership.getWorkerId())
         .setJoinKey(membership.getJoinKey())
-        .setOutboxId(outboxId);
+        .setOutboxId(outboxId)
+        .setStagingSecret(secret);
     this.writer =
         new OutboxWriter(
             context.client(),
             context.getLoop(),
             new StagingTopic(group.topic(), group.name(), membership.getInstanceId()).formatName(),
             outboxId,
+            new FragmentAuthenticator(secret),
             () -> group.sendRequest(control, /* guard= */ null, open),
             () -> {
               updateCounts();

@@ -13,6 +13,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.outbox.FragmentAuthenticator;
 import io.rangelog.protocol.proto.DrainResult;
 import io.rangelog.protocol.proto.DrainTask;
 import io.rangelog.protocol.proto.StagedBlock;
@@ -38,6 +39,7 @@ public final class OutboxDrain {
   private final EventLoop loop;
   private final DrainTask task;
   private final long maxAgeNanos;
+  private final FragmentAuthenticator authenticator;
   private final OutputPublisher publisher;
   private final ConsumerOptions options;
   private final CompletableFuture<DrainResult> result = new CompletableFuture<>();
@@ -58,6 +60,7 @@ public final class OutboxDrain {
     this.task = task;
     this.maxAgeNanos = maxAgeNanos;
     this.hasSeenLoss = task.getPredatesLoss();
+    this.authenticator = new FragmentAuthenticator(task.getStagingSecret());
     this.publisher =
         new OutputPublisher(
             client, loop, task.getStagingTopic(), task.getProgress(), this::readBlocks, this::fail);
@@ -126,7 +129,8 @@ public final class OutboxDrain {
   }
 
   private void addRecord(ConsumerRecord record) {
-    StagedBlock block = blocks.addFragment(record.getValue());
+    byte[] fragment = authenticator.extractFragment(record.getValue());
+    StagedBlock block = fragment == null ? null : blocks.addFragment(fragment);
     if (block == null) {
       return;
     }

@@ -7,6 +7,7 @@ import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
+import io.rangelog.protocol.outbox.FragmentAuthenticator;
 import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.StagedBlock;
 import io.rangelog.runtime.EventLoop;
@@ -39,6 +40,7 @@ public final class OutboxWriter {
   private final EventLoop loop;
   private final String stagingTopic;
   private final long outboxId;
+  private final FragmentAuthenticator authenticator;
   private final Supplier<CompletableFuture<?>> outboxOpener;
   private final Runnable onProgress;
   private final Consumer<RangelogException> onFailure;
@@ -70,6 +72,7 @@ public final class OutboxWriter {
       EventLoop loop,
       String stagingTopic,
       long outboxId,
+      FragmentAuthenticator authenticator,
       Supplier<CompletableFuture<?>> outboxOpener,
       Runnable onProgress,
       Consumer<RangelogException> onFailure) {
@@ -77,6 +80,7 @@ public final class OutboxWriter {
     this.loop = loop;
     this.stagingTopic = stagingTopic;
     this.outboxId = outboxId;
+    this.authenticator = authenticator;
     this.outboxOpener = outboxOpener;
     this.onProgress = onProgress;
     this.onFailure = onFailure;
@@ -210,6 +214,7 @@ public final class OutboxWriter {
     byte[] key = StagedBlocks.encodeKey(outboxId);
     stagingSends.addSends(
         fragments.stream()
+            .map(authenticator::appendTag)
             .<SendQueue.Send>map(value -> () -> producer.trySend(key, value))
             .iterator());
   }

@@ -9,6 +9,7 @@ import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.cursor.TopicCursor;
+import io.rangelog.protocol.outbox.FragmentAuthenticator;
 import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.Filter;
@@ -78,7 +79,9 @@ final class GroupRequestValidator {
               .findFirst();
       case SKIP -> findSkipError(body.getSkip());
       case RESET -> findCursorError(key, body.getReset().getCursor(), /* needsAllKeys= */ true);
-      case OPEN_OUTBOX -> findStagingNameError(key);
+      case OPEN_OUTBOX ->
+          findStagingNameError(key)
+              .or(() -> findSecretError(body.getOpenOutbox().getStagingSecret()));
       case DESCRIBE, LIST_GROUPS, DELETE, WATCH, DISCARD_OUTPUT, GET_STAGING_POSITION ->
           Optional.empty();
       case BODY_NOT_SET -> Optional.of("the group request has no body that this broker knows");
@@ -141,6 +144,14 @@ final class GroupRequestValidator {
         : Optional.of(
             "the names of the topic and the group have %d characters; the limit for a group with outputs is %d"
                 .formatted(nameLength, maxLength));
+  }
+
+  private static Optional<String> findSecretError(ByteString secret) {
+    return secret.size() == FragmentAuthenticator.SECRET_BYTES
+        ? Optional.empty()
+        : Optional.of(
+            "staging_secret has %d bytes; it must have %d"
+                .formatted(secret.size(), FragmentAuthenticator.SECRET_BYTES));
   }
 
   private static Optional<String> findOutboxError(OutboxProgress progress) {

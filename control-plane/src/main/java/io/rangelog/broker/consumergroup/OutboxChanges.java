@@ -40,7 +40,7 @@ final class OutboxChanges {
     GroupMember worker = group.findWorker(request.getWorkerId());
     return worker != null
             && worker.joinKey() == request.getJoinKey()
-            && group.outboxes.openOutbox(worker.workerId(), request.getOutboxId(), ownerId)
+            && group.outboxes.openOutbox(request, ownerId)
         ? Outcome.OK
         : Outcome.FENCED;
   }

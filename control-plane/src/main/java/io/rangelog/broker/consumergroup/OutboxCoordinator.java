@@ -179,6 +179,7 @@ final class OutboxCoordinator {
                 .setProgress(orphan.getProgress())
                 .setOwnerId(orphan.getOwnerId())
                 .setPredatesLoss(orphan.getPredatesLoss())
+                .setStagingSecret(orphan.getStagingSecret())
                 .build();
         var _ =
             drainer

@@ -3,6 +3,7 @@ package io.rangelog.broker.consumergroup;
 import io.rangelog.broker.consumergroup.proto.GroupSnapshot;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.DrainResult;
+import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.OutputLoss;
 import java.util.HashMap;
@@ -81,7 +82,9 @@ final class Outboxes {
   }
 
   /** Returns whether the worker now has that outbox. */
-  boolean openOutbox(long workerId, long outboxId, long ownerId) {
+  boolean openOutbox(GroupRequest.OpenOutbox request, long ownerId) {
+    long workerId = request.getWorkerId();
+    long outboxId = request.getOutboxId();
     if (!outboxIdsByWorkerId.containsKey(workerId) && !outboxesById.containsKey(outboxId)) {
       hasOutputs = true;
       putOutbox(
@@ -89,6 +92,7 @@ final class Outboxes {
               .setProgress(OutboxProgress.newBuilder().setOutboxId(outboxId))
               .setWorkerId(workerId)
               .setOwnerId(ownerId)
+              .setStagingSecret(request.getStagingSecret())
               .build());
     }
     return isOutboxOf(workerId, outboxId);

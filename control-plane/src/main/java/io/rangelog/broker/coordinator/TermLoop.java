@@ -33,6 +33,11 @@ public final class TermLoop implements EventLoop {
   }
 
   @Override
+  public RandomGenerator getSecureRandom() {
+    return loop.getSecureRandom();
+  }
+
+  @Override
   public void execute(Runnable task) {
     loop.execute(() -> runUnlessStopped(task));
   }

@@ -22,6 +22,8 @@ import java.util.random.RandomGenerator;
 
 /** A thread whose pass is: read sockets, run due timers, run tasks, write sockets. */
 class NettyLoop implements EventLoop {
+  private static final SecureRandom SECURE_RANDOM = new SecureRandom();
+
   /** Bounds how long tasks that queue further tasks can delay the next I/O pass. */
   private static final long FOLLOW_UP_TASK_BUDGET_NANOS = 200_000;
 
@@ -37,7 +39,7 @@ class NettyLoop implements EventLoop {
 
   private final PassExecutor executor;
   private final Consumer<Throwable> fatalErrorHandler;
-  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final RandomGenerator random = new SplittableRandom(SECURE_RANDOM.nextLong());
   private final ArrayDeque<NettyConnection> unflushedConnections = new ArrayDeque<>();
   private final long createdNanos = System.nanoTime();
   private final AtomicLong busyNanos = new AtomicLong();
@@ -73,6 +75,11 @@ class NettyLoop implements EventLoop {
   @Override
   public RandomGenerator getRandom() {
     return random;
+  }
+
+  @Override
+  public RandomGenerator getSecureRandom() {
+    return SECURE_RANDOM;
   }
 
   @Override

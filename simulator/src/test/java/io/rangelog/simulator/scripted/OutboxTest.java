@@ -15,10 +15,15 @@ import io.rangelog.client.GroupDescription;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.Header;
 import io.rangelog.client.Outputs;
+import io.rangelog.client.Producer;
+import io.rangelog.client.ProducerOptions;
 import io.rangelog.client.StartPosition;
+import io.rangelog.client.outbox.StagedBlocks;
 import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.outbox.FragmentAuthenticator;
 import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.GroupRequest;
+import io.rangelog.protocol.proto.StagedBlock;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.simulator.loss.ReportedLosses;
@@ -26,7 +31,9 @@ import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -168,6 +175,36 @@ class OutboxTest {
         records.stream().filter(record -> record.getKeyLength() == 0).findFirst().orElseThrow();
     assertThat(largest.getValue()).isEqualTo(value);
     assertThat(largest.getHeaders()).isEqualTo(headers);
+  }
+
+  @Test
+  void drainIgnoresStagedRecordsThatItsWorkerHasNotAuthenticated() {
+    Worker worker = new Worker();
+    assertThat(cluster.await(worker.startCommit(OUTPUT, "first"))).isTrue();
+    String stagingTopic = listStagingTopics().getFirst();
+    ConsumerRecord staged = readRecords(stagingTopic).getFirst();
+    byte[] value = staged.getValue();
+    StagedBlock.Builder block =
+        Objects.requireNonNull(
+            new StagedBlocks()
+                .addFragment(Arrays.copyOf(value, value.length - FragmentAuthenticator.TAG_BYTES)))
+            .toBuilder();
+    block.setFirstIndex(1).getTopicsBuilder(0).setFirstSequence(1);
+    byte[] foreignValue =
+        new FragmentAuthenticator(FragmentAuthenticator.createSecret(new SplittableRandom(1)))
+            .appendTag(StagedBlocks.encodeFragments(block.build()).getFirst());
+    Producer producer =
+        cluster.await(
+            cluster
+                .createClient()
+                .createProducerAsync(stagingTopic, ProducerOptions.createDefault()));
+    cluster.await(producer.trySend(staged.getKey(), foreignValue));
+    cluster.await(producer.trySend(staged.getKey(), new byte[1]));
+
+    worker.commitAndCrash(createOutputs(OUTPUT, "second"));
+    cluster.runForSeconds(5);
+
+    assertThat(readValues(OUTPUT)).containsExactly("first", "second");
   }
 
   @Test

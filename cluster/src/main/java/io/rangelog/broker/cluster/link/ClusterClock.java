@@ -235,6 +235,11 @@ public final class ClusterClock {
     }
 
     @Override
+    public RandomGenerator getSecureRandom() {
+      return loop.getSecureRandom();
+    }
+
+    @Override
     public void execute(Runnable task) {
       loop.execute(task);
     }

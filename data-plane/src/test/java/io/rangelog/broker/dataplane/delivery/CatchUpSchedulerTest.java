@@ -68,6 +68,11 @@ class CatchUpSchedulerTest {
     }
 
     @Override
+    public RandomGenerator getSecureRandom() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void execute(Runnable task) {
       tasks.add(task);
     }
