@@ -18,7 +18,7 @@ A relayed session is a consume connection inside a channel. The source runs the 
 | How does a slow client push back? | It does not. The relay closes its link at 4 MiB, and the client then reads directly. | A window per channel would be a third kind of credit, for clients that are not live anyway. |
 | What bounds the source's memory? | 512 KiB of subscriptions per channel, and 8 MiB for all. A session beyond that reads directly. | The clients' accounts count sockets, and these sessions have none. |
 | How often does a source flush? | It pauses 150 µs per relayed session of the last flush, up to 10 ms. | With five links per loop, the old rule would flush at every commit, in batches too small to compress. |
-| How often does a relay write? | It pauses 600 µs per client of the last flush, up to 8 ms, or longer if the flush policy says so. | Without a minimum, each batch of each source would cause a write to every client. |
+| How often does a relay write? | It pauses 600 µs per client of the last flush, up to 8 ms. It pauses longer above 32 clients, or if the flush policy says so. | Without a minimum, each batch of each source would cause a write to every client. |
 
 The client's link times out 250 ms before its sessions do. Otherwise a paused relay would make the client suspect all 15 sources.
 

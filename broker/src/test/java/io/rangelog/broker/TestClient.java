@@ -143,7 +143,7 @@ final class TestClient implements ConnectionHandler {
       case BARRIER_RESPONSE -> barriers.add(Messages.parse(BarrierResponse.parser(), payload));
       case REDIRECT -> redirects.add(Messages.parse(Redirect.parser(), payload));
       case DELIVERY -> onDelivery(new Delivery(payload));
-      case HEARTBEAT -> {}
+      case HEARTBEAT, ROUTE_HINT -> {}
       default -> throw new AssertionError("unexpected " + type);
     }
   }

@@ -153,6 +153,24 @@ class DeliveryRelayTest {
         .hasSize(4);
   }
 
+  @Test
+  void consumerOfEightReplicaSetsUsesARelayByDefault() {
+    run = new RunBuilder(1).setBrokerCount(24).useDefaultStorage().start();
+    List<String> keys = ForwardedRun.createKeyPerBroker(run, 8);
+    for (int set = 0; set < keys.size(); set++) {
+      run.handOff(keys.get(set), List.of(3 * set, 3 * set + 1, 3 * set + 2));
+    }
+    producer = run.startProducer("producer");
+    producer.enableHeaders();
+    producer.startTraffic(keys, Duration.ofMillis(50));
+    TestConsumer consumer = startConsumer(run.createClient(config -> config), OPTIONS);
+
+    run.runFor(Duration.ofSeconds(5));
+
+    assertRelayed(consumer);
+    finishWithinDelay(consumer, Duration.ofMillis(100));
+  }
+
   private void startCluster(long seed) {
     run = new RunBuilder(seed).setBrokerCount(6).useDefaultStorage().start();
     run.forceOperation(ForceOperations.Kind.SPLIT);
@@ -196,7 +214,7 @@ class DeliveryRelayTest {
   }
 
   private void assertRelayed(TestConsumer consumer) {
-    assertThat(getRelayId(consumer)).isBetween(0, 5);
+    assertThat(getRelayId(consumer)).isNotNegative();
   }
 
   private void assertDirect(TestConsumer consumer) {

@@ -16,10 +16,13 @@ import java.util.function.IntConsumer;
  * one loop, so that there is one link per source.
  */
 public final class DeliveryRelay {
-  /** Even an idle machine writes to the clients at most about 1,600 times per second. */
+  /** Even an idle machine writes to a few clients at most about 1,600 times per second. */
   private static final long NANOS_PER_WRITE = 600_000;
 
   private static final long MAX_USUAL_INTERVAL_NANOS = 8_000_000;
+
+  /** Very many clients lengthen the interval further, as direct ones do that of a delivery loop. */
+  private static final long MIN_NANOS_PER_WRITE = 250_000;
 
   private final EventLoop loop;
   private final Network network;
@@ -45,8 +48,12 @@ public final class DeliveryRelay {
             loop,
             writeCount ->
                 Math.max(
-                    Math.min((long) (writeCount * NANOS_PER_WRITE), MAX_USUAL_INTERVAL_NANOS),
-                    flushPolicy.getIntervalNanos(writeCount)));
+                    computeMinIntervalNanos(writeCount), flushPolicy.getIntervalNanos(writeCount)));
+  }
+
+  private static long computeMinIntervalNanos(double writeCount) {
+    double usualNanos = Math.min(writeCount * NANOS_PER_WRITE, MAX_USUAL_INTERVAL_NANOS);
+    return (long) Math.max(usualNanos, writeCount * MIN_NANOS_PER_WRITE);
   }
 
   /** Sets the only destinations that a client may name. Any thread may call this. */
