@@ -25,6 +25,19 @@ The client's link times out 250 ms before its sessions do. Otherwise a paused re
 A slow relay delays all sessions alike, which looks like a general overload. The consumer therefore [races](replica-selection.md#slow-paths) one session against a direct connection to the same source, and drops the relay if that wins.
 The first version chose the latest session for the race, which is usually the one whose source is the relay itself. Both paths then crossed the slow broker, and the consumer stayed.
 
+A consumer first kept its relay for as long as that worked, even after it had returned from another rack. It now replaces a relay that is no longer one of its sources.
+
+## Measurements
+
+In the simulator, 200 workers with one filter read 8 replica sets from the 8 brokers of one rack, at 3,200 records/s. Writes are those of one such broker to workers and relays. Each row is one seed, without a model of CPU time.
+
+| Path | Writes/s | Publish-to-deliver p50; p99 in ms |
+|---|---|---|
+| Direct | 4,833 | 22.5; 42.7 |
+| Relay, with about 25 clients each | 4,565 | 12.0; 19.7 |
+
+The relay thus halves the delay for the same writes here. The fleet has 13 clients and 15 sources per relay, which by the pacing rules makes about 3,100 writes/s.
+
 ## Not done
 
 The threshold of 8 sources is a guess: the client cannot see how many workers its sources have. A real network card makes writes much cheaper, so direct reads may win there. `relayMode` allows the comparison.

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the live sessions of a consumer with a filter to the relay of its loop. Every session
@@ -53,6 +54,9 @@ final class RelayRouter {
   private int remainingTickCount;
 
   private boolean hasRecentFailure;
+
+  /** The link that this consumer has chosen last. Others on the loop may have different sources. */
+  private @Nullable RelayLink ownRelay;
 
   RelayRouter(
       LoopContext context,
@@ -115,14 +119,25 @@ final class RelayRouter {
     return context.consumeConnections().getRelay().filter(relay -> !relay.isClosed());
   }
 
+  /** Omits a relay that is no longer a source, as after the consumer's return to its rack. */
+  private Optional<RelayLink> findSuitableRelay() {
+    return findRelay()
+        .filter(
+            relay ->
+                relay != ownRelay
+                    || sources.listUsedConnections().stream()
+                        .anyMatch(session -> session.getAddress().equals(relay.getAddress())));
+  }
+
   private void requestStatuses() {
     relayCandidates.clear();
-    if (findRelay().isPresent() && context.loop().getRandom().nextInt(ROUNDS_PER_REVIEW) > 0) {
+    if (findSuitableRelay().isPresent()
+        && context.loop().getRandom().nextInt(ROUNDS_PER_REVIEW) > 0) {
       return;
     }
     List<ReplicaConnection> usable =
         new ArrayList<>(
-            sources.getConnections().stream().filter(RelayRouter::isRelayable).toList());
+            sources.listUsedConnections().stream().filter(RelayRouter::isRelayable).toList());
     Optional<String> failedAddress =
         context
             .consumeConnections()
@@ -141,17 +156,17 @@ final class RelayRouter {
   /** A replaced link closes by itself, once its sessions have moved. */
   private void selectRelay() {
     int maxClientCount =
-        findRelay()
+        findSuitableRelay()
             .map(relay -> relay.getRelayClientCount() - MIN_CLIENT_COUNT_GAIN)
             .orElse(Integer.MAX_VALUE - 1);
     relayCandidates.stream()
         .filter(session -> session.isOpen() && getRelayClientCount(session) <= maxClientCount)
         .min(Comparator.comparingInt(RelayRouter::getRelayClientCount))
         .ifPresent(
-            session ->
-                context
-                    .consumeConnections()
-                    .setRelay(new RelayLink(context, session.getAddress())));
+            session -> {
+              ownRelay = new RelayLink(context, session.getAddress());
+              context.consumeConnections().setRelay(ownRelay);
+            });
   }
 
   private void startMoves(RelayLink relay) {

@@ -80,6 +80,10 @@ final class SourceTable {
     return connections;
   }
 
+  List<ReplicaConnection> listUsedConnections() {
+    return listConnections(progress.getUnfinishedIntervals());
+  }
+
   boolean hasConnection(String address) {
     return findConnection(address, /* addedStepCount= */ 0) != null;
   }
@@ -178,7 +182,7 @@ final class SourceTable {
 
   private void closeUnusedConnections() {
     List<ReplicaConnection> unused = new ArrayList<>(connections);
-    unused.removeAll(listConnections(progress.getUnfinishedIntervals()));
+    unused.removeAll(listUsedConnections());
     for (ReplicaConnection connection : unused) {
       connection.close();
       removeConnection(connection);

@@ -96,6 +96,23 @@ class DeliveryRelayTest {
   }
 
   @SeededTest
+  void relayFollowsTheConsumerBackToItsRack(long seed) {
+    startCluster(seed);
+    ClientHost host = createClient(RelayMode.ALWAYS);
+    List<Integer> rackIds = List.of(2, 5);
+    run.getNetwork()
+        .partition(List.of(host.getHost()), rackIds.stream().map(Hosts::formatBrokerHost).toList());
+    TestConsumer consumer = startConsumer(host, OPTIONS);
+    run.runFor(Duration.ofSeconds(6));
+    assertThat(getRelayId(consumer)).isNotIn(rackIds);
+
+    run.getNetwork().heal();
+    run.runFor(Duration.ofSeconds(36));
+
+    assertThat(getRelayId(consumer)).isIn(rackIds);
+  }
+
+  @SeededTest
   void consumerLeavesASlowRelay(long seed) {
     TestConsumer consumer = startRelayedConsumer(seed);
     int relayId = getRelayId(consumer);
