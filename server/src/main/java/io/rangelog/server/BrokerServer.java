@@ -100,7 +100,6 @@ public final class BrokerServer {
       FileDisk disk, NettyRuntime runtime, LocalClients clients, @Nullable TokenTable fileTokens)
       throws IOException, InterruptedException {
     LoggingConfigurator.useServerLevel();
-    Thread warmUp = Thread.ofPlatform().name("warm-up").daemon().start(this::runWarmUp);
     MemoryBudgets memory = config.memory();
     ClusterConfig cluster = config.broker().cluster();
     BrokerRuntime brokerRuntime =
@@ -125,7 +124,7 @@ public final class BrokerServer {
     ZstdLibrary.loadLibrary(
         List.of(StateDirectory.getStateHome(), config.dataDirectory()),
         /* isRequired= */ config.archive().isPresent());
-    warmUp.join();
+    warmUpUnlessCrashed(storage);
     Broker broker =
         Broker.startWithStorage(config.broker(), brokerRuntime, storage, memory, tokens);
     HeapHeadroom.applySoftLimit(memory);
@@ -250,13 +249,16 @@ public final class BrokerServer {
     }
   }
 
-  private void runWarmUp() {
-    LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(config.warmUpDuration()));
-    try {
-      NetworkWarmUp.run(config.warmUpDuration().dividedBy(3), BrokerServer::haltProcess);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+  /** After a crash, keys may be waiting for this broker's copies (journal/fast-start.md). */
+  private void warmUpUnlessCrashed(LogStorage storage) throws InterruptedException {
+    if (!storage.getRecoveredStreams().isEmpty()
+        && !storage.getDiskGeneration().isAfterGracefulStop()) {
+      LoggerFactory.getLogger(BrokerServer.class)
+          .info("Skipping the warm-up, because the last process did not stop gracefully");
+      return;
     }
+    LoggingConfigurator.runWithoutLogging(() -> JitWarmUp.run(config.warmUpDuration()));
+    NetworkWarmUp.run(config.warmUpDuration().dividedBy(3), BrokerServer::haltProcess);
   }
 
   /** Spares clients a failover, and records the stop. The process is safe to end at any point. */

@@ -148,7 +148,8 @@ final class BrokerOptions {
   @Option(
       names = "--warm-up",
       paramLabel = "DURATION",
-      description = "How long to warm up the JVM before joining the cluster (default: 3s).")
+      description =
+          "How long to warm up the JVM before joining the cluster, except after a crash (default: 3s).")
   private Duration warmUpDuration = Duration.ofSeconds(3);
 
   @Option(

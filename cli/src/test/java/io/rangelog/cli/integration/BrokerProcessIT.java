@@ -119,6 +119,36 @@ class BrokerProcessIT {
   }
 
   @Test
+  void onlyARestartAfterACrashSkipsTheWarmUp() throws Exception {
+    String ownAddress = LoopbackAddresses.findFreeAddress(List.of(address));
+    String bootstrap = "--bootstrap=" + ownAddress;
+    String command =
+        "broker run --data-dir=warming --warm-up=1ms --http-listen=off --listen=" + ownAddress;
+    for (String start : List.of("first", "after-crash", "after-stop")) {
+      Process process = startProcess(start + ".log", command);
+      try {
+        if (start.equals("first")) {
+          CommandResult.runCommand("cluster", "init", "--timeout=60s", bootstrap).requireSuccess();
+          CommandResult.runCommand("topic", "create", "parcels", "--ranges=1", bootstrap)
+              .requireSuccess();
+        }
+        CommandResult.runCommand(createInput(0, 1), List.of("produce", "parcels", bootstrap))
+            .requireSuccess();
+        if (start.equals("after-crash")) {
+          process.toHandle().destroy();
+          assertThat(process.waitFor()).isEqualTo(143);
+        }
+      } finally {
+        process.destroyForcibly().waitFor();
+      }
+      assertThat(
+              Files.readString(directory.resolve(start + ".log")).contains("Skipping the warm-up"))
+          .as(start)
+          .isEqualTo(start.equals("after-crash"));
+    }
+  }
+
+  @Test
   void archiveWorksWithoutAUsableTemporaryDirectory() throws Exception {
     String archivingAddress = LoopbackAddresses.findFreeAddress(List.of(address));
     Path archive = Files.createDirectory(directory.resolve("archive"));
