@@ -1,0 +1,77 @@
+# I/O loops
+
+In 0.4.0, one data loop also moved every byte. It was 95 to 100% busy while a broker of four cores used 2.3 of them. On 90 brokers, the same loop took 0.6 cores at 32,000 led records/s.
+The goals were a data loop under half a core in that fleet, and twice the rate of 0.4.0 (cc5502be) on three brokers of four cores. **The first is met. The second is missed: the gain is about 1.25 at 220 B, and 1.1 at 1 KB.**
+
+## The design
+
+Several data loops would have to divide the producer table, the admission queue and the log, which amounts to a broker inside the broker. One data loop therefore stays, and only work without protocol state leaves it.
+
+A `LoopBridge` carries the events of any number of connections between the loop of their sockets and the loop of their handlers. No handler had to change. Without I/O loops there is no bridge, and the tasks are those of 0.4.0.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Where is the bridge? | Outside the access check, which stays with the handler. | Inside it. The check selects the quota's meter per frame, and the handler charges it synchronously. |
+| How often does a loop wake another? | Once per pass. Frames of channels also wait a quarter of the flush policy's unit, which is 0 on an idle broker. | Once per frame |
+| What bounds input? | 8 MiB per bridge, charged to the shared heap budget, and 64 KiB to 2 MiB per connection. A full window stops the socket. Frames that were already read count toward their client's limit. | Holding frames while a handler has stopped reading, which could evict healthy clients in an overload. |
+| What bounds output? | It counts in `getQueuedBytes`, which each sender already limits. | |
+| Which loop forwards? | The first I/O loop, so a pair of brokers keeps one link. | One service per loop, which multiplies links and packets. |
+| What if the data loop hangs? | A channel's credit and the answers to its heartbeats take a round trip through that loop. Links still echo, since forwarding to other leaders still works. | |
+| What if an I/O loop hangs? | After two unanswered probes, the data loop skips its ticks and drops commands, as if it were paused. `/healthz` fails. | Halting the process, which a starved machine could trigger. |
+
+## Measurements
+
+All runs used `scenarios/scale-up.json` shortened to 24 s, on three brokers of four cores, with data in `/dev/shm`, on an otherwise idle virtual machine of 32 cores. Every delivery was checked, and no run had a violation.
+**Each cell is one run,** because the machine's time was limited, so differences under 10% prove nothing. A cell gives the best five seconds in M records/s, and in parentheses the highest rate within a p99 of 50 ms.
+
+| Step | I/O loops | 220 B, 6 clients | 220 B, 8 or 9 clients | 1 KB |
+|---|---|---|---|---|
+| cc5502be | | | 2.57 (2.00) | 0.70 (0.57) |
+| 1. The bridge (250aec7a) | 0 | 2.80 (2.27) | | 0.80 (0.58) |
+| | 1 | 2.95 (2.51) | | |
+| 2. One buffer for both followers, one allocation per frame, and concurrent writes | 0 | 2.78 (2.26) | | |
+| | 1 | 2.90 (2.44) | | 0.75 (0.59) |
+| | 2 | 2.84 (2.44) | | |
+| 3. Checksums in the cache, and key hashes on the I/O loop | 0 | | 2.79 (2.26) | 0.74 (0.54) |
+| | 1 | | 3.21 (3.13) | 0.77 (0.54) |
+| | 2, on six cores | | 3.40 (3.41) | |
+
+With six clients and an I/O loop, client threads were 83 to 99% busy. On six cores, the generator used all of its 14 cores. With TLS, step 2 reached 2.41 (2.00), which is 83% of its rate without.
+
+On 90 brokers with one I/O loop (91f55ea3, which also has the flat producer table), the median data loop took 0.16, 0.26 and 0.35 cores at 0.3, 1.5 and 3 M records/s. It had taken 0.28, 0.43 and 0.60. The I/O loop took 0.24 to 0.27.
+
+## Why the rate did not double
+
+Twice 0.4.0 allows a broker 780 ns of CPU time per record of 220 B. It takes about 850 ns on one data loop, and 1,000 to 1,200 ns with an I/O loop. The data loop is no longer the limit, at 45 to 50%; the sum of all threads is.
+These are the shares of a saturated broker's CPU time, at step 2 for 220 B and at step 3 for 1 KB:
+
+| Work | 220 B | 1 KB |
+|---|---|---|
+| Kernel: the write to the memory file system | 17% | 13% |
+| Kernel: sockets | 18% | 18% |
+| Copies and zeroing in the JVM | 17% | 24% |
+| Checksums and check bytes | 9% | 8% |
+| Parsing, hashing, routing and sorting | 8% | 1% |
+
+A stored byte is copied five times on a follower: from the kernel, to the heap, to the tail cache, to the write buffer, and to the file. Those copies now cross cores.
+Under this load, check bytes cost about 0.18 ns per byte, against 0.05 in a microbenchmark, so the threads probably also compete for memory bandwidth or for the sibling threads of their cores. That was not measured.
+
+What remains, in order of expected gain:
+
+1. Receive blocks directly into the tail cache, aligned like their file. That removes two copies and the zeroing, or about an eighth of the CPU time. `Block` would have to view memory off the heap.
+2. Compress blocks, which divides all costs per byte for real data.
+3. Write a block from a registered buffer, so that the write buffer's copy goes too on a real disk.
+
+## What failed
+
+- **A fixed window of 2 MiB per connection.** A follower with a slow disk received that much after each stop, was silent while it wrote, and needed 49 s instead of under 30 s to catch up in `OverloadTest`. The window now returns to 64 KiB at each stop.
+- **Admission that only watched the data loop.** Its 256 KiB per pass had also kept input and replication in balance. With an I/O loop, an overload filled the queues to the followers, whose blocks were then read from the disk again.
+  Commits took 50 ms instead of 5, and one run fell from 3.2 to 1.5 M records/s. At most 1 MiB is now admitted per pass of the I/O loops.
+- **Uninitialized arrays** for frames cost the same 0.11 ns per byte as zeroed ones, and were removed.
+- **G1 with huge pages** reached 3.07 (2.49), against ZGC's 3.21 (3.13).
+- **Check bytes per block,** computed on the I/O loop, would need a new log format. Instead, up to three threads each copy, checksum and write one stream of a group. Step 2 shows no gain by itself, since the writer's 0.85 cores were not yet the limit.
+
+## Tests
+
+`LoopBridgeStressTest` runs bridges on real threads and sockets: order and content under pauses, a hung handler's loop, and closes that race with frames. `HungLoopTest` hangs each loop of a leader, a follower and a forwarder.
+Random seeds draw zero to two I/O loops, and the fault `HUNG_LOOP`.
