@@ -28,3 +28,19 @@ A real coordinator ran with 1,000 fake brokers and 300,000 ranges, and a third o
 | The choice of followers counted the replicas of all streams. | It reads that index. |
 | The repair compared the conditions of all brokers, also for each handoff. It took 27% of the cut once the scans were gone. | It compares the closed stream's own replicas. |
 | Each suspicion classified all brokers again, which took 20%. | The view is copied with one change. |
+
+Each cell is one run in a new JVM, on 8 shared cores at a load of 30 to 55. It is the CPU time of the control loop's tasks, with the cost of reading that clock. The brokers were those of `FakeCluster`, because `bin/simulate-scale` needs 20 GiB for this size.
+
+| Code | The 1.5 s of the cut | Its longest task | The next 8 s | Their longest task |
+|---|---|---|---|---|
+| 0.4.0 | 3.6 s | 356 ms | 6.6 s | 1,253 ms |
+| The first two changes | 3.1 s | 474 ms | 7.1 s | 1,394 ms |
+| All four | 1.4 and 1.6 s | 99 and 78 ms | 3.5 and 3.0 s | 489 and 451 ms |
+| With the single planner too | 1.0 and 1.0 s | 86 and 62 ms | 2.6 and 2.7 s | 141 and 126 ms |
+
+The review had blamed the two scans for 63% of the time. Here they gained little, and the repair's comparison was a new find.
+
+**The goal of 0.5 s is missed.** No part of the last profile grows with the cluster per recovery, except a pass over the topic's streams for pending handoffs. Load reports and the planner, which run with or without a cut, take 28%.
+Fence replies take 19%, and applying the recoveries 14%, largely for their 100,000 ranges. All of it runs for the first time, as in a new coordinator.
+
+**Not measured:** a rack cut on real processes with these pushes, so the goal of 1.5 s is open. In the simulator, a forwarded producer's longest delay stays below 1.5 s when the coordinator's rack is paused and no lookup is answered.
