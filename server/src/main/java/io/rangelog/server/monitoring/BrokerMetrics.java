@@ -281,6 +281,7 @@ public final class BrokerMetrics {
             Finding.Kind.RACK_DOWN,
             Finding.Kind.COMMITS_SLOW,
             Finding.Kind.LINK_SATURATED,
+            Finding.Kind.OUTBOX_BLOCKED,
             Finding.Kind.ARCHIVE_FAILING)) {
       addDegradation(
           kind, health.getAdvisoriesList().stream().anyMatch(each -> each.getKind() == kind));

@@ -33,6 +33,14 @@ class BrokerMetricsTest {
   }
 
   @Test
+  void reportsABlockedOutboxAsDegraded() {
+    Health.Builder health = Health.newBuilder();
+    assertThat(sumGauge(health, "rangelog_degraded")).isZero();
+    health.addAdvisoriesBuilder().setKind(Finding.Kind.OUTBOX_BLOCKED);
+    assertThat(sumGauge(health, "rangelog_degraded")).isOne();
+  }
+
+  @Test
   void reportsOnlyItsOwnImpairment() {
     ClusterStatus.Builder status = ClusterStatus.newBuilder();
     status.addBrokersBuilder().getEndpointBuilder().setBrokerId(0);
