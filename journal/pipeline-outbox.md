@@ -41,3 +41,5 @@ A batch has the records of one topic, so a prefix of it is still one cursor per 
 
 - Staged records are not encrypted, so a token that may join a group can read its outputs.
 - A group that had no outputs at a restore keeps the report until its first ones, however much later they come.
+- The cost in throughput and latency is not measured, nor compared with Kafka's transactions. `bin/measure-pipelines` compares a commit with outputs to a flush and a plain commit, and has not yet run on an idle machine.
+- No random seed runs a pipeline during an upgrade, or while producer IDs expire.
