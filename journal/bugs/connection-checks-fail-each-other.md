@@ -8,6 +8,7 @@ The checks of all brokers then saturated the links by themselves, nothing explai
 **Fix.** A slow check that the load explains is followed by a small one. A large one is repeated only if the transfer to another peer was fast.
 
 **Failed attempts.** Running a broker's large checks one after the other changed nothing, because the acknowledgements wait behind the peer's own check. Counting received padding as load postponed the failure by 10 s.
+The first fix forgot a slow transfer with the next small check, so the other peer's slow transfer could request a large one again. A slow transfer now counts for 30 s.
 
 **Test.** `LowBandwidthTest` now runs for 40 s instead of 25 s. Twelve seeds passed for 50 s.
 

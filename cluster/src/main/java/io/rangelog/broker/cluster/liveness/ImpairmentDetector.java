@@ -87,8 +87,7 @@ public final class ImpairmentDetector {
                       () -> linkMonitor.getFailedCount() > 0));
       // A check that ends here must get the request before the next one starts.
       // A slow transfer is repeated only once a fast one has shown that the own link is not full.
-      if (!checker.pollCheck()
-          && (checker.wasLastCheckSlow() ? hasFastTransfer : needsComparison)) {
+      if (!checker.pollCheck() && (checker.hadSlowTransfer() ? hasFastTransfer : needsComparison)) {
         checker.requestLargeCheck();
       }
       checker.tick(target.endpoint().getAddress());

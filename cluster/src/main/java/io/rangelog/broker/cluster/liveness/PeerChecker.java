@@ -33,6 +33,7 @@ final class PeerChecker {
   private boolean wasLastCheckLarge;
   private boolean wasLastCheckSlow;
   private boolean wasLastTransferFast;
+  private boolean wasLastLargeCheckSlow;
 
   private int largeFailureCount;
   private ConnectionCheck.@Nullable State lastResult;
@@ -71,6 +72,11 @@ final class PeerChecker {
 
   boolean wasLastCheckSlow() {
     return wasLastCheckSlow;
+  }
+
+  /** Returns whether a recent large check was slow, even if small ones have passed since. */
+  boolean hadSlowTransfer() {
+    return wasLastLargeCheckSlow && local.getUptimeNanos() < nextLargeCheckNanos;
   }
 
   boolean wasLastTransferFast() {
@@ -118,6 +124,7 @@ final class PeerChecker {
     long nowNanos = local.getUptimeNanos();
     check = null;
     if (usesLargePadding) {
+      wasLastLargeCheckSlow = wasLastCheckSlow;
       largeFailureCount = passed ? 0 : largeFailureCount + 1;
       nextLargeCheckNanos = nowNanos + LARGE_INTERVAL_NANOS;
     }
