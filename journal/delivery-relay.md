@@ -38,6 +38,17 @@ In the simulator, 200 workers with one filter read 8 replica sets from the 8 bro
 
 The relay thus halves the delay for the same writes here. The fleet has 13 clients and 15 sources per relay, which by the pacing rules makes about 3,100 writes/s.
 
+On real processes, `relay.json` ran scaled down to three brokers with TLS and 60 workers at 8,000 records/s, on 8 cores at a load average of 27 to 48. No run had a violation. The delays say little on such a machine.
+
+| Path | p50; p99 in ms | Broker CPU seconds |
+|---|---|---|
+| Relay | 299; 2,474, then 17.5; 48, 15.5; 85, 12.3; 27 and 12.9; 24 | 13.0, 21.6 and 21.8 in the first three |
+| Direct | 20.0; 48, and 18.6; 43 without compression | 16.6 in both |
+
+The first run did not repeat, and its cause is unknown. Its low CPU time suggests that its brokers were starved. With one source per worker, the relay saves no write, and costs about 30% more CPU time.
+
 ## Not done
+
+`relay.json` has not run at its full size, and the relay has not run on the 90 brokers.
 
 The threshold of 8 sources is a guess: the client cannot see how many workers its sources have. A real network card makes writes much cheaper, so direct reads may win there. `relayMode` allows the comparison.

@@ -12,3 +12,4 @@
 | `ReplicaSelectionTest#heartbeatsThatWaitBehindABacklog...` | Its late consumers now race another replica, so it ignores the subscriptions of probes. | It still allows one real subscription per consumer, so a closed socket or a move fails it. |
 | `ConsumerPathTest#consumerBacksOffWhileTheClusterIsDown`, new in this release | The client's backoff per address lowered the late attempts below its minimum of 3, which only showed that attempts are counted. | It requires attempts in the first 20 s instead, with the same maximum. |
 | `ForwardingFuzzTest` | Its loop of arbitrary frames is shared with the new target for relays. | The same assertions |
+| `TestClient` of the broker's tests | It ignores `ROUTE_HINT`, which producers now get. | It still fails on any other unexpected frame. |
