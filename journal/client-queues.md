@@ -53,6 +53,10 @@ These cores are faster than those on which `kill-all.json` had collapsed for goo
 Blocks had about three records, and a record took 130 B of the log instead of 87. A turn now admits at least 8 KiB.
 The stall has another cause. With many streams, storage starts to flush at half of its tail cache, and frees that only when all streams are written, which takes over 8 s on these disks.
 
+With that share, 1ed79028 ran three times on a more contended host. The 500 topics drained at 46,000 records/s, which is 95% of one topic's rate, without a stall or a failed send.
+`kill-all.json` drained at a mean of 500,000, 690,000 and 680,000 records/s, with single seconds near 1 M. **The brokers' steady maximum is not established.** With 1.6 M records/s offered, they carried 380,000 to 610,000 on that host,
+which is less than the 700,000 above, and the generator shared their machine.
+
 ## Wrong guesses
 
 - Start-time fair queueing made a quiet topic wait 290 ms for a round of 64 backlogs, because its tag was just above theirs. Ordering by end time did not help while virtual time followed the latest start.

@@ -17,7 +17,7 @@ Timers and lookups are small. **A client pays per packet and per wake-up,** as [
 
 ## Design
 
-With very many clients, each keeps one active link, and a standby in another rack. Its forwarder reaches other racks through the member of the leader's replica set in its own rack.
+With `ForwardingMode.ONE_LINK`, a client keeps one active link, and a standby in another rack. Its forwarder reaches other racks through the member of the leader's replica set in its own rack.
 On 90 brokers, a forwarder has 22 client links instead of 67, and 31 peers instead of 29. [An earlier grid](forwarding.md#the-grid) was removed for lack of a fast detector, and because a rack's loss cut the paths to healthy leaders.
 
 - **The first forwarder watches the second.** After about 175 ms without an echo, it asks the clients to reopen those channels, and then links to the leaders itself. The clients count no failure, and open no direct connection.
@@ -28,7 +28,23 @@ On 90 brokers, a forwarder has 22 client links instead of 67, and 31 peers inste
 - **A client with one link polls its buffer once per flush,** instead of four times. No record could leave earlier.
 - **Idle channels get no ticks,** in the client or in the leader, where they took 4.7% of the data loop.
 
-The [packet model](grid-model.md) found no clear gain in the p99 from the shape alone. `forwardingMode` therefore keeps both paths, and the scenario field `load.forwarding` selects one.
+## Measurements
+
+**The goal of halving the client's CPU time was missed.** `scenarios/many-clients.json` ran without handoffs and with one consumer, on 16 cores of a contended virtual machine: 200 producer clients and nine brokers.
+Each figure is one run, the commits alternated, and 1ed79028 also has other work of this release. One run with a link per rack gave no figures, and the output of a third with one link was cut off.
+
+| Commit and path | Cores of the clients' I/O threads at 30,000; 150,000 records/s | Median one-second p50 in ms, likewise |
+|---|---|---|
+| cc5502be | 3.3, 3.4, 3.3; 4.8, 5.4, 5.5 | 23, 30, 33; 46, 40, 36 |
+| 1ed79028, a link per rack | 2.9, 3.1; 4.5, 4.1 | 15, 17; 39, 48 |
+| 1ed79028, one link | 2.4, 2.8; 3.4, 4.2 | 72, 27; 42, 20 |
+
+The first runs of 1ed79028 lost the most CPU time to the host, and carried only about 130,000 records/s in one sampled second. Packets and wake-ups remain, and only longer flush intervals would reduce them.
+
+On 90 brokers at 1.5 M records/s (9705de5c, contended hosts, one run each, with the relay of deliveries), one link shortened a hop from 41 to 45 ms to 28 to 32 ms. The median generator's p50 and p99 were
+218 and 3,523 ms, or 183 and 876 ms after a slower ramp, against 214 and 975 ms with a link per rack. The [packet model](grid-model.md) had found no clear gain either.
+
+**A link per rack therefore stays the default.** Until 9705de5c, clients chose one link when there were very many of them. The scenario field `load.forwarding` selects the path.
 
 ## Checks
 

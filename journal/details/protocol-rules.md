@@ -228,7 +228,7 @@ the others.
 
 With very many clients, even one link per group carries few records per packet. Each forwarder
 therefore reports how many clients send to it as a leader. When that exceeds twice the product of the rack
-size and the group size, which is about 570 on 90 brokers, a client treats all brokers as [one group](../one-link.md), or each whole rack until an upgrade is finalized.
+size and the group size, which is about 570 on 90 brokers, a client treats each whole rack as one group. A setting makes all brokers [one group](../one-link.md).
 
 ## Pacing
 

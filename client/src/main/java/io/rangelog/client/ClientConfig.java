@@ -29,7 +29,8 @@ import java.util.regex.Pattern;
  *     of 5 ms, which saves up to 40% of the brokers' CPU time. It is off by default, because it
  *     slows a producer that waits for acknowledgements, and a client above 10,000 records/s lingers
  *     by itself. Turn it on in all of many slower clients (journal/commit-cycle.md).
- * @param forwardingMode how many forwarders the producers use (default {@link ForwardingMode#AUTO})
+ * @param forwardingMode how many forwarders the producers use (default {@link
+ *     ForwardingMode#LINK_PER_RACK})
  * @param relayMode whether consumers with a filter read through a relay (default {@link
  *     RelayMode#AUTO})
  * @param security TLS trust and the token (default: plaintext, without a token)
@@ -121,7 +122,7 @@ public record ClientConfig(
     private Duration silenceTimeout = Duration.ofMillis(750);
     private Duration minFlushInterval = Duration.ofNanos(500_000);
     private boolean alwaysLinger;
-    private ForwardingMode forwardingMode = ForwardingMode.AUTO;
+    private ForwardingMode forwardingMode = ForwardingMode.LINK_PER_RACK;
     private RelayMode relayMode = RelayMode.AUTO;
     private ClientSecurity security = ClientSecurity.PLAINTEXT;
     private String clusterId = "";

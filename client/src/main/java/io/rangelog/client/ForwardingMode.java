@@ -1,17 +1,14 @@
 package io.rangelog.client;
 
-/**
- * How many forwarders a client's producers use at a time, in a cluster of at least 9 brokers. One
- * forwarder saves packets in clients and brokers, but adds a hop for most records. See
- * journal/one-link.md.
- */
+/** How many forwarders a client's producers use at a time, in a cluster of at least 9 brokers. */
 public enum ForwardingMode {
-  /** One forwarder if the cluster has very many clients, and otherwise one per group of brokers. */
-  AUTO,
+  /** At least one forwarder per rack. This is the default. */
+  LINK_PER_RACK,
 
-  /** Always one forwarder. Use it if the clients' CPU time matters more than a hop. */
-  ONE_LINK,
-
-  /** At least one forwarder per rack. Use it if a hop between brokers is slow. */
-  LINK_PER_RACK
+  /**
+   * One forwarder for all leaders, which saves packets and some of the client's CPU time. It is off
+   * by default, because most records pass one more broker, and on 90 busy machines that raised the
+   * p99. Try it with thousands of clients whose brokers have spare CPU time (journal/one-link.md).
+   */
+  ONE_LINK
 }

@@ -116,8 +116,10 @@ final class FakeProduceConnection implements ConnectionHandler {
       summaries.add(summary);
       isLastProducerEstablished = request.isEstablished();
       SpanSet known = knownSequences.computeIfAbsent(summary.producerId(), id -> new SpanSet());
-      known.addAll(summary.sequences());
-      checkSpansAreStored(topic, summary);
+      if (topic == null || request.getHeader().lossEpoch() >= topic.minReportedLossEpoch) {
+        known.addAll(summary.sequences());
+        checkSpansAreStored(topic, summary);
+      }
       while (request.readRecord()) {
         assertThat(request.getSequence())
             .isGreaterThanOrEqualTo(summary.lowestUnresolvedSequence());

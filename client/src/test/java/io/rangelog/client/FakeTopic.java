@@ -39,6 +39,10 @@ final class FakeTopic {
   final IntervalMap<Run> activeRuns = new IntervalMap<>();
   final IntervalMap<Boolean> stalledIntervals = new IntervalMap<>();
   long lossEpoch;
+
+  /** The spans of a request with a lower loss epoch are ignored, as by a real leader. */
+  long minReportedLossEpoch;
+
   private final List<Run> sealedRuns = new ArrayList<>();
   long lastPosition = 1000;
 

@@ -104,6 +104,27 @@ class SpanReportTest {
   }
 
   @Test
+  void recordsThatARestoreWithMemoryDroppedAreNotReported() {
+    getTopic().lossEpoch = 9;
+    openConnections();
+    SequencedProducer producer = createProducer();
+    sendAndFlush(producer, 0, 100);
+
+    getTopic().storedSequences.clear();
+    getTopic().lossEpoch = 5;
+    getTopic().minReportedLossEpoch = 5;
+    simulation.cluster.produceConnections.clear();
+    simulation.network.resetConnections(connection -> true);
+    sendAndFlush(producer, 100, 200);
+    sendAndFlush(producer, 200, 300);
+    sendAndFlush(producer, 300, 400);
+
+    assertThat(listKnownSequences())
+        .hasSize(2)
+        .allMatch(set -> set.getFirst(0) >= 100 && set.findNextAbsent(200) >= 300);
+  }
+
+  @Test
   void spansSurviveANewConnectionToTheSameProcess() {
     openConnections();
     SequencedProducer producer = createProducer();

@@ -90,7 +90,7 @@ public record LoadSpec(
     Duration sendTimeout = Duration.ofSeconds(60);
     boolean dropBacklog;
     boolean alwaysLinger;
-    ForwardingMode forwarding = ForwardingMode.AUTO;
+    ForwardingMode forwarding = ForwardingMode.LINK_PER_RACK;
 
     LoadSpec createSpec(FieldChecker fields) {
       List<RatePoint> points = fields.requireElements("rate", rate, RatePoint.Json::createPoint);

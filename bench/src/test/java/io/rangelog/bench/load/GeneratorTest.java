@@ -45,7 +45,7 @@ class GeneratorTest {
             Duration.ofSeconds(1),
             /* dropsBacklog= */ false,
             /* alwaysLinger= */ false,
-            ForwardingMode.AUTO);
+            ForwardingMode.LINK_PER_RACK);
     long[] times = drawTimes(load);
 
     assertThat(times).isSorted().isEqualTo(drawTimes(load));

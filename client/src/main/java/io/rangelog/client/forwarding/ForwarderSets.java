@@ -29,9 +29,10 @@ import org.jspecify.annotations.Nullable;
  * any broker forwards to any other.
  *
  * <p>With c clients and groups of g, a broker writes to c/g client links and g broker links. For a
- * rack of r brokers, the rack as one group needs fewer links once c/g exceeds r. With that many
- * clients, all brokers form one group instead, the <i>grid</i>: each needs links only within its
- * rack and its replica set, because a second forwarder passes on the channels to other racks.
+ * rack of r brokers, the rack as one group needs fewer links once c/g exceeds r. With {@link
+ * ForwardingMode#ONE_LINK}, all brokers form one group instead, the <i>grid</i>: each needs links
+ * only within its rack and its replica set, because a second forwarder passes on the channels to
+ * other racks.
  */
 final class ForwarderSets {
   /** In a smaller cluster or group, the second hop costs more packets than the first one saves. */
@@ -185,8 +186,7 @@ final class ForwarderSets {
 
   /** Until an upgrade is finalized, a forwarder may be one that would link to every leader. */
   private boolean selectsGrid() {
-    ForwardingMode mode = context.config().forwardingMode();
-    return (mode == ForwardingMode.ONE_LINK || (mode == ForwardingMode.AUTO && hasManyClients))
+    return context.config().forwardingMode() == ForwardingMode.ONE_LINK
         && lastStatus.getBrokersCount() >= MIN_BROKER_COUNT
         && Arrays.stream(FeatureVersion.values())
             .filter(version -> !version.isAtLeast(FeatureVersion.V0_5))

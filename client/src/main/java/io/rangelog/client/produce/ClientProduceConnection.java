@@ -226,8 +226,15 @@ final class ClientProduceConnection implements LeaderPath.Handler {
   }
 
   LeaderQueue getOrCreateQueue(TopicSender topic) {
-    return queuesByTopicId.computeIfAbsent(
-        topic.getTopicId(), topicId -> new LeaderQueue(topic, this, scheduler));
+    LeaderQueue queue = queuesByTopicId.get(topic.getTopicId());
+    if (queue == null) {
+      queue = new LeaderQueue(topic, this, scheduler);
+      queuesByTopicId.put(topic.getTopicId(), queue);
+      if (open) {
+        topic.onNewConnection();
+      }
+    }
+    return queue;
   }
 
   /** Forgets a terminated topic, which has taken back its records. */

@@ -49,7 +49,7 @@ final class RequestEncoder {
     new ProduceHeader(
             topic.getTopicId(),
             queue.connection.getAttempt(),
-            topic.getLossEpoch(),
+            topic.getConfirmedLossEpoch(),
             lingerNanos,
             ageMillis < MIN_AGE_MILLIS ? 0 : ageMillis,
             Math.max(0, queue.getUnsentBytes() - Math.max(targetBytes, next.encodedLength)))

@@ -345,6 +345,7 @@ public final class Sender implements Ticker.Listener {
     @Override
     public void onOpen(ClientProduceConnection connection) {
       context.brokers().markReachable(connection.getAddress());
+      connection.listTopics().forEach(TopicSender::onNewConnection);
       connection.listTopics().forEach(TopicSender::requestResume);
     }
 

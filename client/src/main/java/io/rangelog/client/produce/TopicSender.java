@@ -81,6 +81,11 @@ final class TopicSender {
   private @Nullable CompletableFuture<StoredSequences> timeLookup;
   private long timeLookupStartNanos;
   private long lossEpoch;
+
+  // The topic's new connections, and those of them that precede the latest answered route lookup.
+  private int connectionCount;
+  private int checkedConnectionCount;
+
   private int reportEpoch;
   private boolean refreshing;
   private long refreshStartNanos;
@@ -115,6 +120,19 @@ final class TopicSender {
 
   long getTopicId() {
     return topicId;
+  }
+
+  /** Returns 0, for which leaders ignore reported spans, while the loss epoch may be outdated. */
+  long getConfirmedLossEpoch() {
+    return connectionCount == checkedConnectionCount ? lossEpoch : 0;
+  }
+
+  /** Brokers that resume from snapshots keep their process IDs, but may lower the loss epoch. */
+  void onNewConnection() {
+    if (lossEpoch > 0 && terminalFailure == null) {
+      connectionCount++;
+      scheduleRefresh();
+    }
   }
 
   long getLossEpoch() {
@@ -544,19 +562,27 @@ final class TopicSender {
             .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.PRODUCE));
     loop.schedule(
         refreshBackoff.computeNextDelayNanos(),
-        () ->
-            control.sendRequest(
-                request,
-                response -> applyRoutes(response.getRoutes()),
-                this::handleRefreshFailure));
+        () -> {
+          int precedingCount = connectionCount;
+          control.sendRequest(
+              request,
+              response -> applyRoutes(response.getRoutes(), precedingCount),
+              this::handleRefreshFailure);
+        });
   }
 
-  private void applyRoutes(Routes freshRoutes) {
+  private void applyRoutes(Routes freshRoutes, int precedingConnectionCount) {
     leaderSearch.endSearch();
     refreshing = false;
-    if (freshRoutes.getLossEpoch() > lossEpoch) {
+    boolean mayBeLower = precedingConnectionCount != checkedConnectionCount;
+    if (freshRoutes.getLossEpoch() > lossEpoch
+        || (mayBeLower && freshRoutes.getLossEpoch() != lossEpoch)) {
       lossEpoch = freshRoutes.getLossEpoch();
       reportEpoch++;
+    }
+    checkedConnectionCount = precedingConnectionCount;
+    if (connectionCount != checkedConnectionCount) {
+      scheduleRefresh();
     }
     if (routeCheckDue) {
       routeCheckDue = false;

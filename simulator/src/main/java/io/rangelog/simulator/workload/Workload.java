@@ -332,8 +332,8 @@ public final class Workload {
     return ClientConfig.createBuilder(scenario.getSeedAddresses())
         .setRack(random.nextBoolean() ? "" : scenario.getRack(random.nextInt(3)))
         .setSendBufferBytes(Draws.drawLogUniform(random, 16 << 10, 16 << 20))
-        // No run has enough clients for them to choose one link by themselves.
-        .setForwardingMode(scenario.seed() % 2 == 0 ? ForwardingMode.ONE_LINK : ForwardingMode.AUTO)
+        .setForwardingMode(
+            scenario.seed() % 2 == 0 ? ForwardingMode.ONE_LINK : ForwardingMode.LINK_PER_RACK)
         .setConnectionWindowBytes(Draws.drawLogUniform(random, 512, 4 << 20))
         .setSendTimeout(Duration.ofNanos(Draws.drawNanos(random, 500, 60_000)))
         .setRequestTimeout(Duration.ofNanos(Draws.drawNanos(random, 2_000, 30_000)))

@@ -50,7 +50,7 @@ final class ForwardedRun implements FrameObserver {
   }
 
   ForwardedRun(RunBuilder builder) {
-    this(builder, ForwardingMode.AUTO);
+    this(builder, ForwardingMode.LINK_PER_RACK);
   }
 
   ForwardedRun(RunBuilder builder, ForwardingMode mode) {

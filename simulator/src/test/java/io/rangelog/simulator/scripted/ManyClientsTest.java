@@ -2,7 +2,6 @@ package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.client.ForwardingMode;
 import io.rangelog.simulated.Frame;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,17 +19,15 @@ class ManyClientsTest {
   private final List<TestProducer> producers = new ArrayList<>();
 
   @Test
-  void clientsUseOneForwarderOnlyWhileThereAreManyOfThem() {
-    TestProducer first = startProducer(ForwardingMode.AUTO);
+  void clientsUseOneForwarderPerRackOnlyWhileThereAreManyOfThem() {
+    TestProducer first = startProducer();
     sendForSeconds(List.of(first), 3);
     assertThat(countForwarders(first)).isEqualTo(6);
 
-    IntStream.range(0, 149).forEach(_ -> startProducer(ForwardingMode.AUTO));
-    TestProducer perRack = startProducer(ForwardingMode.LINK_PER_RACK);
+    IntStream.range(0, 150).forEach(_ -> startProducer());
     sendForSeconds(producers, 5);
-    assertThat(countForwarders(first)).isEqualTo(1);
-    assertThat(countForwarders(producers.get(149))).isEqualTo(1);
-    assertThat(countForwarders(perRack)).isEqualTo(3);
+    assertThat(countForwarders(first)).isEqualTo(3);
+    assertThat(countForwarders(producers.getLast())).isEqualTo(3);
 
     producers.stream().skip(1).forEach(producer -> producer.getHost().getProcess().crash());
     sendForSeconds(List.of(first), 4);
@@ -39,11 +36,8 @@ class ManyClientsTest {
         .hasSize(producers.stream().mapToInt(producer -> producer.getRecords().size()).sum());
   }
 
-  private TestProducer startProducer(ForwardingMode mode) {
-    TestProducer producer =
-        run.startProducer(
-            run.createClient(config -> config.setForwardingMode(mode)),
-            "producer-" + producers.size());
+  private TestProducer startProducer() {
+    TestProducer producer = run.startProducer("producer-" + producers.size());
     producers.add(producer);
     return producer;
   }
