@@ -47,8 +47,20 @@ On real processes, `relay.json` ran scaled down to three brokers with TLS and 60
 
 The first run did not repeat, and its cause is unknown. Its low CPU time suggests that its brokers were starved. With one source per worker, the relay saves no write, and costs about 30% more CPU time.
 
+## On 90 brokers, the relay lost
+
+The fleet ran at `9705de5c` with 1.5 M JSON records/s, once for 38 s per row. The hosts withheld 0.5 of 4 cores from the median broker, 1.6 at the 90th percentile, and 1.7 of 8 from the median generator. No run lost a record.
+
+| Deliveries | Producers | p50; p99 of the median generator, ms | MB/s sent per broker | Delivery cores | Loop delay, ms |
+|---|---|---|---|---|---|
+| Direct | A link per rack | 178; 676 | 40 | 0.81 | 2 |
+| Relay | A link per rack | 214; 975 | 54 | 0.97 | 11 |
+| Relay | Grid | 218; 3,523 | 56 | 0.92 | 10 |
+
+Batches waited 20 ms in the relay, instead of the planned 8. CPU time was the limit, which neither the packet model nor the simulator's run had. Direct reads are therefore the default, and the relay stays behind `relayMode`.
+
 ## Not done
 
-`relay.json` has not run at its full size, and the relay has not run on the 90 brokers.
+`relay.json` has not run at its full size, and the relay has not run on 90 brokers with idle cores. It shares a loop with a third of the broker's own sessions, whose flushes may delay it.
 
 The threshold of 8 sources is a guess: the client cannot see how many workers its sources have. A real network card makes writes much cheaper, so direct reads may win there. `relayMode` allows the comparison.

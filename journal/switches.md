@@ -12,6 +12,7 @@ environment variables, the Helm values and the Python and TypeScript clients. No
 | `--no-isolation` | A token behaves like one of 0.2.0. | Two services with one producer ID [lose records](bugs/services-share-producer-ids.md). | Was missing |
 | `--insecure`, and the Helm value | A trial needs no certificate or token. | Every host can read and change everything. | Was missing on the option |
 | `--http-allow-origins` | Web pages can call the HTTP API. | A page of that origin acts with its visitor's access to the broker. | Was missing |
+| `relayMode` of the Java client | [Fewer socket writes](delivery-relay.md) for workers with filters | It was slower on 90 brokers that were short of CPU. | Complete |
 | `--kafka-listen` | Kafka producers | Another open port | Complete |
 | The Helm value `shareNodes` | [One broker per disk](stored-replica-sets.md) of a node | A node's failure takes more brokers. | Complete |
 | Flink's watermarks and `setContinueAfterDataLoss` | [Event time; reading past a loss](flink-source.md) | Only the job's owner can decide. | Complete |

@@ -32,7 +32,7 @@ import java.util.regex.Pattern;
  * @param forwardingMode how many forwarders the producers use (default {@link
  *     ForwardingMode#LINK_PER_RACK})
  * @param relayMode whether consumers with a filter read through a relay (default {@link
- *     RelayMode#AUTO})
+ *     RelayMode#NEVER})
  * @param security TLS trust and the token (default: plaintext, without a token)
  * @param clusterId the only cluster that the client uses, as {@code cluster status} shows it; empty
  *     (the default) for the first cluster that answers
@@ -123,7 +123,7 @@ public record ClientConfig(
     private Duration minFlushInterval = Duration.ofNanos(500_000);
     private boolean alwaysLinger;
     private ForwardingMode forwardingMode = ForwardingMode.LINK_PER_RACK;
-    private RelayMode relayMode = RelayMode.AUTO;
+    private RelayMode relayMode = RelayMode.NEVER;
     private ClientSecurity security = ClientSecurity.PLAINTEXT;
     private String clusterId = "";
     private LongSupplier maxTimeNanos = () -> Long.MAX_VALUE;

@@ -17,7 +17,7 @@ public record ConsumersSpec(
     int threads = 1;
     @Nullable Integer clients;
     boolean compression = true;
-    RelayMode relay = RelayMode.AUTO;
+    RelayMode relay = RelayMode.NEVER;
     List<ConsumerClass.Json> classes = List.of();
 
     ConsumersSpec createSpec(FieldChecker fields, List<TopicSpec> topics, Duration runDuration) {

@@ -171,7 +171,7 @@ class DeliveryRelayTest {
   }
 
   @Test
-  void consumerOfEightReplicaSetsUsesARelayByDefault() {
+  void consumerOfEightReplicaSetsUsesARelayInAutomaticModeButNotByDefault() {
     run = new RunBuilder(1).setBrokerCount(24).useDefaultStorage().start();
     List<String> keys = ForwardedRun.createKeyPerBroker(run, 8);
     for (int set = 0; set < keys.size(); set++) {
@@ -180,11 +180,14 @@ class DeliveryRelayTest {
     producer = run.startProducer("producer");
     producer.enableHeaders();
     producer.startTraffic(keys, Duration.ofMillis(50));
-    TestConsumer consumer = startConsumer(run.createClient(config -> config), OPTIONS);
+    TestConsumer consumer =
+        startConsumer(run.createClient(config -> config.setRelayMode(RelayMode.AUTO)), OPTIONS);
+    TestConsumer direct = startConsumer(run.createClient(config -> config), OPTIONS);
 
     run.runFor(Duration.ofSeconds(5));
 
     assertRelayed(consumer);
+    assertDirect(direct);
     finishWithinDelay(consumer, Duration.ofMillis(100));
   }
 
