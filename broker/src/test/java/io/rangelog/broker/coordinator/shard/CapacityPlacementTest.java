@@ -89,6 +89,21 @@ class CapacityPlacementTest {
   }
 
   @Test
+  void dipOfTheLoadReturnsNoKeysToASlowBroker() {
+    FakeCluster cluster = startLoadedCluster(9);
+    cluster.brokers.get(1).capacity = CAPACITY / 2;
+    cluster.runForSeconds(90);
+    long handoffCount = getHandoffCount(cluster);
+
+    cluster.setUniformTraffic(9 * RECORDS_PER_SECOND_PER_BROKER / 2.0);
+    cluster.runForSeconds(20);
+    cluster.setUniformTraffic(9 * RECORDS_PER_SECOND_PER_BROKER);
+    cluster.runForSeconds(20);
+
+    assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
+  }
+
+  @Test
   void verySlowBrokerKeepsSomeKeysAndIsNotRecovered() {
     FakeCluster cluster = startLoadedCluster(9);
     FakeBroker slow = cluster.brokers.get(1);

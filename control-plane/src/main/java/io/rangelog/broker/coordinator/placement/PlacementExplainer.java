@@ -24,7 +24,7 @@ final class PlacementExplainer {
   private static final long MAX_MOVE_AGE_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** A broker with a higher weight is not reported as slow, unless it is saturated. */
-  private static final double MAX_SLOW_WEIGHT = 0.9;
+  private static final double MAX_SLOW_WEIGHT = 0.75;
 
   private record PastMove(Placement.Move move, long timeNanos) {}
 

@@ -59,21 +59,17 @@ public final class CapacityEstimator {
   private static final long MAX_HOLD_NANOS = MINUTES.toNanos(8);
   private static final double RISE_PER_NANO = 0.03e-9;
 
-  /**
-   * An estimate rises only while the broker's utilization is clearly below the median, or below
-   * this one and not clearly above the median.
-   */
-  private static final int IDLE_PERCENT = 40;
-
-  private static final int CLEAR_DIFFERENCE_PERCENT = 10;
+  // The estimate of a CPU rises only while it is idle, or clearly less utilized than the median.
+  private static final double CLEARLY_LOWER_FRACTION = 0.85;
+  private static final int IDLE_PERCENT = 10;
 
   /** A capacity of this multiple of the busiest broker's work limits nothing, and is dropped. */
   private static final double UNLIMITED_FACTOR = 3;
 
   private record Sample(long timeNanos, BrokerReport report) {}
 
-  /** The medians and maxima of the brokers that have reported. */
-  private record Peers(long waitNanos, double utilizationPercent, double maxWork) {}
+  /** From the medians of the brokers that have reported. */
+  private record Peers(long waitNanos, double utilizationPercent) {}
 
   private static final class BrokerState {
     final long incarnation;
@@ -104,6 +100,7 @@ public final class CapacityEstimator {
   }
 
   private final Map<Integer, BrokerState> statesByBrokerId = new TreeMap<>();
+  private DecayingPeak maxWork = DecayingPeak.ZERO;
   private long updatedNanos;
 
   /** A restarted broker loses its estimate. An unknown one continues from its report's share. */
@@ -132,7 +129,10 @@ public final class CapacityEstimator {
     for (BrokerState state : statesByBrokerId.values()) {
       state.samples.removeIf(sample -> nowNanos - sample.timeNanos > MAX_SAMPLE_AGE_NANOS);
     }
-    Peers peers = summarizePeers(loads);
+    for (int brokerId : statesByBrokerId.keySet()) {
+      maxWork = maxWork.addSample(computeWork(brokerId, loads), nowNanos);
+    }
+    Peers peers = summarizePeers();
     statesByBrokerId.forEach((id, state) -> measureCapacity(state, computeWork(id, loads), peers));
     boolean isAnySaturated = statesByBrokerId.values().stream().anyMatch(each -> each.isSaturated);
     Map<Integer, BrokerCondition> conditions = new TreeMap<>();
@@ -195,18 +195,15 @@ public final class CapacityEstimator {
   }
 
   private void raiseCapacity(BrokerState state, Peers peers, long nowNanos) {
-    long calmNanos = nowNanos - state.saturatedNanos;
-    double maxPercent =
-        Math.clamp(
-            IDLE_PERCENT,
-            peers.utilizationPercent - CLEAR_DIFFERENCE_PERCENT,
-            peers.utilizationPercent + CLEAR_DIFFERENCE_PERCENT);
-    if (calmNanos < state.holdNanos || state.utilizationPercent > maxPercent) {
+    double maxPercent = Math.max(IDLE_PERCENT, CLEARLY_LOWER_FRACTION * peers.utilizationPercent);
+    if (nowNanos - state.saturatedNanos < state.holdNanos
+        || (state.bottleneck == Resource.CPU && state.utilizationPercent > maxPercent)) {
       return;
     }
-    state.capacity *= 1 + RISE_PER_NANO * Math.min(nowNanos - updatedNanos, MAX_SAMPLE_AGE_NANOS);
+    long elapsedNanos = Math.min(nowNanos - updatedNanos, MAX_SAMPLE_AGE_NANOS);
+    state.capacity *= 1 + RISE_PER_NANO * elapsedNanos;
     state.hasRisen = true;
-    if (state.capacity >= UNLIMITED_FACTOR * peers.maxWork) {
+    if (state.capacity >= UNLIMITED_FACTOR * maxWork.value()) {
       state.capacity = BrokerCondition.UNMEASURED;
       state.bottleneck = Resource.NONE;
     }
@@ -244,16 +241,12 @@ public final class CapacityEstimator {
         + (state == null ? 0 : state.computeMean(BrokerReport::getLedLoad));
   }
 
-  private Peers summarizePeers(BrokerLoads loads) {
+  private Peers summarizePeers() {
     double waitNanos =
         WAIT_DELAY_FACTOR * computeMedian(state -> state.computeMean(BrokerReport::getDelayNanos));
     return new Peers(
         Math.clamp((long) waitNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS),
-        computeMedian(state -> state.utilizationPercent),
-        statesByBrokerId.keySet().stream()
-            .mapToDouble(brokerId -> computeWork(brokerId, loads))
-            .max()
-            .orElse(0));
+        computeMedian(state -> state.utilizationPercent));
   }
 
   private double computeMedian(ToDoubleFunction<BrokerState> getValue) {

@@ -1,5 +1,6 @@
 package io.rangelog.broker.policy.planner;
 
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.policy.Handoff;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -155,7 +156,9 @@ final class IncrementalLayout {
         isUrgent
             || receiver.setId == donor.setId
             || receiver.normalizeLoad(0) < minLoad
-            || donor.normalizeLoad(0) > maxLoad + (maxLoad - shareLoad) / 2;
+            || (donor.normalizeLoad(0) > maxLoad + (maxLoad - shareLoad) / 2
+                && round.snapshot.getCondition(receiver.target.leaderId()).utilizationPercent()
+                    < BrokerUtilization.SATURATED_PERCENT);
     return !receiver.equals(donor)
         && isWorthMoving
         && round.canTransfer(donor.target.leaderId(), receiver.target.leaderId());

@@ -51,6 +51,7 @@ final class LeaderShares {
   private final List<Integer> brokerIds;
   private final List<Edge> edges = new ArrayList<>();
   private final double assumedCapacity;
+  private final DecayingPeak peakLoad;
   private final double totalLoad;
   private final double ratio;
   private final boolean isLimited;
@@ -68,6 +69,8 @@ final class LeaderShares {
     this.loads = loads;
     brokerIds = snapshot.cluster().getLeaderCandidateIds();
     assumedCapacity = computeAssumedCapacity();
+    peakLoad =
+        snapshot.memory().peakLoad().addSample(sumDivisibleLoad(carried), snapshot.nowNanos());
     totalLoad = computeTotalLoad();
     if (totalLoad <= 0 || brokerIds.stream().noneMatch(this::isMeasured)) {
       ratio = 0;
@@ -87,6 +90,10 @@ final class LeaderShares {
     for (int index = 0; index < shares.length; index++) {
       weightsByBrokerId.put(brokerIds.get(index), shares[index] / fullShare);
     }
+  }
+
+  DecayingPeak getPeakLoad() {
+    return peakLoad;
   }
 
   Map<Integer, Double> getWeights() {
@@ -150,21 +157,20 @@ final class LeaderShares {
     return (int) (100 * work / remainingCapacity);
   }
 
-  /**
-   * With the peak, a short dip does not return keys to a slow broker. The brokers' own reports
-   * cover a new coordinator, whose moving averages start at zero.
-   */
+  /** The brokers' own reports cover a new coordinator, whose moving averages start at zero. */
   private double computeTotalLoad() {
     if (snapshot.topics().stream().allMatch(topic -> topic.slices().isEmpty())) {
       return 0;
     }
-    double pinnedLoad = brokerIds.stream().mapToDouble(loads::getPinnedLoad).sum();
-    double ledLoad =
-        Math.max(
-            brokerIds.stream().mapToDouble(loads::getLedLoad).sum(),
-            brokerIds.stream().mapToDouble(id -> snapshot.getCondition(id).ledLoad()).sum());
-    return Math.max(
-        ledLoad - pinnedLoad, snapshot.topics().stream().mapToDouble(TopicDemand::peakLoad).sum());
+    double reportedLoad =
+        brokerIds.stream()
+            .mapToDouble(id -> snapshot.getCondition(id).ledLoad() - loads.getPinnedLoad(id))
+            .sum();
+    return Math.max(peakLoad.value(), Math.max(reportedLoad, sumDivisibleLoad(loads)));
+  }
+
+  private double sumDivisibleLoad(BrokerLoads sums) {
+    return brokerIds.stream().mapToDouble(id -> sums.getLedLoad(id) - sums.getPinnedLoad(id)).sum();
   }
 
   private boolean isMeasured(int brokerId) {

@@ -30,8 +30,7 @@ final class PlanningRound {
   final BrokerLoads loads;
   final LeaderShares shares;
   final List<Move> moves = new ArrayList<>();
-  final PlannerMemory nextMemory =
-      new PlannerMemory(new HashMap<>(), new HashMap<>(), new HashMap<>(), new HashMap<>());
+  final PlannerMemory nextMemory;
 
   private final Set<Long> movedTopicIds = new HashSet<>();
   private final Set<Integer> settlingIds = new HashSet<>();
@@ -42,6 +41,13 @@ final class PlanningRound {
     this.cluster = snapshot.cluster();
     this.loads = loads;
     this.shares = shares;
+    nextMemory =
+        new PlannerMemory(
+            shares.getPeakLoad(),
+            new HashMap<>(),
+            new HashMap<>(),
+            new HashMap<>(),
+            new HashMap<>());
     snapshot
         .memory()
         .settledNanosByBrokerId()
