@@ -143,7 +143,7 @@ class CapacityPlacementTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void unequalBrokersNearTheirCapacitySettleWithLoadOnEach(long seed) {
     FakeCluster cluster = startLoadedCluster(30, seed);
 

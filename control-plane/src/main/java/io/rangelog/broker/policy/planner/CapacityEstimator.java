@@ -143,7 +143,7 @@ public final class CapacityEstimator {
           } else if (state.capacity != BrokerCondition.UNMEASURED) {
             double provenWork = computeWork(brokerId, loads) * (isAnySaturated ? PROBE_FACTOR : 1);
             state.capacity = Math.max(state.capacity, provenWork);
-            raiseCapacity(state, peers, nowNanos);
+            raiseCapacity(state, computeWork(brokerId, loads), peers, nowNanos);
           }
           conditions.put(brokerId, createCondition(state, nowNanos));
         });
@@ -194,10 +194,14 @@ public final class CapacityEstimator {
     return percent / Math.max(1, 100 - percent);
   }
 
-  private void raiseCapacity(BrokerState state, Peers peers, long nowNanos) {
-    double maxPercent = Math.max(IDLE_PERCENT, CLEARLY_LOWER_FRACTION * peers.utilizationPercent);
+  private void raiseCapacity(BrokerState state, double work, Peers peers, long nowNanos) {
+    // Without the second bound, a broker that receives no keys would rise until it gets too many.
+    boolean hasSpareCpu =
+        state.utilizationPercent <= IDLE_PERCENT
+            || (state.utilizationPercent <= CLEARLY_LOWER_FRACTION * peers.utilizationPercent
+                && state.utilizationPercent < CLEARLY_LOWER_FRACTION * 100 * work / state.capacity);
     if (nowNanos - state.saturatedNanos < state.holdNanos
-        || (state.bottleneck == Resource.CPU && state.utilizationPercent > maxPercent)) {
+        || (state.bottleneck == Resource.CPU && !hasSpareCpu)) {
       return;
     }
     long elapsedNanos = Math.min(nowNanos - updatedNanos, MAX_SAMPLE_AGE_NANOS);

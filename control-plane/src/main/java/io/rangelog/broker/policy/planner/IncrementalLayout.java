@@ -65,13 +65,15 @@ final class IncrementalLayout {
    * @param loads of each of {@code slices}
    * @param addedIds new leaders, which receive their share
    * @param overloadedIds unless it is empty, only these leaders give up keys
+   * @param tolerance the fraction by which a leader may stay above or below its share
    */
   IncrementalLayout(
       PlanningRound round,
       List<Slice> slices,
       double[] loads,
       List<Integer> addedIds,
-      List<Integer> overloadedIds) {
+      List<Integer> overloadedIds,
+      double tolerance) {
     isUrgent = !overloadedIds.isEmpty();
     this.round = round;
     this.slices = slices;
@@ -99,7 +101,6 @@ final class IncrementalLayout {
         leader.remainingTransferCount = MAX_TRANSFERS_PER_LEADER + addedIds.size();
       }
     }
-    double tolerance = round.config.imbalanceTolerance() / 2;
     shareLoad =
         cumulativeLoads[loads.length] / leaders.stream().mapToDouble(leader -> leader.weight).sum();
     minLoad = shareLoad * (1 - tolerance);
@@ -153,14 +154,15 @@ final class IncrementalLayout {
   private boolean canReceive(Leader donor, Leader receiver) {
     // A move between sets copies producer state, which a small gain does not repay.
     boolean isWorthMoving =
-        isUrgent
-            || receiver.setId == donor.setId
+        receiver.setId == donor.setId
             || receiver.normalizeLoad(0) < minLoad
-            || (donor.normalizeLoad(0) > maxLoad + (maxLoad - shareLoad) / 2
-                && round.snapshot.getCondition(receiver.target.leaderId()).utilizationPercent()
-                    < BrokerUtilization.SATURATED_PERCENT);
+            || donor.normalizeLoad(0) > maxLoad + (maxLoad - shareLoad) / 2;
+    boolean hasRoom =
+        receiver.normalizeLoad(0) < shareLoad / 2
+            || round.snapshot.getCondition(receiver.target.leaderId()).utilizationPercent()
+                < BrokerUtilization.SATURATED_PERCENT;
     return !receiver.equals(donor)
-        && isWorthMoving
+        && (isUrgent || (isWorthMoving && hasRoom))
         && round.canTransfer(donor.target.leaderId(), receiver.target.leaderId());
   }
 

@@ -69,7 +69,7 @@ final class PlanningRound {
       // A long backlog moves with the keys, and shows only slowly what the move has gained.
       long delayNanos = snapshot.getCondition(move.slice().getLeaderId()).delayNanos();
       long endNanos =
-          snapshot.nowNanos() + Math.min(MAX_SETTLE_NANOS, SETTLE_NANOS + delayNanos / 4);
+          snapshot.nowNanos() + Math.min(MAX_SETTLE_NANOS, SETTLE_NANOS + delayNanos / 8);
       settledNanos.merge(move.slice().getLeaderId(), endNanos, Math::max);
       settledNanos.merge(move.target().leaderId(), endNanos, Math::max);
     }

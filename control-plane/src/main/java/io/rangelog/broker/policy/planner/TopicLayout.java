@@ -37,10 +37,10 @@ final class TopicLayout {
   private static final double MAX_QUIET_RUNS_PER_LEADER = 1.25;
 
   // One plan relieves only the most overloaded leaders, because handoffs add to a general overload.
-  private static final int MIN_RELIEF_COUNT = 4;
+  private static final int MIN_RELIEF_COUNT = 6;
   private static final int LEADERS_PER_RELIEF = 12;
 
-  private static final double NEAR_CAPACITY_RATIO = 0.9;
+  private static final double NEAR_CAPACITY_RATIO = 0.7;
 
   /** A member of a set is often only restarting, so keys leave that set this much later. */
   private static final int MISSING_MEMBER_DELAY_FACTOR = 3;
@@ -82,7 +82,9 @@ final class TopicLayout {
     double[] loads = computeLoads(leaderCount);
     if (isUrgent) {
       addMoves(
-          new IncrementalLayout(round, slices, loads, addedIds, overloadedIds).getTargets(),
+          new IncrementalLayout(
+                  round, slices, loads, addedIds, overloadedIds, config.imbalanceTolerance() / 2)
+              .getTargets(),
           Reason.BACKLOG);
       return;
     }
@@ -101,11 +103,19 @@ final class TopicLayout {
     }
     if (!isBalanced && leaderIds.size() <= leaderCount && getRunsPerLeader(leaderCount) > 1) {
       List<Handoff.Target> incremental =
-          new IncrementalLayout(round, slices, loads, addedIds, List.of()).getTargets();
+          new IncrementalLayout(
+                  round,
+                  slices,
+                  loads,
+                  addedIds,
+                  List.of(),
+                  (addedIds.isEmpty() ? computeTolerance() : config.imbalanceTolerance()) / 2)
+              .getTargets();
       // From few leaders to many, most keys move either way.
       if (2 * leaderIds.size() > leaderCount
           && countRuns(incremental) <= getRunsPerLeader(leaderCount) * leaderCount
-          && !isClearlyWorse(incremental, compact, loads)) {
+          // Near the capacity, a partial gain is better than moving most keys.
+          && (round.shares.isLimited() || !isClearlyWorse(incremental, compact, loads))) {
         addMoves(incremental, reason);
         return;
       }
@@ -241,23 +251,24 @@ final class TopicLayout {
     return Arrays.stream(loads).map(each -> Math.min(each, share)).toArray();
   }
 
+  /**
+   * After a backlog or near the capacity, a move by uncertain estimates is as likely to cause a
+   * saturation as to prevent one.
+   */
+  private double computeTolerance() {
+    boolean isUncertain = topic.hadBacklog() || round.shares.getRatio() > NEAR_CAPACITY_RATIO;
+    return config.imbalanceTolerance() * (isUncertain ? 2 : 1);
+  }
+
   /** Returns whether {@code layout} has a leader far above or below those of {@code best}. */
   private boolean isClearlyWorse(
       List<Handoff.Target> layout, List<Handoff.Target> best, double[] loads) {
     DoubleSummaryStatistics ratios = summarizeWork(layout, loads);
     DoubleSummaryStatistics bestRatios = summarizeWork(best, loads);
-    // After a backlog, the estimates still change and the load may return. A move then pays only if
-    // it prevents a saturation, or the imbalance is large.
-    boolean isPremature = topic.hadBacklog() && leaderIds.stream().noneMatch(this::isNearCapacity);
-    double tolerance = config.imbalanceTolerance() * (isPremature ? 2 : 1);
+    double tolerance = computeTolerance();
     return ratios.getMax() > bestRatios.getMax() * (1 + tolerance)
         || (ratios.getMax() >= bestRatios.getMax()
             && ratios.getMin() < bestRatios.getMin() * (1 - tolerance));
-  }
-
-  private boolean isNearCapacity(int brokerId) {
-    return round.loads.getWork(brokerId)
-        > NEAR_CAPACITY_RATIO * round.snapshot.getCondition(brokerId).capacity();
   }
 
   /**
