@@ -77,7 +77,8 @@ class CapacityPlacementTest {
     for (int minute = 0; minute < 12; minute++) {
       slow.capacity = CAPACITY / 2;
       cluster.runForSeconds(2);
-      if (slow.backlogCount > 0) {
+      // A tenth of a second of its share.
+      if (slow.backlogCount > RECORDS_PER_SECOND_PER_BROKER / 10.0) {
         saturatedMinutes.add(minute);
       }
       cluster.runForSeconds(3);

@@ -130,10 +130,8 @@ public final class Autoscaler {
             && topic.getUnfinishedForcedRequests().isEmpty()
             && !ForcedRequestDriver.isHeld(services, topic, ForceOperations.Kind.SPLIT);
     if (autoscales && !submitter.hasUnappliedPlan(topic)) {
-      boolean mayIncludeBacklog =
-          isAfterRecovery || submitter.hadBacklog(topic, scaling.rateTimeConstantNanos());
       scaleRanges(
-          topic, ranges, pinnedKeys, computeSplitRate(topic, ranges, mayIncludeBacklog), mayMerge);
+          topic, ranges, pinnedKeys, computeSplitRate(topic, ranges, isAfterRecovery), mayMerge);
     }
     if (isIdle
         && mayMerge

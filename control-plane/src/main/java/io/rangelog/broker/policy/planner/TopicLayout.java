@@ -114,8 +114,11 @@ final class TopicLayout {
       // From few leaders to many, most keys move either way.
       if (2 * leaderIds.size() > leaderCount
           && countRuns(incremental) <= getRunsPerLeader(leaderCount) * leaderCount
-          // Near the capacity, a partial gain is better than moving most keys.
-          && (round.shares.isLimited() || !isClearlyWorse(incremental, compact, loads))) {
+          // Near the capacity or for a few new leaders, a partial gain is better than moving most
+          // keys.
+          && (round.shares.isLimited()
+              || !addedIds.isEmpty()
+              || !isClearlyWorse(incremental, compact, loads))) {
         addMoves(incremental, reason);
         return;
       }
