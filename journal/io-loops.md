@@ -1,7 +1,7 @@
 # I/O loops
 
 In 0.4.0, one data loop also moved every byte. It was 95 to 100% busy while a broker of four cores used 2.3 of them. On 90 brokers, the same loop took 0.6 cores at 32,000 led records/s.
-The goals were a data loop under half a core in that fleet, and twice the rate of 0.4.0 (cc5502be) on three brokers of four cores. **The first is met. The second is missed: the gain is about 1.25 at 220 B, and 1.1 at 1 KB.**
+The goals were a data loop under half a core in that fleet, and twice the rate of 0.4.0 (cc5502be) on three brokers of four cores. **The first is met. The second is missed: the gain is 1.07 to 1.25 at 220 B, and none beyond the noise at 1 KB. Latency at lower rates became worse.**
 
 ## The design
 
@@ -35,8 +35,21 @@ All runs used `scenarios/scale-up.json` shortened to 24 s, on three brokers of f
 | 3. Checksums in the cache, and key hashes on the I/O loop | 0 | | 2.79 (2.26) | 0.74 (0.54) |
 | | 1 | | 3.21 (3.13) | 0.77 (0.54) |
 | | 2, on six cores | | 3.40 (3.41) | |
+| 4. Admission per I/O pass (303d0acd, which also has the new planner) | 1 | | 2.76 (2.37) | 0.68 (0.40) |
 
-With six clients and an I/O loop, client threads were 83 to 99% busy. On six cores, the generator used all of its 14 cores. With TLS, step 2 reached 2.41 (2.00), which is 83% of its rate without.
+With six clients and an I/O loop, client threads were 83 to 99% busy. On six cores, the generator used all of its 14 cores. With TLS, step 2 reached 2.41 (2.00), which is 83% of its rate without. Step 4 reached 2.03 (1.18), or 74%, with one I/O loop at 97%.
+
+In step 4, the median commit at 220 B took 7 ms again, but **the rate still fell in the overload:** to 2.19 and 0.43 M records/s over the last four seconds. The brokers' loads had become unequal, such as 2.5, 3.2 and 1.7 cores.
+They were equal in step 3, and are also unequal without I/O loops, so the planner's moves are the suspect. No run has isolated that.
+
+| One run each | cc5502be | Step 4 |
+|---|---|---|
+| `latency.json`, shortened to 28 s: p50; p99 in ms | 1.7; 4.7 | **3.4; 8.3** |
+| 300 records/s, which stands for a synchronous producer: median acknowledgement in ms | 0.61 | **0.82** |
+| Two cores, so no I/O loop: best five seconds (within 50 ms); last four seconds | 2.02 (0.99); 2.06 | 1.94 (1.34); 1.57 |
+
+The light load probably pays for the wake-ups between the loops. In `latency.json`, records waited 1 ms for their block, so the commit cycle had probably started: it counts the sum of the data and I/O loops, of which the wake-ups are now a part.
+Counting only the busiest loop is the next thing to try, with a check on the fleet. `io-threads = 0` gives the threads of 0.4.0.
 
 On 90 brokers with one I/O loop (91f55ea3, which also has the flat producer table), the median data loop took 0.16, 0.26 and 0.35 cores at 0.3, 1.5 and 3 M records/s. It had taken 0.28, 0.43 and 0.60. The I/O loop took 0.24 to 0.27.
 
