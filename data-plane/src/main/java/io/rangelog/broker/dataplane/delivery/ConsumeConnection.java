@@ -103,7 +103,12 @@ final class ConsumeConnection implements ConnectionHandler {
           onSubscribe(
               Messages.parseRequest(Subscribe.parser(), Subscribe.getDescriptor(), payload));
       case CREDIT -> onCredit(Messages.parse(Credit.parser(), payload).getSizeBytes());
-      case DELIVERY_STATUS -> hasStatusRequest = true;
+      case DELIVERY_STATUS -> {
+        if (payload.length > 0) {
+          throw new MalformedDataException("a consumer's DELIVERY_STATUS must have no payload");
+        }
+        hasStatusRequest = true;
+      }
       case HEARTBEAT -> {}
       default -> throw new MalformedDataException("unexpected " + type + " from a consumer");
     }
