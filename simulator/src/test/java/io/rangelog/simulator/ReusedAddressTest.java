@@ -93,13 +93,16 @@ class ReusedAddressTest {
     assertThat(clients).map(this::getClusterId).isNotEmpty().containsOnly(firstClusterId);
   }
 
-  /** Another broker fails too, so that more clients look for a new one. */
+  /**
+   * Another broker fails too, so that more clients look for a new one. The topic is on the brokers
+   * 0, 3 and 4, so it keeps its quorum.
+   */
   private List<RangelogClient> createClientsAndReuseAddress() {
     List<RangelogClient> clients =
         IntStream.range(0, CLIENT_COUNT).mapToObj(_ -> createClient(ADDRESSES)).toList();
     clients.forEach(this::getClusterId);
     startSecondCluster();
-    processesById.get(0).crash();
+    processesById.get(2).crash();
     return clients;
   }
 

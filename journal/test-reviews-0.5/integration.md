@@ -1,0 +1,7 @@
+# Tests changed when the mechanisms of 0.5.0 first ran together
+
+| Test | Change |
+|---|---|
+| `ConsoleIT` | It expects the new wording of findings, with all topics. It also checks the rank of an unmeasured group, links under `localhost`, and no link to a dead broker. The default HTTP port of 0.3 is no longer assumed. |
+| `TestCluster` | Its commands get `--enable-native-access`, as those of `bin/rangelog` do. Without it, loading zstd prints a JVM warning. |
+| `ReusedAddressTest` | The second broker that fails is 2 instead of 0. The topic is now on the replica set 0, 3 and 4, so the old choice removed its quorum, and the sends rightly timed out. The assertions are unchanged. |
