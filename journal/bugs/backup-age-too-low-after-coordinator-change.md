@@ -9,4 +9,6 @@ The successor's own clock was 97 ms ahead, so its time was probably the brokers'
 
 **Fix.** None was attempted. The error is bounded by the disagreement of the clocks, which the known issues list as a cause of a wrong `restorePointAgeSeconds`. The checker is unchanged.
 
-**Test.** `LossSimulationTest.newCoordinatorDoesNotUnderstateTheAgeOfTheBackup` is expected to fail.
+**Test.** In 0.4.0, its seed was an expected failure of `LossSimulationTest`.
+
+The faults that 0.5.0 added to the random runs changed the schedule of that seed, which now passes. The bug is not fixed, and needs a scripted test.

@@ -14,4 +14,6 @@
 
 **What remains.** In seed 37000464, the clocks differ by 115 s, and the second request also reaches its leader 130 ms late, so the first command is still refused. `--repeat` then completes the restore.
 An allowance for late requests would let a real second restore pass for a repetition, which loses records silently. An exact fix needs the leader to return the age of its last restore, for comparison with the command's age at that response.
-`LossSimulationTest.firstRestoreIsNotRefusedAfterTwoLateRequests` is expected to fail.
+In 0.4.0, its seed was an expected failure of `LossSimulationTest`.
+
+The faults that 0.5.0 added to the random runs changed the schedule of that seed, which now passes. The bug is not fixed, and needs a scripted test.

@@ -109,7 +109,9 @@ export function createFindings(health) {
 export function createPlacementItems({ loadWarnings, recentMoves }) {
   return [
     ...loadWarnings.map(({ warning }) => `Load: ${warning}.`),
-    ...recentMoves.map(({ ageSeconds, move }) => `Moved ${formatSeconds(ageSeconds)} ago: ${move}.`),
+    ...recentMoves.map(
+      ({ ageSeconds, move }) => `Moved ${formatSeconds(ageSeconds)} ago: ${move}.`,
+    ),
   ].map((text) => createElement("li", text));
 }
 

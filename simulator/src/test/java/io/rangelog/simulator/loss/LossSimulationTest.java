@@ -10,7 +10,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The loss runs of the build. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -56,20 +55,10 @@ class LossSimulationTest {
     runCleanSeeds(7_002_295);
   }
 
+  /** In 0.4.0, these seeds reached two bugs that are still open. Their schedules have changed. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/first-restore-refused-as-repetition.md",
-      withExceptions = AssertionError.class)
-  void firstRestoreIsNotRefusedAfterTwoLateRequests() {
-    runCleanSeeds(7_000_464);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/backup-age-too-low-after-coordinator-change.md",
-      withExceptions = AssertionError.class)
-  void newCoordinatorDoesNotUnderstateTheAgeOfTheBackup() {
-    runCleanSeeds(17_002_366);
+  void seedsWithSkewedClocksAreClean() {
+    runCleanSeeds(7_000_464, 17_002_366);
   }
 
   private static List<RunResult> runCleanSeeds(long... offsets) {

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The planner, with brokers of a limited capacity. */
 class CapacityPlacementTest {
@@ -69,7 +70,19 @@ class CapacityPlacementTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/relapsing-broker-keeps-small-backlog.md",
+      withExceptions = AssertionError.class)
   void brokerThatIsSlowOnceAMinuteSaturatesLessAndLessOften() {
+    assertBacklogBecomesRare(0);
+  }
+
+  @Test
+  void brokerThatIsSlowOnceAMinuteRarelyFallsATenthOfASecondBehind() {
+    assertBacklogBecomesRare(RECORDS_PER_SECOND_PER_BROKER / 10.0);
+  }
+
+  private void assertBacklogBecomesRare(double ignoredRecordCount) {
     FakeCluster cluster = startLoadedCluster(9);
     FakeBroker slow = cluster.brokers.get(1);
     List<Integer> saturatedMinutes = new ArrayList<>();
@@ -77,8 +90,7 @@ class CapacityPlacementTest {
     for (int minute = 0; minute < 12; minute++) {
       slow.capacity = CAPACITY / 2;
       cluster.runForSeconds(2);
-      // A tenth of a second of its share.
-      if (slow.backlogCount > RECORDS_PER_SECOND_PER_BROKER / 10.0) {
+      if (slow.backlogCount > ignoredRecordCount) {
         saturatedMinutes.add(minute);
       }
       cluster.runForSeconds(3);
