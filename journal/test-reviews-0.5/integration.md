@@ -7,3 +7,4 @@
 | `ReusedAddressTest` | The second broker that fails is 2 instead of 0. The topic is now on the replica set 0, 3 and 4, so the old choice removed its quorum, and the sends rightly timed out. The assertions are unchanged. |
 | `LossSimulationTest` | Two expected failures, each of one seed, passed once new faults had changed their schedules. The seeds now must be clean. **Their bugs, D17 and W1 of the known issues, are still open, and no test reaches these two forms.** |
 | `CapacityPlacementTest` | The relaxed test of a broker that is slow once a minute has its original condition again, as an [expected failure](../bugs/relapsing-broker-keeps-small-backlog.md). |
+| `RandomCommandTest` | The unknown format version is 7, because 6 is now the current one. |

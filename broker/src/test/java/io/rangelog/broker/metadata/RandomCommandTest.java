@@ -64,11 +64,11 @@ class RandomCommandTest {
 
   @Test
   void unknownFormatVersionIsRefused() {
-    byte[] snapshot = Snapshot.newBuilder().setFormatVersion(6).build().toByteArray();
+    byte[] snapshot = Snapshot.newBuilder().setFormatVersion(7).build().toByteArray();
 
     assertThatThrownBy(() -> new SnapshotDecoder(0, snapshot))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("format version 6");
+        .hasMessageContaining("format version 7");
   }
 
   private ShardMetadata copyState(boolean usesGeneratedEncoding) {
