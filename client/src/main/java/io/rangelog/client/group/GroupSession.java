@@ -211,7 +211,7 @@ final class GroupSession implements Ticker.Listener {
     if (!blocks.isEmpty()) {
       if (outbox == null) {
         outbox =
-            new SessionOutbox(context, control, group, worker, membership, this::sendNextRequest);
+            new SessionOutbox(context, control, inputs, worker, membership, this::sendNextRequest);
       }
       outbox.getWriter().addBlocks(blocks);
     }

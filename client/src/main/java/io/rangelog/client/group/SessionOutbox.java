@@ -11,6 +11,7 @@ import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.WorkerAssignment;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,11 +39,13 @@ final class SessionOutbox {
   SessionOutbox(
       GroupContext context,
       ControlClient control,
-      GroupId group,
+      List<GroupId> inputs,
       Worker worker,
       WorkerAssignment membership,
       Runnable onChange) {
     this.worker = worker;
+    GroupId group = inputs.get(0);
+    List<String> inputTopics = inputs.stream().map(GroupId::topic).toList();
     long outboxId = context.getLoop().getRandom().nextLong();
     ByteString secret = FragmentAuthenticator.createSecret(context.getLoop().getSecureRandom());
     GroupRequest.Builder open = GroupRequest.newBuilder();
@@ -55,7 +58,7 @@ final class SessionOutbox {
         new OutboxWriter(
             context.client(),
             context.getLoop(),
-            new StagingTopic(group.topic(), group.name(), membership.getInstanceId()).formatName(),
+            new StagingTopic(inputTopics, group.name(), membership.getInstanceId()).formatName(),
             outboxId,
             new FragmentAuthenticator(secret),
             () -> group.sendRequest(control, /* guard= */ null, open),

@@ -110,8 +110,8 @@ public record Grant(
     }
     // It holds outputs that were never committed, so no pattern applies to its own name.
     return right == Right.ADMIN
-        ? allowsTopic(Right.ADMIN, staging.inputTopic())
-        : allowsTopic(Right.CONSUME, staging.inputTopic())
+        ? allowsTopic(Right.ADMIN, staging.inputTopics().getFirst())
+        : staging.inputTopics().stream().allMatch(input -> allowsTopic(Right.CONSUME, input))
             && isolation.allowsGroup(staging.group());
   }
 }

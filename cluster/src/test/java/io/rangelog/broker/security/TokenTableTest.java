@@ -29,6 +29,17 @@ class TokenTableTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"routes, false", "scans, false", "outbox*, false", "'routes,scans', true"})
+  void stagingTopicNeedsTheConsumeRightOnEachInput(String patterns, boolean isAllowed) {
+    Grant grant =
+        TokenTable.parse("version 1\napp " + HASH + " consume=" + patterns).findGrant(HASH);
+    String topic = "outbox~routes~scans~fraud~0123456789abcdef";
+
+    assertThat(grant.allowsTopic(Right.CONSUME, topic)).isEqualTo(isAllowed);
+    assertThat(grant.allowsTopic(Right.PRODUCE, topic)).isEqualTo(isAllowed);
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = ';',
       value = {

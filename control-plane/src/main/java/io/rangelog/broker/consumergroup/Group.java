@@ -165,7 +165,8 @@ final class Group {
   }
 
   StagingTopic getStagingTopic() {
-    return new StagingTopic(key.topicName(), key.name(), getInstanceId());
+    return new StagingTopic(
+        streamInputs().map(input -> input.key.topicName()).toList(), key.name(), getInstanceId());
   }
 
   /** Counts the workers and the orphaned outboxes, which share their limits. */

@@ -136,9 +136,10 @@ final class GroupRequestValidator {
     }
   }
 
+  /** The creation of the staging topic checks the length with the names of further inputs. */
   private static Optional<String> findStagingNameError(GroupKey key) {
     int nameLength = key.topicName().length() + key.name().length();
-    int maxLength = MAX_NAME_LENGTH - new StagingTopic("", "", 0).formatName().length();
+    int maxLength = MAX_NAME_LENGTH - new StagingTopic(List.of(""), "", 0).formatName().length();
     return nameLength <= maxLength
         ? Optional.empty()
         : Optional.of(

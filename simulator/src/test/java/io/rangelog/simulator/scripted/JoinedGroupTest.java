@@ -11,6 +11,7 @@ import io.rangelog.client.GroupConsumer;
 import io.rangelog.client.GroupDescription;
 import io.rangelog.client.GroupOptions;
 import io.rangelog.client.HeaderFilter;
+import io.rangelog.client.Outputs;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -91,6 +92,30 @@ class JoinedGroupTest {
   }
 
   @Test
+  void stagingTopicNamesEachInput() {
+    assertThat(commitOutput(joinGroup(DEFAULTS))).isTrue();
+
+    assertThat(cluster.await(client.getAdmin().listTopicsAsync()))
+        .filteredOn(name -> name.startsWith("outbox~"))
+        .singleElement()
+        .asString()
+        .startsWith("outbox~routes~scans~group~");
+  }
+
+  @Test
+  void commitWithOutputsIsRefusedIfTheInputNamesAreTooLong() {
+    String longName = "x".repeat(220);
+    cluster.await(
+        client.getAdmin().createTopicAsync(longName, 1, TopicSettings.getDefaultInstance()));
+    GroupConsumer worker =
+        cluster.await(client.joinGroupAsync(List.of(FIRST, longName), GROUP, DEFAULTS));
+
+    assertThatThrownBy(() -> commitOutput(worker))
+        .hasMessageContaining("INVALID_ARGUMENT")
+        .hasMessageContaining("249");
+  }
+
+  @Test
   void backlogsOfBothTopicsArriveInTheOrderOfTheirAppendTimes() {
     List.of(SECOND, FIRST, SECOND, SECOND, SECOND, SECOND, FIRST, FIRST)
         .forEach(topic -> sendRecord(topic, Keys.LOWER));
@@ -138,6 +163,12 @@ class JoinedGroupTest {
         .hasMessageContaining("no checkpoint store");
     assertThatThrownBy(() -> joinGroup(DEFAULTS.withFilter("other", HeaderFilter.MATCH_ALL)))
         .hasMessageContaining("not among");
+  }
+
+  private boolean commitOutput(GroupConsumer worker) {
+    Outputs outputs = Outputs.create();
+    outputs.add(UncheckedCluster.TOPIC, new byte[0], new byte[0]);
+    return cluster.await(worker.commitAsync(worker.pollNow(), outputs));
   }
 
   private GroupConsumer joinGroup(GroupOptions options) {

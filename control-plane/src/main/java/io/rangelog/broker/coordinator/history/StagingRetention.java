@@ -58,7 +58,7 @@ final class StagingRetention {
         .getRequestSender()
         .sendRequest(
             ControlRequest.newBuilder()
-                .setTopicName(staging.inputTopic())
+                .setTopicName(staging.inputTopics().getFirst())
                 .setGroupRequest(body)
                 .build(),
             response -> {
