@@ -2,6 +2,7 @@ package io.rangelog.cli.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.cli.CommandResult;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,7 +65,11 @@ class PipelineIT {
   @Test
   void workerAndDrainHaveOnlyTheRightsOfTheWorkersToken() throws Exception {
     try (RangelogClient client = connectClient(readToken("fraud"), 0);
-        GroupConsumer worker = client.joinGroup("scans", "fraud")) {
+        GroupConsumer worker =
+            client.joinGroup(
+                "scans",
+                "fraud",
+                GroupOptions.createDefault().withSessionTimeout(Duration.ofSeconds(60)))) {
       runAs("admin", "produce scans").requireSuccess();
       assertThatThrownBy(
               () -> worker.commit(worker.poll(POLL_TIMEOUT), createOutputs("alerts", "secret")))
@@ -73,9 +79,13 @@ class PipelineIT {
       TestCluster.waitUntil(
           "the first outputs", () -> countRecords("alerts") == 1 && countRecords("audit") == 1);
 
-      // The worker has checked these rights already, so its next commit succeeds.
-      setProduceRight("alerts,audit", "secret");
-      assertThat(worker.commit(worker.pollNow(), createOutputs("audit", "alerts"))).isTrue();
+      // The callback blocks the client's loop, so the right ends before the outputs are sent.
+      CompletableFuture<Boolean> commit =
+          worker
+              .commitAsync(worker.pollNow(), createOutputs("audit", "alerts"))
+              .whenComplete(
+                  (_, _) -> CompletableFuture.runAsync(PipelineIT::removeProduceRight).join());
+      assertThat(commit.get()).isTrue();
     }
     JsonNode blocked = waitForBlockedOutput(2);
     assertThat(blocked.get("error").asString()).contains("PERMISSION_DENIED", "topic 'audit'");
@@ -137,6 +147,10 @@ class PipelineIT {
               && output.get("error").asString().contains("PERMISSION_DENIED");
         });
     return describe.call();
+  }
+
+  private static void removeProduceRight() {
+    assertThatCode(() -> setProduceRight("alerts,audit", "secret")).doesNotThrowAnyException();
   }
 
   /** Returns once each broker has loaded the change. */

@@ -3,7 +3,6 @@ package io.rangelog.client.outbox;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.Producer;
 import io.rangelog.client.RangelogException;
-import io.rangelog.client.SequencedProducer;
 import io.rangelog.client.StartPosition;
 import io.rangelog.protocol.cursor.CursorCodec;
 import io.rangelog.protocol.cursor.PositionMaps;
@@ -15,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +30,11 @@ public final class OutboxWriter {
 
   /** That position also keeps the other workers' staged records from expiring. */
   private static final long IDLE_POSITION_INTERVAL_NANOS = 60_000_000_000L;
+
+  /**
+   * Outputs are staged for this long after a check of their topic's ID and of the produce right.
+   */
+  private static final long TOPIC_LEASE_NANOS = 5_000_000_000L;
 
   private record Block(StagedBlock staged, long endIndex, long fragmentEndCount) {}
 
@@ -47,6 +52,7 @@ public final class OutboxWriter {
   private final OutputPublisher publisher;
   private final SendQueue stagingSends;
   private final Map<String, Long> nextSequencesByTopic = new HashMap<>();
+  private final Map<String, Long> checkNanosByTopic = new HashMap<>();
   private final ArrayDeque<OutputBlock> unsentBlocks = new ArrayDeque<>();
   private final ArrayDeque<Block> unstagedBlocks = new ArrayDeque<>();
   private final ArrayDeque<Block> uncommittedBlocks = new ArrayDeque<>();
@@ -155,12 +161,10 @@ public final class OutboxWriter {
 
   private void stageBlocks() {
     while (!stopped && !isWaiting && !unsentBlocks.isEmpty()) {
-      for (String topic : unsentBlocks.getFirst().countsByTopic().keySet()) {
-        CompletableFuture<SequencedProducer> producer = publisher.openTopic(topic);
-        if (!producer.isDone() || producer.isCompletedExceptionally()) {
-          resumeAfter(producer, opened -> {});
-          return;
-        }
+      Set<String> topics = unsentBlocks.getFirst().countsByTopic().keySet();
+      if (!topics.stream().allMatch(this::hasTopicLease)) {
+        renewTopicLeases(topics);
+        return;
       }
       if (stagingProducer == null) {
         resumeAfter(openOutbox(), producer -> stagingProducer = producer);
@@ -168,6 +172,19 @@ public final class OutboxWriter {
       }
       stageBlock(unsentBlocks.removeFirst(), stagingProducer);
     }
+  }
+
+  private boolean hasTopicLease(String topic) {
+    Long checkNanos = checkNanosByTopic.get(topic);
+    return checkNanos != null && loop.getMonotonicNanos() - checkNanos < TOPIC_LEASE_NANOS;
+  }
+
+  /** All leases start at the last answer, so that slow checks cannot expire each other forever. */
+  private void renewTopicLeases(Set<String> topics) {
+    resumeAfter(
+        CompletableFuture.allOf(
+            topics.stream().map(publisher::checkTopic).toArray(CompletableFuture<?>[]::new)),
+        checked -> topics.forEach(topic -> checkNanosByTopic.put(topic, loop.getMonotonicNanos())));
   }
 
   private CompletableFuture<Producer> openOutbox() {

@@ -57,8 +57,25 @@ final class OutputPublisher {
 
   /** The creation of a producer checks that the topic exists, and that the token may send to it. */
   CompletableFuture<SequencedProducer> openTopic(String topic) {
-    return producersByTopic.computeIfAbsent(
-        topic, name -> client.createProducerAsync(name, producerId, PRODUCER_OPTIONS));
+    return producersByTopic.computeIfAbsent(topic, this::createProducer);
+  }
+
+  /**
+   * Opens {@code topic}, or checks again that it has the same ID and that the token may send to it.
+   */
+  CompletableFuture<?> checkTopic(String topic) {
+    CompletableFuture<SequencedProducer> opening = producersByTopic.get(topic);
+    if (opening == null) {
+      return openTopic(topic);
+    }
+    // The second producer sends nothing, so it may have the same producer ID.
+    return opening.thenAcceptBoth(
+        createProducer(topic),
+        (opened, current) -> {
+          if (getTopicId(opened) != getTopicId(current)) {
+            throw createReplacedTopicError(topic);
+          }
+        });
   }
 
   static long getTopicId(SequencedProducer producer) {
@@ -85,6 +102,16 @@ final class OutputPublisher {
 
   void stop() {
     sends.stop();
+  }
+
+  private CompletableFuture<SequencedProducer> createProducer(String topic) {
+    return client.createProducerAsync(topic, producerId, PRODUCER_OPTIONS);
+  }
+
+  private static RangelogException createReplacedTopicError(String topic) {
+    return new RangelogException(
+        ErrorCode.TOPIC_NOT_FOUND,
+        "topic '" + topic + "' was deleted, and another one has its name");
   }
 
   private void sendBlocks() {
@@ -120,12 +147,7 @@ final class OutputPublisher {
     }
     SequencedProducer producer = opening.join();
     if (getTopicId(producer) != output.topic().getTopicId()) {
-      return CompletableFuture.failedFuture(
-          new RangelogException(
-              ErrorCode.TOPIC_NOT_FOUND,
-              "topic '"
-                  + output.topic().getName()
-                  + "' was deleted, and another one has its name"));
+      return CompletableFuture.failedFuture(createReplacedTopicError(output.topic().getName()));
     }
     return producer.trySend(output.sequence(), output.key(), output.value(), output.headers());
   }

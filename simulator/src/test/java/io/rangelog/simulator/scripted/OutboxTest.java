@@ -157,6 +157,29 @@ class OutboxTest {
   }
 
   @Test
+  void outputForARecreatedTopicFailsBeforeTheCommitAndThenUsesTheNewTopic() {
+    Worker worker = new Worker();
+    assertThat(cluster.await(worker.startCommit(OUTPUT, "first"))).isTrue();
+    cluster.runForSeconds(6);
+    assertThat(cluster.await(worker.startCommit(OUTPUT, "second"))).isTrue();
+    cluster.runForSeconds(1);
+    assertThat(readValues(OUTPUT)).containsExactly("first", "second");
+    cluster.await(cluster.getAdmin().deleteTopicAsync(OUTPUT));
+    createTopic(OUTPUT);
+    cluster.runForSeconds(5);
+
+    assertThatThrownBy(() -> cluster.await(worker.startCommit(OUTPUT, "refused")))
+        .hasMessageContaining("TOPIC_NOT_FOUND");
+
+    GroupBatch batch = worker.poll();
+    assertThat(batch).hasSize(1);
+    assertThat(cluster.await(worker.consumer.commitAsync(batch, createOutputs(OUTPUT, "third"))))
+        .isTrue();
+    cluster.runForSeconds(1);
+    assertThat(readValues(OUTPUT)).containsExactly("third");
+  }
+
+  @Test
   void largestRecordIsDrainedWithItsHeadersAndALargerOneIsRefused() {
     List<Header> headers = List.of(new Header("a", new byte[] {1}));
     byte[] value = new byte[Limits.MAX_RECORD_BYTES - 5];
