@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The entry point of every connection to a broker that has tokens. Thread-safe. */
 public final class AccessControl {
@@ -147,8 +146,8 @@ public final class AccessControl {
       return createRefusal("the broker requires a token, but the client sent none");
     }
     String tokenHash = findTokenHash(hello.getToken());
-    Grant grant = tokenHash == null ? null : tokens.findGrant(tokenHash);
-    if (tokenHash == null || grant == null) {
+    Grant grant = tokens.findGrant(tokenHash);
+    if (grant == null) {
       return createRefusal("the token is not in the broker's tokens file");
     }
     // A produce connection supersedes others of its client ID, so IDs must differ between tokens.
@@ -164,12 +163,12 @@ public final class AccessControl {
         grant.name());
   }
 
-  /** A broker's delegated token stands for a token of the name that it states. */
-  private @Nullable String findTokenHash(String token) {
+  /** A broker's delegated token stands for all tokens of the name that it states. */
+  private String findTokenHash(String token) {
     DelegatedToken delegated = DelegatedToken.parse(token);
     return delegated != null
             && delegationSecretHashes.contains(hashDelegationSecret(delegated.secret()))
-        ? tokens.findHashOfOwner(delegated.ownerId())
+        ? TokenTable.formatOwnerKey(delegated.ownerId())
         : Tokens.hashToken(token);
   }
 

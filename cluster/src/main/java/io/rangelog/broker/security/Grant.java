@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The name and rights of a token.
@@ -97,6 +98,26 @@ public record Grant(
                 isolation.groupPatterns(), other.isolation.groupPatterns()),
             isolation.namespace()),
         quotas);
+  }
+
+  /** Returns this grant with the rights on topics and the groups of {@code other} added. */
+  Grant addRights(Grant other) {
+    Map<Right, List<String>> allPatterns = new EnumMap<>(Right.class);
+    for (Right right : Right.values()) {
+      allPatterns.put(right, concatPatterns(getPatterns(right), other.getPatterns(right)));
+    }
+    return new Grant(
+        name,
+        allPatterns,
+        clusterAdmin,
+        new Isolation(
+            concatPatterns(isolation.groupPatterns(), other.isolation.groupPatterns()),
+            isolation.namespace()),
+        quotas);
+  }
+
+  private static List<String> concatPatterns(List<String> first, List<String> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 
   boolean allowsAllTopics(Right right) {

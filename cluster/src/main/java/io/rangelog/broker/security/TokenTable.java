@@ -47,6 +47,7 @@ public final class TokenTable {
 
   private final Map<String, Grant> grantsByHash = new LinkedHashMap<>();
   private final Map<String, Grant> lastGrantsByName = new HashMap<>();
+  private final Map<String, Grant> grantsByOwnerKey = new HashMap<>();
   private long hash;
 
   private TokenTable(String header) {
@@ -206,16 +207,12 @@ public final class TokenTable {
   }
 
   @Nullable Grant findGrant(String tokenHash) {
-    return grantsByHash.get(tokenHash);
+    return grantsByHash.getOrDefault(tokenHash, grantsByOwnerKey.get(tokenHash));
   }
 
-  /** Returns the hash of the last token whose name has {@code ownerId}. */
-  @Nullable String findHashOfOwner(long ownerId) {
-    return grantsByHash.entrySet().stream()
-        .filter(entry -> entry.getValue().computeOwnerId() == ownerId)
-        .map(Map.Entry::getKey)
-        .reduce((_, later) -> later)
-        .orElse(null);
+  /** Returns what {@link #findGrant} takes for the combined rights of all tokens of one name. */
+  static String formatOwnerKey(long ownerId) {
+    return "owner:" + ownerId;
   }
 
   /** Throws if a token or a name of {@code previous} has another namespace in this table. */
@@ -290,6 +287,10 @@ public final class TokenTable {
       throw new IllegalArgumentException("an earlier line has the same hash");
     }
     requireSameNamespace(lastGrantsByName.put(grant.name(), grant), grant);
+    grantsByOwnerKey.merge(
+        formatOwnerKey(grant.computeOwnerId()),
+        grant,
+        (earlier, later) -> later.addRights(earlier));
   }
 
   private static IllegalArgumentException createVersionError() {

@@ -28,6 +28,21 @@ class TokenTableTest {
     assertThat(grant.allowsAllTopics(Right.CONSUME)).isFalse();
   }
 
+  @Test
+  void drainHasTheRightsOfAllTokensOfItsNameAndOfNoOtherName() {
+    String reader = "app " + Tokens.hashToken("reader") + " consume=scans\n";
+    String other = "other " + Tokens.hashToken("other") + " produce=secret\n";
+    TokenTable table =
+        TokenTable.parse(
+            "version 1\napp " + HASH + " consume=scans produce=alerts\n" + reader + other);
+    String ownerKey = TokenTable.formatOwnerKey(table.findGrant(HASH).computeOwnerId());
+
+    assertThat(table.findGrant(ownerKey).getPatterns(Right.PRODUCE)).containsExactly("alerts");
+    assertThat(table.findGrant(Tokens.hashToken("reader")).canProduce()).isFalse();
+    assertThat(table.applyRevocations("version 1\n" + reader).findGrant(ownerKey).canProduce())
+        .isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"routes, false", "scans, false", "outbox*, false", "'routes,scans', true"})
   void stagingTopicNeedsTheConsumeRightOnEachInput(String patterns, boolean isAllowed) {
