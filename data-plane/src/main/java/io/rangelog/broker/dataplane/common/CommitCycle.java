@@ -3,7 +3,6 @@ package io.rangelog.broker.dataplane.common;
 import io.rangelog.protocol.Linger;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.LoopUsage;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,8 +16,9 @@ public final class CommitCycle {
   private static final long SAMPLE_NANOS = 500_000_000;
 
   /**
-   * The share of the broker's cores that the data and I/O loops take, above which the interval
-   * doubles.
+   * The share of the broker's cores that the busiest data or I/O loop takes, above which the
+   * interval doubles. The loops' sum would include their wake-ups of each other, and would start
+   * the cycle while most cores are idle.
    */
   private static final double MAX_CPU_SHARE = 1.0 / 6;
 
@@ -67,15 +67,14 @@ public final class CommitCycle {
   /** Returns the load since the previous call, as a multiple of the nearer of the two limits. */
   private double sampleRelativeLoad() {
     List<LoopUsage> usages = sampledLoops.stream().map(EventLoop::getUsage).toList();
-    DoubleSummaryStatistics busyFractions = new DoubleSummaryStatistics();
+    double busyFraction = 0;
     for (int index = 0; index < usages.size(); index++) {
-      busyFractions.accept(usages.get(index).subtract(sampledUsages.get(index)).getBusyFraction());
+      LoopUsage recentUsage = usages.get(index).subtract(sampledUsages.get(index));
+      busyFraction = Math.max(busyFraction, recentUsage.getBusyFraction());
     }
     sampledUsages = usages;
     sampledNanos = loop.getMonotonicNanos();
-    return Math.max(
-        busyFractions.getSum() / (MAX_CPU_SHARE * loop.getCoreCount()),
-        busyFractions.getMax() / MAX_BUSY_FRACTION);
+    return busyFraction / Math.min(MAX_CPU_SHARE * loop.getCoreCount(), MAX_BUSY_FRACTION);
   }
 
   /** Returns the interval that this broker recommends to its clients, or 0. */
