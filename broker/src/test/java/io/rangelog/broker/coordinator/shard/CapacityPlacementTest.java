@@ -155,6 +155,29 @@ class CapacityPlacementTest {
     assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
   }
 
+  @Test
+  void pinnedRunStaysWhileItsLeaderCarriesAsMuchAsTheOthers() {
+    FakeCluster cluster = startClusterWithPinnedRuns();
+    long handoffCount = getHandoffCount(cluster);
+
+    // The other brokers report a low utilization, as they do if their loops are not the limit.
+    cluster.brokers.get(1).capacity = 0.55 * CAPACITY;
+    cluster.runForSeconds(10);
+
+    assertThat(getHandoffCount(cluster)).isEqualTo(handoffCount);
+    assertThat(cluster.brokers.get(1).backlogCount).isPositive();
+  }
+
+  @Test
+  void pinnedRunLeavesALeaderThatCarriesClearlyLess() {
+    FakeCluster cluster = startClusterWithPinnedRuns();
+
+    cluster.brokers.get(1).capacity = 0.4 * CAPACITY;
+    cluster.runForSeconds(15);
+
+    assertThat(cluster.getTopic().getOpenStreams()).noneMatch(stream -> stream.getLeaderId() == 1);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void unequalBrokersNearTheirCapacitySettleWithLoadOnEach(long seed) {
@@ -425,6 +448,16 @@ class CapacityPlacementTest {
         .executeRequest(cluster.createRequest().setGetHealth(GetHealth.getDefaultInstance()))
         .getHealth()
         .getPlacement();
+  }
+
+  private static FakeCluster startClusterWithPinnedRuns() {
+    FakeCluster cluster = new FakeCluster(3);
+    cluster.recordBytes = 20;
+    cluster.brokers.forEach(broker -> broker.capacity = 2 * CAPACITY);
+    cluster.createTopic(FakeCluster.TOPIC_NAME, 48, TopicSettings.newBuilder().setAutoscale(false));
+    cluster.setUniformTraffic(3.0 * RECORDS_PER_SECOND_PER_BROKER);
+    cluster.runForSeconds(15);
+    return cluster;
   }
 
   private static FakeCluster startLoadedCluster(int brokerCount) {

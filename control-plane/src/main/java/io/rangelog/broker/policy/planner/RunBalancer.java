@@ -123,7 +123,21 @@ final class RunBalancer {
     double addedWork =
         run.load * (run.getBrokerIds().contains(targetId) ? 1 - BrokerLoads.FOLLOWER_COST : 1);
     return CAPACITY_MARGIN * computeRatio(targetId, addedWork)
-        < computeRatio(run.getBrokerIds().getFirst(), 0);
+            < computeRatio(run.getBrokerIds().getFirst(), 0)
+        && !isUnprovenGain(run.getBrokerIds().getFirst(), targetId, addedWork);
+  }
+
+  /**
+   * Of equal brokers with equal loads, one saturates first. A target whose capacity is only guessed
+   * then saturates next, unless {@code addedWork} is small.
+   */
+  private boolean isUnprovenGain(int sourceId, int targetId, double addedWork) {
+    BrokerCondition target = round.snapshot.getCondition(targetId);
+    double sourceLoad = round.snapshot.getCondition(sourceId).ledLoad();
+    return !target.isMeasured()
+        && addedWork > (CAPACITY_MARGIN - 1) * round.loads.getWork(targetId)
+        && Math.max(sourceLoad, target.ledLoad())
+            < LOAD_MARGIN * Math.min(sourceLoad, target.ledLoad());
   }
 
   private boolean hasLowerLevel(Run run, int targetId) {
