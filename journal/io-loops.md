@@ -1,7 +1,7 @@
 # I/O loops
 
 In 0.4.0, one data loop also moved every byte. It was 95 to 100% busy while a broker of four cores used 2.3 of them. On 90 brokers, the same loop took 0.6 cores at 32,000 led records/s.
-The goals were a data loop under half a core in that fleet, and twice the rate of 0.4.0 (cc5502be) on three brokers of four cores. **The first is met. The second is missed: the gain is 1.07 to 1.25 at 220 B, and none beyond the noise at 1 KB. Latency at lower rates became worse.**
+The goals were a data loop under half a core in that fleet, and twice the rate of 0.4.0 (cc5502be) on three brokers of four cores. **The first is met. The second is missed: the gain is 1.07 to 1.3 at 220 B, and about 1.1 at 1 KB. Latency at lower rates is worse, and at 1 KB the rate still falls in an overload.**
 
 ## The design
 
@@ -40,7 +40,7 @@ All runs used `scenarios/scale-up.json` shortened to 24 s, on three brokers of f
 With six clients and an I/O loop, client threads were 83 to 99% busy. On six cores, the generator used all of its 14 cores. With TLS, step 2 reached 2.41 (2.00), which is 83% of its rate without. Step 4 reached 2.03 (1.18), or 74%, with one I/O loop at 97%.
 
 In step 4, the median commit at 220 B took 7 ms again, but **the rate still fell in the overload:** to 2.19 and 0.43 M records/s over the last four seconds. The brokers' loads had become unequal, such as 2.5, 3.2 and 1.7 cores.
-They were equal in step 3, and are also unequal without I/O loops, so the planner's moves are the suspect. No run has isolated that.
+They were equal in step 3, and are also unequal without I/O loops, which led to [the planner's moves](#the-fall-of-the-rate-in-an-overload).
 
 | One run each | cc5502be | Step 4 |
 |---|---|---|
@@ -48,10 +48,49 @@ They were equal in step 3, and are also unequal without I/O loops, so the planne
 | 300 records/s, which stands for a synchronous producer: median acknowledgement in ms | 0.61 | **0.82** |
 | Two cores, so no I/O loop: best five seconds (within 50 ms); last four seconds | 2.02 (0.99); 2.06 | 1.94 (1.34); 1.57 |
 
-The light load probably pays for the wake-ups between the loops. In `latency.json`, records waited 1 ms for their block, so the commit cycle had probably started: it counts the sum of the data and I/O loops, of which the wake-ups are now a part.
-Counting only the busiest loop is the next thing to try, with a check on the fleet. `io-threads = 0` gives the threads of 0.4.0.
-
 On 90 brokers with one I/O loop (91f55ea3, which also has the flat producer table), the median data loop took 0.16, 0.26 and 0.35 cores at 0.3, 1.5 and 3 M records/s. It had taken 0.28, 0.43 and 0.60. The I/O loop took 0.24 to 0.27.
+
+## The cost in latency
+
+The commit cycle first counted the sum of the data and I/O loops, which includes their wake-ups of each other. In `latency.json` it then alternated between no interval and 1.25 ms. It now counts the busiest loop.
+
+| One run each, at 7dd37238 | p50; p99 in ms | Cores per broker |
+|---|---|---|
+| cc5502be | 1.67; 4.8 | 1.20 |
+| The sum of the loops | 3.81; 9.5 | 1.11 |
+| The busiest loop | 2.04; 7.5 | 1.51 |
+| `io-threads = 0` | 1.70; 5.2 | 1.27 |
+
+**The I/O loop itself thus costs this load 0.35 ms at the median, about 2 ms at the p99, and a fifth more CPU time.** `io-threads = 0` avoids that. The fleet has not run with the new rule, under which its cycle may start later.
+
+## The fall of the rate in an overload
+
+A topic without autoscaling has only pinned runs, which move whole. Of three equal brokers, one saturates first. The others report a low utilization, because their loops are not the limit, so the planner assumed twice the capacity for them.
+`RunBalancer` then gave one of them a second third of the keys, and sometimes moved it back. It now trusts a guessed capacity for a large run only if the two brokers' led loads differ by a factor of 1.5.
+The price is that a slightly slower broker keeps such a run, and its backlog, even if another broker could have carried it.
+
+Each row is one run without a violation, in M records/s. Streams also rolled every 5 to 6 s in all runs, including that of cc5502be.
+
+| Size | Variant | Moves of a third of the keys | Best five seconds | Last four seconds |
+|---|---|---|---|---|
+| 220 B | 7dd37238 | 1 | 3.19 | 2.83 |
+| | Without `TopicLayout` | 1 | 3.34 | 3.15 |
+| | With both fixes | 0 | 2.98 * | 2.86 |
+| | With both fixes | 0 | 3.39 | 3.25 |
+| 1 KB | cc5502be | 0 | 0.79 | 0.80 |
+| | 7dd37238 | 1 | 0.74 * | 0.32 |
+| | Without `TopicLayout` | 0 | 0.84 * | 0.50 |
+| | Without the consumers' changes of replica | 2 | 0.87 | 0.64 |
+| | Without either | 1 | 0.83 | 0.71 |
+| | With both fixes | 2 | 0.86 | 0.60 |
+| | With both fixes | 0 | 0.88 | 0.79 |
+
+\* The virtual machine waited about 40 s for its host's CPUs, in that run or in that pair of runs.
+
+`TopicLayout` ignores pinned keys, so disabling it changed nothing, and those rows are repetitions. No consumer changed its replica by load or by progress in any run of the first set, so they are not the cause. The producers' changes of path were not counted.
+
+**The fix is partial.** One run still moved keys, probably because the loads differed for a moment, or because the target had a measured capacity. At 1 KB, the last second also fell to 0.34 and 0.46 in the two runs without any move, and cc5502be did not fall.
+That cause is unknown. Those runs had written the most to the memory file system, so a longer run with a retention limit should come first.
 
 ## Why the rate did not double
 
