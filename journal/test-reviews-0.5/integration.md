@@ -8,3 +8,5 @@
 | `LossSimulationTest` | Two expected failures, each of one seed, passed once new faults had changed their schedules. The seeds now must be clean. **Their bugs, D17 and W1 of the known issues, are still open, and no test reaches these two forms.** |
 | `CapacityPlacementTest` | The relaxed test of a broker that is slow once a minute has its original condition again, as an [expected failure](../bugs/relapsing-broker-keeps-small-backlog.md). |
 | `RandomCommandTest` | The unknown format version is 7, because 6 is now the current one. |
+
+The [second review](independent-review-2.md) objects to further tests of placement, which are not corrected yet. It does not cover the rows of this page that follow `ConsoleIT`, unless it names them.

@@ -112,7 +112,9 @@ public final class PipelineLoad {
     }
   }
 
-  /** Stage 1 joins two topics and counts each key's records. Stage 2 changes keys. Stage 3 filters. */
+  /**
+   * Stage 1 joins two topics and counts each key's records. Stage 2 changes keys. Stage 3 filters.
+   */
   private static final class Stage implements AssignmentListener {
     private final RangelogClient client;
     private final int number;
