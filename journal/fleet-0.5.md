@@ -77,7 +77,7 @@ The p50 rose from 140 ms to 1.2 s, and was 0.3 s again after 13 s. The median ge
 
 1. **Pacing.** A record passes a paced client link and a paced forwarder link, and then waits 19 ms for its delivery. That is most of the median of 100 ms, also at a tenth of the load.
 2. **The CPU time of deliveries.** Each loop builds its own chunks, indexes and compressed frames.
-3. **The planner still moves too much.** At a steady 0.3 M/s, about a sixth of the ranges moved in 12 s. At 1.5 M/s, a fifth moved in 16 s. The goal is 2% per minute.
+3. **The planner still moves too much.** At a steady 0.3 M/s, a fifth of the ranges moved in 12 s, and at 1.5 M/s in 16 s. The goal is 2% per minute.
 4. **The hosts.** On these machines, the model without any broker logic has a p99 above 1 s. A p99 of 100 ms cannot be shown there.
 
 ## The start of the fleet
