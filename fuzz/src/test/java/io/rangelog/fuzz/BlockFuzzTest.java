@@ -24,7 +24,12 @@ class BlockFuzzTest {
             .setInterval(HashInterval.ALL.toProto())
             .build();
     return Stream.of(
-            builder.buildMarkerBlock(1, List.of(marker)), Samples.buildRecordBlock(builder))
+            builder.buildMarkerBlock(1, List.of(marker)),
+            Samples.buildRecordBlock(builder),
+            Samples.buildRecordBlock(builder)
+                .compress(/* pageBytes= */ 1, /* keepsPlainBlock= */ false),
+            Samples.buildRecordBlock(builder)
+                .compress(/* pageBytes= */ 1024, /* keepsPlainBlock= */ false))
         .map(Samples::copyBytes);
   }
 
@@ -41,7 +46,11 @@ class BlockFuzzTest {
   private static void checkBlocks(byte[] bytes) {
     WireReader reader = new WireReader(bytes);
     while (reader.hasRemaining()) {
-      Block block = Block.read(reader);
+      Block stored = Block.read(reader);
+      stored.readProducerSummaries();
+      stored.readRecords(stored.getRecordCount() / 2, stored.getRecordCount());
+      Block block = stored.decompress();
+      ParserCheck.checkAccepted(() -> Block.read(new WireReader(Samples.copyBytes(block))));
       ParserCheck.checkAccepted(() -> DeliveryFuzzTest.encodeDelivery(block, TWO_INTERVALS));
       byte[] payload = DeliveryFuzzTest.encodeDelivery(block, IntervalSet.ALL);
       block.readMarkers();

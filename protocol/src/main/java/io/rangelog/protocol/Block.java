@@ -8,7 +8,9 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable unit of replication: records sorted by key hash, or markers.
@@ -23,6 +25,10 @@ import java.util.zip.CRC32C;
  *
  * <p>The records have consecutive positions that end at the last position. A marker block has one
  * position. The first block of a stream has previous position 0.
+ *
+ * <p>That is a <i>plain</i> block. A <i>compressed</i> one has the same header, key hashes and
+ * summaries, and holds its records in {@link BlockPages}. Only {@link #getRecordOffset} needs a
+ * plain block.
  */
 public final class Block {
   public static final int HEADER_BYTES = 45;
@@ -36,12 +42,18 @@ public final class Block {
   /** Version 1 differs only in that it has no automatic producer IDs with send times. */
   public static final int VERSION = 2;
 
+  /** Written from feature version 0.5 on. It decompresses to {@link #VERSION}. */
+  public static final int COMPRESSED_VERSION = 3;
+
   static final int CHECKSUM_OFFSET = 4;
   static final int CONTENT_OFFSET = 8;
   static final int INDEX_ENTRY_BYTES = 12;
 
   private final byte[] array;
   private final int offset;
+
+  /** The plain form of a compressed block, if it was kept. */
+  private volatile @Nullable Block keptPlainBlock;
 
   private Block(byte[] array, int offset) {
     this.array = array;
@@ -114,6 +126,70 @@ public final class Block {
     return getInt(0);
   }
 
+  /** Returns the size of the result of {@link #decompress}, which is at most {@link #MAX_BYTES}. */
+  public int getPlainSizeBytes() {
+    return getInt(isCompressed() ? BlockPages.PLAIN_SIZE_OFFSET : 0);
+  }
+
+  public boolean isCompressed() {
+    return getVersion() == COMPRESSED_VERSION;
+  }
+
+  /**
+   * Returns the compressed form of this plain block of records, even if that is larger.
+   *
+   * @param keepsPlainBlock whether the result refers to this block, which spares its decompression
+   */
+  public Block compress(int pageBytes, boolean keepsPlainBlock) {
+    if (getVersion() != VERSION || getRecordCount() == 0) {
+      throw new IllegalStateException(
+          "a block of version %d with %d records cannot be compressed"
+              .formatted(getVersion(), getRecordCount()));
+    }
+    Block compressed = new Block(BlockPages.compressBlock(this, pageBytes), 0);
+    compressed.keptPlainBlock = keepsPlainBlock ? this : null;
+    return compressed;
+  }
+
+  /**
+   * Returns this block if it is plain, and else the exact block that was compressed. That allocates
+   * {@link #getPlainSizeBytes}, which the caller must have counted toward its limit.
+   *
+   * @throws MalformedDataException if a page is damaged
+   */
+  public Block decompress() {
+    Block kept = isCompressed() ? keptPlainBlock : this;
+    return kept != null ? kept : new Block(BlockPages.decompressBlock(this), 0);
+  }
+
+  /** Like {@link #decompress}, and keeps the result for all threads that share this object. */
+  public Block decompressOnce() {
+    if (isCompressed() && keptPlainBlock == null) {
+      synchronized (this) {
+        keptPlainBlock = decompress();
+      }
+    }
+    return decompress();
+  }
+
+  /**
+   * Returns a reader of the encoded records in [fromIndex, toIndex), of a block of either kind. It
+   * decompresses only the pages that hold them.
+   *
+   * @throws MalformedDataException if one of those pages is damaged
+   */
+  public WireReader readRecords(int fromIndex, int toIndex) {
+    Objects.checkFromToIndex(fromIndex, toIndex, getRecordCount());
+    if (fromIndex == toIndex) {
+      return new WireReader(array, offset, 0);
+    }
+    if (isCompressed()) {
+      return BlockPages.readRecords(this, fromIndex, toIndex);
+    }
+    int startOffset = getRecordOffset(fromIndex);
+    return new WireReader(array, startOffset, getRecordOffset(toIndex) - startOffset);
+  }
+
   public int getVersion() {
     return array[offset + CONTENT_OFFSET];
   }
@@ -144,11 +220,20 @@ public final class Block {
   }
 
   public long getKeyHash(int recordIndex) {
-    return getLong(HEADER_BYTES + recordIndex * INDEX_ENTRY_BYTES);
+    return getLong(
+        isCompressed()
+            ? BlockPages.INDEX_OFFSET + recordIndex * Long.BYTES
+            : HEADER_BYTES + recordIndex * INDEX_ENTRY_BYTES);
   }
 
-  /** Returns the array offset of a record; for the record count, the end of the last record. */
+  /**
+   * Returns the array offset of a record of this plain block; for the record count, the end of the
+   * last record.
+   */
   public int getRecordOffset(int recordIndex) {
+    if (isCompressed()) {
+      throw new IllegalStateException("a compressed block has no record offsets");
+    }
     return offset
         + (recordIndex == 0
             ? HEADER_BYTES + getRecordCount() * INDEX_ENTRY_BYTES
@@ -187,8 +272,15 @@ public final class Block {
   /** Returns a reader of the encoded producer summaries, of which a marker block has none. */
   public WireReader createSummaryReader() {
     int end = offset + getSizeBytes();
-    int start = getRecordCount() > 0 ? getRecordOffset(getRecordCount()) : end;
+    int start = getRecordCount() > 0 ? getTrailerOffset() : end;
     return new WireReader(array, start, end - start);
+  }
+
+  /** Returns the array offset of the producer summaries or markers. */
+  int getTrailerOffset() {
+    return isCompressed()
+        ? offset + getInt(BlockPages.SUMMARY_OFFSET_OFFSET)
+        : getRecordOffset(getRecordCount());
   }
 
   public List<Marker> readMarkers() {
@@ -200,17 +292,21 @@ public final class Block {
   }
 
   private void checkStructure() {
-    if (array[offset + CONTENT_OFFSET] < 1 || array[offset + CONTENT_OFFSET] > VERSION) {
-      throw new MalformedDataException(
-          "unsupported block version " + array[offset + CONTENT_OFFSET]);
+    if (getVersion() < 1 || getVersion() > COMPRESSED_VERSION) {
+      throw new MalformedDataException("unsupported block version " + getVersion());
     }
     int recordCount = getRecordCount();
     if (recordCount < 0
-        || recordCount > (getSizeBytes() - HEADER_BYTES) / INDEX_ENTRY_BYTES
+        || recordCount
+            > (getSizeBytes() - HEADER_BYTES) / (isCompressed() ? Long.BYTES : INDEX_ENTRY_BYTES)
         || getPreviousPosition() < 0
         || getLastPosition() < 0
         || getLastPosition() - getPreviousPosition() < Math.max(1, recordCount)) {
       throw new MalformedDataException("block header has invalid positions or record count");
+    }
+    if (isCompressed()) {
+      BlockPages.checkStructure(this);
+      return;
     }
     for (int i = 0; i < recordCount; i++) {
       int end = getRecordOffset(i + 1);
@@ -220,7 +316,7 @@ public final class Block {
     }
   }
 
-  private int getInt(int fieldOffset) {
+  int getInt(int fieldOffset) {
     return (int) WireWriter.INT.get(array, offset + fieldOffset);
   }
 

@@ -26,15 +26,26 @@ public final class ZstdCodec {
 
   /** Appends the compressed form of the first {@code length} bytes of {@code source}. */
   public static void compress(byte[] source, int length, WireWriter target) {
+    compress(
+        source, 0, length, length <= MAX_SMALL_FRAME_BYTES ? SMALL_FRAME_LEVEL : LEVEL, target);
+  }
+
+  /** Appends a frame that is stored, and so repays its Huffman tables at any size. */
+  static void compressPage(byte[] source, int offset, int length, WireWriter target) {
+    compress(source, offset, length, LEVEL, target);
+  }
+
+  private static void compress(
+      byte[] source, int offset, int length, int level, WireWriter target) {
     int maxLength = (int) Zstd.compressBound(length);
     target.ensureCapacity(maxLength);
     ZstdCompressCtx pooled = COMPRESSORS.poll();
     ZstdCompressCtx context = pooled != null ? pooled : new ZstdCompressCtx().setChecksum(true);
     try {
-      context.setLevel(length <= MAX_SMALL_FRAME_BYTES ? SMALL_FRAME_LEVEL : LEVEL);
+      context.setLevel(level);
       target.advance(
           context.compressByteArray(
-              target.getArray(), target.getSize(), maxLength, source, 0, length));
+              target.getArray(), target.getSize(), maxLength, source, offset, length));
     } finally {
       COMPRESSORS.add(context);
     }
@@ -51,22 +62,29 @@ public final class ZstdCodec {
    * @throws MalformedDataException if the data is corrupt or has another size
    */
   public static void decompress(byte[] source, int offset, int length, byte[] target) {
+    decompress(source, offset, length, target, 0, target.length);
+  }
+
+  /** Like the other overload, for a part of {@code target}. */
+  static void decompress(
+      byte[] source, int offset, int length, byte[] target, int targetOffset, int targetLength) {
     ZstdDecompressCtx pooled = DECOMPRESSORS.poll();
     ZstdDecompressCtx context = pooled != null ? pooled : new ZstdDecompressCtx();
     int sizeBytes;
     try {
-      sizeBytes = context.decompressByteArray(target, 0, target.length, source, offset, length);
+      sizeBytes =
+          context.decompressByteArray(target, targetOffset, targetLength, source, offset, length);
     } catch (ZstdException e) {
       throw new MalformedDataException(
           "zstd data of %d bytes does not decompress to the declared %d bytes: %s"
-              .formatted(length, target.length, e.getMessage()),
+              .formatted(length, targetLength, e.getMessage()),
           e);
     } finally {
       DECOMPRESSORS.add(context);
     }
-    if (sizeBytes != target.length) {
+    if (sizeBytes != targetLength) {
       throw new MalformedDataException(
-          "zstd data holds %d bytes, but %d were declared".formatted(sizeBytes, target.length));
+          "zstd data holds %d bytes, but %d were declared".formatted(sizeBytes, targetLength));
     }
   }
 }
