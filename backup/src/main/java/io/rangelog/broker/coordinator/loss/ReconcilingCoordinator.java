@@ -152,7 +152,8 @@ public final class ReconcilingCoordinator implements ShardCoordinator {
       return;
     }
     BrokerIdentity sender = reports.getSender();
-    if (!services.brokers().areRegistered(List.of(sender.getBrokerId()))) {
+    // Another coordinator's reports have no sender, and the default one is broker 0 without a disk.
+    if (!reports.hasSender() || !services.brokers().areRegistered(List.of(sender.getBrokerId()))) {
       return;
     }
     services.brokers().onHeard(sender);

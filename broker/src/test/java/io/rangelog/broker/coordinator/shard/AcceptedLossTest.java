@@ -7,6 +7,8 @@ import io.rangelog.broker.metadata.LossSpans;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.ReplicaId;
 import io.rangelog.broker.metadata.SnapshotEncoder;
+import io.rangelog.broker.proto.ShardReport;
+import io.rangelog.broker.proto.StreamReports;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.GetRoutes;
@@ -167,6 +169,21 @@ class AcceptedLossTest {
 
     assertThat(cluster.getMetadata().findClosedStream(stream.getStreamId()).replicas())
         .isEqualTo(stream.getReplicas());
+  }
+
+  @Test
+  void reportOfAnotherCoordinatorIsNotAttributedToLostBrokerZero() {
+    OpenStream stream = moveTopic(0, 1, 2);
+    acceptLoss(cluster.brokers.getFirst());
+    cluster.dropsCommand = (_, _) -> true;
+    cluster.loseEntriesAfter(SnapshotEncoder.encode(cluster.getMetadata()));
+
+    cluster.sendReports(
+        StreamReports.newBuilder().setShardReport(ShardReport.getDefaultInstance()).build());
+    cluster.runForSeconds(1);
+    cluster.dropsCommand = (_, _) -> false;
+
+    cluster.waitUntilReplaced(stream, 5);
   }
 
   private static void acceptLoss(FakeBroker broker) {

@@ -12,13 +12,28 @@ enum DiskAdmission {
   /** No majority has space. Records fail, while markers still commit. */
   REFUSE;
 
+  /** What the leader knows of one follower. */
+  interface Follower {
+    boolean isDetached();
+
+    boolean isReachable();
+
+    boolean isDiskFull();
+  }
+
   static DiskAdmission evaluateReplicas(
-      DiskSpace leaderSpace, List<FollowerProgress> followers, int majoritySize) {
+      DiskSpace leaderSpace, List<? extends Follower> followers, int majoritySize) {
     boolean hasFullReplica = DiskSpaces.isFull(leaderSpace);
     int writableCount = hasFullReplica ? 0 : 1;
-    for (FollowerProgress follower : followers) {
-      hasFullReplica |= follower.isDiskFull();
-      writableCount += follower.isReachable() && !follower.isDiskFull() ? 1 : 0;
+    for (Follower follower : followers) {
+      if (follower.isDetached()) {
+        // A recovery follows, and the successor stream evaluates its own replicas.
+        writableCount++;
+      } else if (follower.isReachable()) {
+        // The last report of a silent follower may be outdated.
+        hasFullReplica |= follower.isDiskFull();
+        writableCount += follower.isDiskFull() ? 0 : 1;
+      }
     }
     if (hasFullReplica && writableCount < majoritySize) {
       return REFUSE;

@@ -15,7 +15,7 @@ import io.rangelog.runtime.SharedBuffer;
 import java.util.List;
 
 /** Replicates one stream to one follower: directly while it keeps up, else from storage. */
-final class FollowerProgress {
+final class FollowerProgress implements DiskAdmission.Follower {
   private static final byte[] EMPTY_HEADER = {};
 
   private final DataContext context;
@@ -73,7 +73,8 @@ final class FollowerProgress {
     return acknowledgedPosition;
   }
 
-  boolean isDetached() {
+  @Override
+  public boolean isDetached() {
     return detached;
   }
 
@@ -81,11 +82,13 @@ final class FollowerProgress {
     return link.getAdmission();
   }
 
-  boolean isReachable() {
+  @Override
+  public boolean isReachable() {
     return !detached && !link.isSilent();
   }
 
-  boolean isDiskFull() {
+  @Override
+  public boolean isDiskFull() {
     return diskFull;
   }
 
