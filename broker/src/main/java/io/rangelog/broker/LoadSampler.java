@@ -19,9 +19,13 @@ import io.rangelog.runtime.LoopUsage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns the data plane's counters into the broker's gossiped load and its planner report. */
 final class LoadSampler {
+  private static final Logger LOG = LoggerFactory.getLogger(LoadSampler.class);
+
   /** The rates are means over this many ticks. */
   private static final int WINDOW_TICKS = 10;
 
@@ -55,6 +59,7 @@ final class LoadSampler {
   private final DeliveryService delivery;
   private final ProducerBudget producerBudget;
   private final List<Sample> samples = new ArrayList<>();
+  private final BacklogLog backlogLog = new BacklogLog(LOG::info);
   private volatile boolean hasBacklog;
   private volatile BrokerReport report = BrokerReport.getDefaultInstance();
   private volatile BrokerLoad load = BrokerLoad.NONE;
@@ -131,6 +136,12 @@ final class LoadSampler {
             MemoryLimits.getDefaultInstance());
     report = createReport(recent, samples.subList(samples.indexOf(recent) + 1, samples.size()));
     updateRepairBudget(last, current);
+    backlogLog.addSample(
+        current.timeNanos(),
+        admission.medianNanos(),
+        current.commitDelayNanos(),
+        delivery.getStatistics().laggingSubscriptionCount(),
+        load);
   }
 
   private List<LoopUsage> readIoUsages() {

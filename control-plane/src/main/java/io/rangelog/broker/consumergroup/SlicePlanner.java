@@ -8,9 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Proposes new targets when workers or brokers change, and drops the groups of deleted topics. */
 final class SlicePlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(SlicePlanner.class);
   private final EventLoop loop;
   private final GroupTable table;
   private final GroupProposer proposer;
@@ -64,6 +67,8 @@ final class SlicePlanner {
     List<IntervalSet> slices = getBalancer(group).computeTargets(topic, loop.getMonotonicNanos());
     boolean forgetsSlices = !group.workersBeforeLeave.isEmpty() && !getBalancer(group).hasVacancy();
     if (forgetsSlices || !slices.equals(group.getTargets())) {
+      LOG.info(
+          "Dividing the keys of group {} among {} workers", group.getKey().name(), slices.size());
       GroupChange.Targets.Builder targets =
           GroupChange.Targets.newBuilder().setForgetsSlices(forgetsSlices);
       for (GroupMember worker : group.getWorkers()) {

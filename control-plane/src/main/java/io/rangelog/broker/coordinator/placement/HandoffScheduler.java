@@ -4,6 +4,7 @@ import io.rangelog.broker.coordinator.CoordinatorContext;
 import io.rangelog.broker.coordinator.MaintenanceConfig;
 import io.rangelog.broker.coordinator.PollTimer;
 import io.rangelog.broker.coordinator.placement.ProposedHandoff.Priority;
+import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Topic;
 import io.rangelog.broker.policy.Handoff;
 import io.rangelog.broker.policy.Plan;
@@ -14,6 +15,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when the handoffs that the policies propose start, and when a repair does. It is the only
@@ -29,6 +32,7 @@ import java.util.Map;
  * <p>Recoveries, drains and forced handoffs do not pass through it, since someone waits for them.
  */
 public final class HandoffScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(HandoffScheduler.class);
   private static final long POLL_INTERVAL_NANOS = 25_000_000;
 
   /** Up to this many streams, an idle shard runs 12 handoffs at a time and a busy one 3. */
@@ -150,6 +154,16 @@ public final class HandoffScheduler {
       nextStartNanosByBrokerId.put(
           brokerId,
           services.getElapsedNanos() + (long) (config.intervalNanos() / countPerInterval));
+    }
+    if (priority != Priority.ROLL
+        && handoff instanceof StreamReplacement(OpenStream stream, List<Integer> brokerIds)) {
+      LOG.info(
+          "Replacing stream {} of topic {} on brokers {} with one on {}: {}",
+          Long.toHexString(stream.getStreamId()),
+          topic.getName(),
+          stream.getBrokerIds(),
+          brokerIds,
+          priority);
     }
     List<Handoff> moves = handoff.createMoves(planner);
     runningHandoffs.add(new RunningHandoff(topic, priority, moves, computeExpiryNanos()));

@@ -78,6 +78,7 @@ final class LeaderOperations {
     final LeaderStatus.Completion.Builder completion;
     Stage stage = Stage.AWAITING_END;
     long coverageRequestNanos;
+    boolean followsRecovery;
 
     Progress(Operation operation) {
       this.operation = operation;
@@ -176,6 +177,7 @@ final class LeaderOperations {
         stateCopies.addOpen(
             progress.coverageRequest, findPreparedBrokerIds(previous, progress.interval));
         if (followsRecovery(progress, previous)) {
+          progress.followsRecovery = true;
           listener.onRecovered(progress.interval);
         }
       }
@@ -325,7 +327,7 @@ final class LeaderOperations {
    */
   private void openInterval(Progress progress) {
     if (progress.stage == Stage.AWAITING_PRODUCER_STATE && isAssigned(progress)) {
-      logLongWait(progress);
+      logOpening(progress);
       long minPosition = progress.operation.getOpen().getStartPosition() + 1;
       listener.onOpening(leader, progress.interval);
       endSchedule.appendMarkersDueAt(minPosition);
@@ -333,13 +335,18 @@ final class LeaderOperations {
     }
   }
 
-  /** Intervals that have waited together are logged once. */
-  private void logLongWait(Progress progress) {
+  /** Logs a recovery or a long wait. Intervals that open together are logged once. */
+  private void logOpening(Progress progress) {
     long nowNanos = loop.getMonotonicNanos();
     long waitMillis = (nowNanos - progress.coverageRequestNanos) / 1_000_000;
-    if (waitMillis >= MIN_LOGGED_WAIT_MILLIS && nowNanos >= nextWaitLogNanos) {
+    if ((progress.followsRecovery || waitMillis >= MIN_LOGGED_WAIT_MILLIS)
+        && nowNanos >= nextWaitLogNanos) {
       nextWaitLogNanos = nowNanos + MIN_LOGGED_WAIT_MILLIS * 1_000_000;
-      LOG.info("The keys {} waited {} ms for their producer state", progress.interval, waitMillis);
+      LOG.info(
+          "The keys {} open after a {}, and waited {} ms for their producer state",
+          progress.interval,
+          progress.followsRecovery ? "recovery" : "handoff",
+          waitMillis);
     }
   }
 

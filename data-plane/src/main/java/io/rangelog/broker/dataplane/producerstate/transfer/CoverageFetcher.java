@@ -288,7 +288,7 @@ public final class CoverageFetcher {
 
     private void scanAllRows(Source source, IntConsumer nextStep) {
       source.fullScanner.joinScan(
-          awaitScan(source.fullScanner, nextStep).andThen(_ -> source.onCopied()));
+          awaitScan(source.fullScanner, nextStep).andThen(source::onCopied));
     }
 
     private void scanBlockRows(Source source, IntConsumer nextStep) {
@@ -338,8 +338,17 @@ public final class CoverageFetcher {
           .anyMatch(request -> request.forLeader && request.sources.contains(this));
     }
 
-    void onCopied() {
-      copyNanos = context.loop().getMonotonicNanos();
+    void onCopied(int pageCount) {
+      long nowNanos = context.loop().getMonotonicNanos();
+      // All requests that have joined a scan end together.
+      if (pageCount > 1 && (copyNanos == null || nowNanos - copyNanos > MIN_RETRY_DELAY_NANOS)) {
+        LOG.info(
+            "Copied {} pages of the producer state of topic {} from broker {}",
+            pageCount,
+            topicId,
+            broker.getBrokerId());
+      }
+      copyNanos = nowNanos;
     }
 
     boolean hasRecentCopy() {
