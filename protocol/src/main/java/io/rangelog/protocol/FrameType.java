@@ -59,7 +59,11 @@ public enum FrameType {
   STREAM_ACKNOWLEDGEMENT(53),
   STREAM_NOTICE(54),
   TRANSFER_REQUEST(60),
-  TRANSFER_RESPONSE(61);
+  TRANSFER_RESPONSE(61),
+
+  /** From wire version 6. */
+  LOOKUP_REQUEST(70),
+  LOOKUP_RESPONSE(71);
 
   private static final FrameType[] BY_CODE = new FrameType[256];
 

@@ -36,5 +36,8 @@ public final class Limits {
    */
   public static final long NAME_LEASE_NANOS = 200_000_000;
 
+  /** The lookups that a broker has not answered yet. A client queues further ones. */
+  public static final int MAX_LOOKUPS_PER_CONNECTION = 256;
+
   private Limits() {}
 }

@@ -31,6 +31,7 @@ public final class WireVersion {
       case CLIENT_CONTROL,
           CLIENT_PRODUCE,
           CLIENT_CONSUME,
+          CLIENT_LOOKUP,
           CLIENT_FORWARDING,
           CLIENT_DELIVERY_RELAY ->
           true;

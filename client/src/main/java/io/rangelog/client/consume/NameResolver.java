@@ -48,7 +48,7 @@ public final class NameResolver {
     closed = true;
   }
 
-  static ControlRequest.Builder createRequest(String topicName) {
+  public static ControlRequest.Builder createRequest(String topicName) {
     return ControlRequest.newBuilder()
         .setTopicName(topicName)
         .setGetRoutes(GetRoutes.newBuilder().setPurpose(GetRoutes.Purpose.CONSUME));

@@ -1,5 +1,6 @@
 package io.rangelog.broker.security;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.protocol.FrameType;
@@ -105,7 +106,7 @@ public final class AccessControl {
           admitClient(hello, (_, _) -> acceptor.apply(hello, (_, _) -> false));
       case CLIENT_PRODUCE ->
           admitClient(hello, (scopedHello, grant) -> admitProducer(scopedHello, grant, acceptor));
-      case CLIENT_CONSUME ->
+      case CLIENT_CONSUME, CLIENT_LOOKUP ->
           admitClient(
               hello, (scopedHello, grant) -> acceptor.apply(scopedHello, createAccess(grant)));
       case CONNECTION_KIND_UNSPECIFIED, UNRECOGNIZED ->
@@ -193,6 +194,18 @@ public final class AccessControl {
       @Override
       public long getOwnerId() {
         return ownerId;
+      }
+
+      @Override
+      public void chargeConsumeQuota(long topicId, int sizeBytes, long nowNanos) {
+        String topicName = Objects.requireNonNullElse(names.findCachedName(topicId), "");
+        traffic.createMeter(grant, Right.CONSUME, topicName).chargeBytes(sizeBytes, nowNanos);
+      }
+
+      @Override
+      public boolean isConsumeQuotaExceeded(long nowNanos) {
+        return grant.quotas().consumeRate() > 0
+            && traffic.createMeter(grant, Right.CONSUME, "").chargeBytes(0, nowNanos) > 0;
       }
     };
   }

@@ -47,6 +47,7 @@ final class AccessRules {
           request.getLocate().getPositionsOnly()
               ? requireOnTarget(request, Right.CONSUME, Right.ADMIN)
               : requireOnTarget(request, Right.CONSUME);
+      case LOCATE_KEY -> requireOnTarget(request, Right.CONSUME);
       case GET_ROUTES ->
           switch (request.getGetRoutes().getPurpose()) {
             case PRODUCE -> requireOnTarget(request, Right.PRODUCE);
@@ -97,6 +98,7 @@ final class AccessRules {
           TOPIC_STATE,
           ROUTES,
           LOCATIONS,
+          KEY_LOCATIONS,
           FORCED_PROGRESS,
           SEAL_LIST,
           UPLOAD_LIST,
@@ -119,7 +121,7 @@ final class AccessRules {
     return switch (type) {
       case PRODUCE, LEADER_PROBE -> List.of(Right.PRODUCE);
       case BARRIER_REQUEST -> LAG_RIGHTS;
-      case SUBSCRIBE -> List.of(Right.CONSUME);
+      case SUBSCRIBE, LOOKUP_REQUEST -> List.of(Right.CONSUME);
       // The handler of each connection kind closes the connection on a type that is not its own.
       case HELLO,
           HELLO_RESPONSE,
@@ -140,6 +142,7 @@ final class AccessRules {
           COMPRESSED_DELIVERY,
           DELIVERY_BATCH,
           DELIVERY_STATUS,
+          LOOKUP_RESPONSE,
           SESSION_SELECT,
           SESSION_CLOSE,
           PEER_CONTROL,

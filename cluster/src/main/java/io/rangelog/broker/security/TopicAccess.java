@@ -18,6 +18,13 @@ public interface TopicAccess {
     return 0;
   }
 
+  /** Counts the response to a lookup. Deliveries are counted by their connection. */
+  default void chargeConsumeQuota(long topicId, int sizeBytes, long nowNanos) {}
+
+  default boolean isConsumeQuotaExceeded(long nowNanos) {
+    return false;
+  }
+
   /** Returns the ID under which the records of a client's {@code producerId} are deduplicated. */
   default ProducerId applyNamespace(ProducerId producerId) {
     return producerId;

@@ -75,6 +75,7 @@ public final class AdminRequests {
           responder.accept(readTopic(request, topic -> listUploads(topic, request)));
       case GET_ROUTES,
           LOCATE,
+          LOCATE_KEY,
           GET_CLUSTER_STATUS,
           GET_HEALTH,
           SET_BROKER_MODE,

@@ -159,7 +159,7 @@ final class TopicCoordinator implements ShardCoordinator {
         RequestValidator.findError(request, services.config().scaling().maxRangeCount());
     if (error.isPresent()) {
       responder.accept(Responses.createFailure(StatusCode.INVALID_ARGUMENT, error.get()));
-    } else if (request.hasGetRoutes() || request.hasLocate()) {
+    } else if (request.hasGetRoutes() || request.hasLocate() || request.hasLocateKey()) {
       routeRequests.onRequest(request, responder);
     } else {
       adminRequests.onRequest(request, responder);

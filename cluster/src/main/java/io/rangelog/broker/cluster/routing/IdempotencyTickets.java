@@ -202,6 +202,7 @@ public final class IdempotencyTickets {
           DESCRIBE_TOPIC,
           GET_ROUTES,
           LOCATE,
+          LOCATE_KEY,
           LIST_SEALS,
           LIST_UPLOADS,
           GET_HEALTH,

@@ -1,0 +1,334 @@
+package io.rangelog.client.lookup;
+import java.util.ArrayList;
+import io.rangelog.runtime.Backoff;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import io.rangelog.client.ConsumerRecord;
+import java.time.Duration;
+import io.rangelog.client.ErrorCode;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.protocol.proto.Failure;
+import java.util.HashMap;
+import java.util.HashSet;
+import io.rangelog.protocol.Hashes;
+import java.time.Instant;
+import io.rangelog.protocol.proto.KeyLocations;
+import io.rangelog.protocol.proto.KeyRun;
+import java.util.List;
+import io.rangelog.protocol.proto.LookupRequest;
+import io.rangelog.protocol.proto.LookupResponse;
+import io.rangelog.protocol.MalformedDataException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.RecordView;
+import java.util.Set;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.protocol.WireReader;
+
+/**
+ * One call of {@code getLatest}. Every request is sent after the call, so any answer is valid, and
+ * a late broker is not given up when another one is asked.
+ */
+final class KeyLookup {
+  private static final long MIN_RETRY_DELAY_NANOS = 5_000_000;
+  private static final long MAX_RETRY_DELAY_NANOS = 200_000_000;
+
+  /** A broker that has not answered by then may be cut off, or have a hung disk. */
+  private static final long LATE_ANSWER_NANOS = 500_000_000;
+
+  /** After this many sealed runs, each further one widens the concurrent searches by one. */
+  private static final int SEQUENTIAL_RUN_COUNT = 8;
+
+  private static final int MAX_CONCURRENT_RUN_COUNT = 16;
+
+  /** Stands for the active run, which only its leader knows. */
+  private static final KeyRun ACTIVE_RUN = KeyRun.getDefaultInstance();
+
+  private record Target(long topicId, KeyRun run, String address) {}
+
+  private final LookupClient client;
+  private final EventLoop loop;
+  private final String topicName;
+  private final ByteString key;
+  private final long keyHash;
+  private final CompletableFuture<Optional<ConsumerRecord>> future;
+  private final long startNanos;
+  private final Backoff backoff;
+  private final List<Attempt> pendingAttempts = new ArrayList<>(1);
+  private final Set<Target> failedTargets = new HashSet<>();
+
+  /** The answers for the sealed runs of {@link #page}. */
+  private final Map<KeyRun, Optional<ConsumerRecord>> resultsByRun = new HashMap<>();
+
+  private LookupMetadata.@Nullable TopicRoutes routes;
+
+  /** Null until the active run is searched. Every record above its position has another key. */
+  private LookupMetadata.@Nullable PageKey pageKey;
+
+  private @Nullable KeyLocations page;
+  private int searchedRunCount;
+  private boolean isRefreshing;
+  private String lastProblem = "no broker has answered";
+
+  KeyLookup(
+      LookupClient client,
+      String topicName,
+      ByteString key,
+      CompletableFuture<Optional<ConsumerRecord>> future) {
+    this.client = client;
+    this.loop = client.getContext().loop();
+    this.topicName = topicName;
+    this.key = key;
+    this.keyHash = Hashes.hashKey(key.toByteArray());
+    this.future = future;
+    this.startNanos = loop.getMonotonicNanos();
+    this.backoff = new Backoff(loop, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+  }
+
+  void onTick() {
+    Duration timeout = client.getContext().config().requestTimeout();
+    if (loop.getMonotonicNanos() - startNanos >= timeout.toNanos()) {
+      failLookup(
+          ErrorCode.TIMEOUT,
+          "the key's latest record in topic '%s' was not determined within %d ms: %s"
+              .formatted(topicName, timeout.toMillis(), lastProblem));
+    } else {
+      advance();
+    }
+  }
+
+  /** Sends whatever request is due, or completes the call. It may be repeated at any time. */
+  void advance() {
+    if (future.isDone()) {
+      client.removeLookup(this);
+    } else if (pageKey == null && routes != null) {
+      String leaderAddress = Objects.requireNonNull(routes.leaderAddresses().get(keyHash));
+      ensureAttempt(routes.topicId(), ACTIVE_RUN, List.of(leaderAddress));
+    } else if (pageKey != null && page != null) {
+      searchPage(pageKey, page);
+    } else if (!isRefreshing) {
+      isRefreshing = true;
+      refreshMetadata();
+    }
+  }
+
+  private void searchPage(LookupMetadata.PageKey currentKey, KeyLocations currentPage) {
+    int maxCount =
+        Math.max(1, Math.min(searchedRunCount - SEQUENTIAL_RUN_COUNT, MAX_CONCURRENT_RUN_COUNT));
+    int unansweredCount = 0;
+    for (KeyLocations.Location location : currentPage.getLocationsList()) {
+      Optional<ConsumerRecord> result = resultsByRun.get(location.getRun());
+      if (result == null && unansweredCount++ < maxCount) {
+        ensureAttempt(currentKey.topicId(), location.getRun(), location.getReplicaAddressesList());
+      } else if (result != null && result.isPresent()) {
+        if (unansweredCount == 0) {
+          completeLookup(result);
+        }
+        return;
+      }
+    }
+    if (unansweredCount == 0) {
+      finishPage(currentKey, currentPage);
+    }
+  }
+
+  private void finishPage(LookupMetadata.PageKey currentKey, KeyLocations currentPage) {
+    switch (currentPage.getEarlierCase()) {
+      case NEXT_POSITION ->
+          startPage(currentKey.topicId(), currentKey.activeRun(), currentPage.getNextPosition());
+      case LOST_RUN ->
+          failLookup(
+              ErrorCode.DATA_LOST,
+              "the key has no record after those of topic '%s' that were appended between %s and %s, which may have been lost with their disks"
+                  .formatted(
+                      topicName,
+                      Instant.ofEpochSecond(0, currentPage.getLostRun().getAfterPosition()),
+                      Instant.ofEpochSecond(0, currentPage.getLostRun().getThroughPosition())));
+      case ARCHIVE_DAMAGE ->
+          failLookup(
+              ErrorCode.ARCHIVE_DAMAGED,
+              "archived records of topic '%s' cannot be read: %s"
+                  .formatted(topicName, currentPage.getArchiveDamage()));
+      case EARLIER_NOT_SET -> completeLookup(Optional.empty());
+    }
+  }
+
+  private void startPage(long topicId, KeyRun activeRun, long throughPosition) {
+    if (throughPosition == 0) {
+      completeLookup(Optional.empty());
+      return;
+    }
+    pageKey = new LookupMetadata.PageKey(topicId, activeRun, throughPosition);
+    page = null;
+    resultsByRun.clear();
+    isRefreshing = true;
+    refreshMetadata();
+  }
+
+  /** Asks a further broker for {@code run}, unless an answer may still come in time. */
+  private void ensureAttempt(long topicId, KeyRun run, List<String> addresses) {
+    List<Target> lateTargets = new ArrayList<>();
+    for (Attempt attempt : pendingAttempts) {
+      if (attempt.target.run().equals(run)) {
+        if (loop.getMonotonicNanos() - attempt.sendNanos < LATE_ANSWER_NANOS) {
+          return;
+        }
+        lateTargets.add(attempt.target);
+      }
+    }
+    for (String address : addresses) {
+      Target target = new Target(topicId, run, address);
+      if (!address.isEmpty() && !lateTargets.contains(target) && !failedTargets.contains(target)) {
+        Attempt attempt = new Attempt(target);
+        pendingAttempts.add(attempt);
+        client.getOrConnect(address).submitCall(attempt);
+        return;
+      }
+    }
+    if (!isRefreshing) {
+      isRefreshing = true;
+      loop.schedule(backoff.computeNextDelayNanos(), this::refreshMetadata);
+    }
+  }
+
+  private void refreshMetadata() {
+    if (future.isDone()) {
+      return;
+    }
+    LookupMetadata.PageKey requestedKey = pageKey;
+    if (requestedKey == null) {
+      client
+          .getMetadata()
+          .getRoutes(
+              topicName,
+              routes,
+              result -> finishRefresh(requestedKey, () -> routes = result),
+              error -> finishRefresh(requestedKey, () -> handleError(error)));
+    } else {
+      client
+          .getMetadata()
+          .getPage(
+              requestedKey,
+              keyHash,
+              page,
+              result -> finishRefresh(requestedKey, () -> page = result),
+              error -> finishRefresh(requestedKey, () -> handleError(error)));
+    }
+  }
+
+  /** Ignores the outcome if the search has moved on to another page. */
+  private void finishRefresh(LookupMetadata.@Nullable PageKey requestedKey, Runnable applyOutcome) {
+    if (Objects.equals(requestedKey, pageKey)) {
+      isRefreshing = false;
+      failedTargets.clear();
+      applyOutcome.run();
+      advance();
+    }
+  }
+
+  /** A shared request may have started, and so time out, before this lookup. */
+  private void handleError(RangelogException error) {
+    if (error.getCode() == ErrorCode.TIMEOUT) {
+      lastProblem = "the topic's coordinator does not answer";
+    } else {
+      future.completeExceptionally(error);
+    }
+  }
+
+  private void completeLookup(Optional<ConsumerRecord> result) {
+    client.removeLookup(this);
+    future.complete(result);
+  }
+
+  private void failLookup(ErrorCode code, String detail) {
+    client.removeLookup(this);
+    future.completeExceptionally(new RangelogException(code, detail));
+  }
+
+  private ConsumerRecord parseRecord(LookupResponse.Record record) {
+    RecordView view = new RecordView();
+    view.read(new WireReader(record.getEncoded().toByteArray()));
+    if (!key.equals(
+        ByteString.copyFrom(view.getArray(), view.getKeyOffset(), view.getKeyLength()))) {
+      throw new MalformedDataException("a lookup has returned a record of another key");
+    }
+    return new FoundRecord(topicName, record.getPosition(), view);
+  }
+
+  /** The request to one broker for one run. */
+  private final class Attempt implements LookupLink.Call {
+    private final Target target;
+    private final long sendNanos = loop.getMonotonicNanos();
+
+    Attempt(Target target) {
+      this.target = target;
+    }
+
+    @Override
+    public boolean isCancelled() {
+      return future.isDone();
+    }
+
+    @Override
+    public LookupRequest.Builder createRequest() {
+      LookupRequest.Builder request =
+          LookupRequest.newBuilder().setTopicId(target.topicId()).setKey(key);
+      return isForActiveRun() ? request : request.setSealedRun(target.run());
+    }
+
+    @Override
+    public void onResponse(LookupResponse response) {
+      KeyRun searched = response.getSearchedRun();
+      if (response.hasRecord()) {
+        addResult(Optional.of(parseRecord(response.getRecord())), searched);
+      } else if (response.hasRefusal()) {
+        addFailure(response.getRefusal());
+      } else if (isForActiveRun()
+          ? response.hasSearchedRun() && searched.getAfterPosition() >= 0
+          : searched.equals(target.run())) {
+        addResult(Optional.empty(), searched);
+      } else {
+        throw new MalformedDataException("a lookup has neither a record nor the requested run");
+      }
+    }
+
+    @Override
+    public void onFailure(Failure failure) {
+      if (failure.getCode() == StatusCode.UNSUPPORTED_VERSION) {
+        failLookup(ErrorCode.UNSUPPORTED_VERSION, failure.getMessage());
+      } else {
+        addFailure(failure.getMessage());
+      }
+    }
+
+    private boolean isForActiveRun() {
+      return target.run().equals(ACTIVE_RUN);
+    }
+
+    private void addResult(Optional<ConsumerRecord> result, KeyRun searched) {
+      pendingAttempts.remove(this);
+      if (!isForActiveRun()) {
+        searchedRunCount++;
+        resultsByRun.put(target.run(), result);
+        advance();
+      } else if (result.isPresent()) {
+        completeLookup(result);
+      } else if (pageKey == null) {
+        startPage(
+            target.topicId(),
+            searched.toBuilder().clearThroughPosition().build(),
+            searched.getAfterPosition());
+      }
+    }
+
+    private void addFailure(String problem) {
+      pendingAttempts.remove(this);
+      failedTargets.add(target);
+      lastProblem = target.address() + ": " + problem;
+      advance();
+    }
+  }
+}

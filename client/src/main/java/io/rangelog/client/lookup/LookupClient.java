@@ -1,0 +1,74 @@
+package io.rangelog.client.lookup;
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.control.ControlClient;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import io.rangelog.client.common.LoopContext;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import io.rangelog.client.common.Ticker;
+
+/** The lookups of one client, and the connections and metadata that they share. On one loop. */
+public final class LookupClient {
+  private final LoopContext context;
+  private final LookupMetadata metadata;
+  private final Map<String, LookupLink> linksByAddress = new LinkedHashMap<>();
+  private final Set<KeyLookup> lookups = new LinkedHashSet<>();
+  private final Ticker.Listener tickListener = this::onTick;
+
+  public LookupClient(LoopContext context, ControlClient control) {
+    this.context = context;
+    this.metadata = new LookupMetadata(context.loop(), control);
+  }
+
+  /** Completes {@code future}, unless this client is closed first. */
+  public void startLookup(
+      String topicName, ByteString key, CompletableFuture<Optional<ConsumerRecord>> future) {
+    KeyLookup lookup = new KeyLookup(this, topicName, key, future);
+    lookups.add(lookup);
+    context.ticker().addListener(tickListener);
+    lookup.advance();
+  }
+
+  public void close() {
+    context.ticker().removeListener(tickListener);
+    linksByAddress.values().forEach(LookupLink::close);
+    linksByAddress.clear();
+    lookups.clear();
+  }
+
+  LoopContext getContext() {
+    return context;
+  }
+
+  LookupMetadata getMetadata() {
+    return metadata;
+  }
+
+  LookupLink getOrConnect(String address) {
+    LookupLink link = linksByAddress.get(address);
+    if (link == null || link.isClosed()) {
+      link = new LookupLink(context, address);
+      linksByAddress.put(address, link);
+    }
+    return link;
+  }
+
+  void removeLookup(KeyLookup lookup) {
+    lookups.remove(lookup);
+  }
+
+  private void onTick() {
+    metadata.removeExpiredPages();
+    List.copyOf(linksByAddress.values()).forEach(LookupLink::onTick);
+    linksByAddress.values().removeIf(LookupLink::isClosed);
+    List.copyOf(lookups).forEach(KeyLookup::onTick);
+    if (lookups.isEmpty() && linksByAddress.isEmpty()) {
+      context.ticker().removeListener(tickListener);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.rangelog.client.lookup;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.Limits;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.rangelog.protocol.proto.LookupRequest;
+import io.rangelog.protocol.proto.LookupResponse;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.protocol.MalformedDataException;
+import java.util.Map;
+import io.rangelog.protocol.Messages;
+import java.util.Queue;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.client.common.Ticker;
+import io.rangelog.protocol.WireVersion;
+
+/** A lookup connection to one broker, which is closed when it is silent or idle. */
+final class LookupLink implements ConnectionHandler {
+  private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
+
+  private static final Hello HELLO =
+      Hello.newBuilder()
+          .setKind(ConnectionKind.CLIENT_LOOKUP)
+          .setMinVersion(WireVersion.V0_5)
+          .build();
+
+  /** One request. Exactly one of its callbacks runs, unless it is cancelled or the client closed. */
+  interface Call {
+    boolean isCancelled();
+
+    LookupRequest.Builder createRequest();
+
+    /** Throws {@link MalformedDataException} if {@code response} does not answer the request. */
+    void onResponse(LookupResponse response);
+
+    void onFailure(Failure failure);
+  }
+
+  private final LoopContext context;
+  private final Connection connection;
+  private final Queue<Call> unsentCalls = new ArrayDeque<>();
+  private final Map<Long, Call> callsByRequestId = new LinkedHashMap<>();
+  private long nextRequestId = 1;
+  private int silentTickCount;
+  private int idleTickCount;
+  private boolean open;
+  private boolean closed;
+
+  LookupLink(LoopContext context, String address) {
+    this.context = context;
+    this.connection = context.network().connect(context.loop(), address, HELLO, this);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  void submitCall(Call call) {
+    idleTickCount = 0;
+    unsentCalls.add(call);
+    sendCalls();
+  }
+
+  void onTick() {
+    unsentCalls.removeIf(Call::isCancelled);
+    if (open && callsByRequestId.isEmpty()) {
+      silentTickCount = 0;
+      if (++idleTickCount * Ticker.INTERVAL_NANOS >= IDLE_TIMEOUT_NANOS) {
+        close();
+      }
+    } else if (context.exceedsSilenceTimeout(++silentTickCount, open)) {
+      connection.close();
+      onClose(
+          Failure.newBuilder()
+              .setCode(StatusCode.UNAVAILABLE)
+              .setMessage("silent for " + context.config().silenceTimeout().toMillis() + " ms")
+              .build());
+    } else if (open && silentTickCount > 1) {
+      // The broker returns it, which tells a slow search from a lost connection.
+      connection.send(FrameType.HEARTBEAT, new byte[0]);
+    }
+  }
+
+  void close() {
+    closed = true;
+    connection.close();
+  }
+
+  @Override
+  public void onOpen() {
+    open = true;
+    silentTickCount = 0;
+    sendCalls();
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    silentTickCount = 0;
+    switch (type) {
+      case HEARTBEAT -> {}
+      case LOOKUP_RESPONSE -> onResponse(Messages.parse(LookupResponse.parser(), payload));
+      default -> throw new MalformedDataException("unexpected " + type + " on a lookup connection");
+    }
+  }
+
+  @Override
+  public void onPartialFrame() {
+    silentTickCount = 0;
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    closed = true;
+    List<Call> calls = new ArrayList<>(callsByRequestId.values());
+    calls.addAll(unsentCalls);
+    callsByRequestId.clear();
+    unsentCalls.clear();
+    calls.forEach(call -> call.onFailure(failure));
+  }
+
+  private void onResponse(LookupResponse response) {
+    Call call = callsByRequestId.get(response.getRequestId());
+    if (call == null) {
+      throw new MalformedDataException("no lookup has the request ID " + response.getRequestId());
+    }
+    // A malformed response leaves the call for onClose.
+    call.onResponse(response);
+    callsByRequestId.remove(response.getRequestId());
+    sendCalls();
+  }
+
+  private void sendCalls() {
+    while (open
+        && !unsentCalls.isEmpty()
+        && callsByRequestId.size() < Limits.MAX_LOOKUPS_PER_CONNECTION) {
+      Call call = unsentCalls.remove();
+      if (!call.isCancelled()) {
+        callsByRequestId.put(nextRequestId, call);
+        connection.send(
+            FrameType.LOOKUP_REQUEST, call.createRequest().setRequestId(nextRequestId++).build());
+      }
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.rangelog.client.lookup;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.rangelog.client.control.ControlClient;
+import io.rangelog.protocol.proto.ControlRequest;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.protocol.HashInterval;
+import java.util.HashMap;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.KeyLocations;
+import io.rangelog.protocol.proto.KeyRun;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.rangelog.protocol.proto.LocateKey;
+import java.util.Map;
+import io.rangelog.client.consume.NameResolver;
+import org.jspecify.annotations.Nullable;
+import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.proto.Routes;
+
+/** Fetches and caches the routes and the sealed runs that lookups need. */
+final class LookupMetadata {
+  private static final int MAX_TOPIC_COUNT = 256;
+
+  /** Bounds how long a lookup may still ask a replica for a run that retention has deleted. */
+  private static final long PAGE_TIMEOUT_NANOS = 1_000_000_000;
+
+  record TopicRoutes(long topicId, IntervalMap<String> leaderAddresses) {}
+
+  /**
+   * Names the runs at or below a position. They are the same for as long as {@code activeRun}
+   * commits barriers, because an accepted loss ends the active runs of its keys.
+   *
+   * @param activeRun without its end
+   */
+  record PageKey(long topicId, KeyRun activeRun, long throughPosition) {}
+
+  private record Waiter<T>(Consumer<T> onResult, Consumer<RangelogException> onFailure) {}
+
+  private final EventLoop loop;
+  private final ControlClient control;
+
+  /** The least recently fetched comes first. */
+  private final Map<String, TopicRoutes> routesByName = new LinkedHashMap<>();
+
+  private final Map<PageKey, IntervalMap<KeyLocations>> pagesByKey = new HashMap<>();
+  private final Map<String, List<Waiter<TopicRoutes>>> routeWaitersByName = new HashMap<>();
+  private final Map<PageKey, List<Waiter<KeyLocations>>> pageWaitersByKey = new HashMap<>();
+  private long pagesClearedNanos;
+
+  LookupMetadata(EventLoop loop, ControlClient control) {
+    this.loop = loop;
+    this.control = control;
+    this.pagesClearedNanos = loop.getMonotonicNanos();
+  }
+
+  /** Passes the cached routes inline, unless they are {@code outdated}. */
+  void getRoutes(
+      String topicName,
+      @Nullable TopicRoutes outdated,
+      Consumer<TopicRoutes> onResult,
+      Consumer<RangelogException> onFailure) {
+    TopicRoutes cached = routesByName.get(topicName);
+    if (cached != null && cached != outdated) {
+      onResult.accept(cached);
+      return;
+    }
+    shareRequest(
+        routeWaitersByName,
+        topicName,
+        new Waiter<>(onResult, onFailure),
+        shared ->
+            control.sendRequest(
+                NameResolver.createRequest(topicName),
+                response -> shared.onResult().accept(storeRoutes(topicName, response.getRoutes())),
+                shared.onFailure()));
+  }
+
+  /** Passes the cached page inline, unless it is {@code outdated}. */
+  void getPage(
+      PageKey key,
+      long keyHash,
+      @Nullable KeyLocations outdated,
+      Consumer<KeyLocations> onResult,
+      Consumer<RangelogException> onFailure) {
+    removeExpiredPages();
+    IntervalMap<KeyLocations> pages = pagesByKey.get(key);
+    KeyLocations cached = pages == null ? null : pages.get(keyHash);
+    if (cached != null && cached != outdated) {
+      onResult.accept(cached);
+      return;
+    }
+    Consumer<KeyLocations> onSharedPage =
+        page -> {
+          if (HashInterval.fromProto(page.getInterval()).contains(keyHash)) {
+            onResult.accept(page);
+          } else {
+            fetchPage(key, keyHash, new Waiter<>(onResult, onFailure));
+          }
+        };
+    shareRequest(
+        pageWaitersByKey,
+        key,
+        new Waiter<>(onSharedPage, onFailure),
+        shared -> fetchPage(key, keyHash, shared));
+  }
+
+  void removeExpiredPages() {
+    if (loop.getMonotonicNanos() - pagesClearedNanos >= PAGE_TIMEOUT_NANOS) {
+      pagesClearedNanos = loop.getMonotonicNanos();
+      pagesByKey.clear();
+    }
+  }
+
+  private void fetchPage(PageKey key, long keyHash, Waiter<KeyLocations> waiter) {
+    control.sendRequest(
+        ControlRequest.newBuilder()
+            .setTopicId(key.topicId())
+            .setLocateKey(
+                LocateKey.newBuilder()
+                    .setKeyHash(keyHash)
+                    .setThroughPosition(key.throughPosition())),
+        response -> {
+          KeyLocations page = response.getKeyLocations();
+          pagesByKey
+              .computeIfAbsent(key, unused -> new IntervalMap<>())
+              .put(HashInterval.fromProto(page.getInterval()), page);
+          waiter.onResult().accept(page);
+        },
+        waiter.onFailure());
+  }
+
+  private TopicRoutes storeRoutes(String topicName, Routes routes) {
+    IntervalMap<String> leaderAddresses = new IntervalMap<>();
+    for (Routes.Run run : routes.getRunsList()) {
+      leaderAddresses.put(HashInterval.fromProto(run.getInterval()), run.getLeaderAddress());
+    }
+    TopicRoutes stored = new TopicRoutes(routes.getTopicId(), leaderAddresses);
+    routesByName.remove(topicName);
+    routesByName.put(topicName, stored);
+    if (routesByName.size() > MAX_TOPIC_COUNT) {
+      routesByName.remove(routesByName.keySet().iterator().next());
+    }
+    return stored;
+  }
+
+  /** Calls {@code startRequest} unless a request for {@code key} is pending already. */
+  private static <K, T> void shareRequest(
+      Map<K, List<Waiter<T>>> waitersByKey,
+      K key,
+      Waiter<T> waiter,
+      Consumer<Waiter<T>> startRequest) {
+    List<Waiter<T>> waiters = waitersByKey.computeIfAbsent(key, unused -> new ArrayList<>());
+    waiters.add(waiter);
+    if (waiters.size() == 1) {
+      startRequest.accept(
+          new Waiter<>(
+              result -> {
+                waitersByKey.remove(key);
+                waiters.forEach(each -> each.onResult().accept(result));
+              },
+              error -> {
+                waitersByKey.remove(key);
+                waiters.forEach(each -> each.onFailure().accept(error));
+              }));
+    }
+  }
+}

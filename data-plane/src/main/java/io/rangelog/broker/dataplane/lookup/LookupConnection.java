@@ -1,0 +1,203 @@
+package io.rangelog.broker.dataplane.lookup;
+import java.util.ArrayDeque;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import io.rangelog.runtime.EventLoop;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.proto.KeyRun;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.proto.LookupRequest;
+import io.rangelog.protocol.proto.LookupResponse;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import org.jspecify.annotations.Nullable;
+import io.rangelog.broker.dataplane.delivery.Ownership;
+import java.util.Queue;
+import io.rangelog.broker.security.TopicAccess;
+
+/** The broker's end of one client's lookup connection: its rights, its quota and its memory. */
+final class LookupConnection implements ConnectionHandler {
+  /** Each may return a record of the maximum size. */
+  private static final int MAX_SEARCH_COUNT = 8;
+
+  private static final long MAX_QUEUED_BYTES = 512 << 10;
+
+  /** What a search counts toward the quota if its response is smaller. */
+  private static final int MIN_CHARGED_BYTES = 1 << 10;
+
+  /** A request with a key of the maximum size, and its callbacks. */
+  private static final int HEAP_BYTES_PER_REQUEST = Limits.MAX_KEY_BYTES + 512;
+
+  private static final long RESUME_DELAY_NANOS = 5_000_000;
+
+  /** Searches wait in two queues, so that those of a slow archive delay no local one. */
+  private static final class SearchQueue {
+    private final Queue<Runnable> waitingSearches = new ArrayDeque<>(0);
+    private int runningCount;
+  }
+
+  private final LookupWorker worker;
+  private final EventLoop loop;
+  private final Connection connection;
+  private final TopicAccess access;
+  private final SearchQueue localSearches = new SearchQueue();
+  private final SearchQueue remoteSearches = new SearchQueue();
+  private int unansweredCount;
+  private boolean isResumeScheduled;
+  private boolean isStarting;
+  private boolean closed;
+
+  LookupConnection(LookupWorker worker, Connection connection, TopicAccess access) {
+    this.worker = worker;
+    this.loop = worker.getLoop();
+    this.connection = connection;
+    this.access = access;
+  }
+
+  @Override
+  public void onFrame(FrameType type, byte[] payload) {
+    switch (type) {
+      case LOOKUP_REQUEST -> onRequest(Messages.parse(LookupRequest.parser(), payload));
+      case HEARTBEAT -> {
+        if (connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+          connection.send(FrameType.HEARTBEAT, new byte[0]);
+        }
+      }
+      default -> throw new MalformedDataException("unexpected " + type + " on a lookup connection");
+    }
+  }
+
+  @Override
+  public void onClose(Failure failure) {
+    closed = true;
+    startSearches();
+  }
+
+  private void onRequest(LookupRequest request) {
+    KeyRun run = request.getSealedRun();
+    if (request.getKey().size() > Limits.MAX_KEY_BYTES
+        || (request.hasSealedRun()
+            && (run.getAfterPosition() < 0
+                || run.getThroughPosition() <= run.getAfterPosition()))) {
+      throw new MalformedDataException(
+          "invalid lookup of a %d-byte key in positions (%d, %d]"
+              .formatted(
+                  request.getKey().size(), run.getAfterPosition(), run.getThroughPosition()));
+    }
+    if (unansweredCount == Limits.MAX_LOOKUPS_PER_CONNECTION) {
+      throw new MalformedDataException(
+          "a connection has more than " + unansweredCount + " unanswered lookups");
+    }
+    addUnanswered(1);
+    long keyHash = Hashes.hashKey(request.getKey().toByteArray());
+    if (!access.allowsFrame(FrameType.LOOKUP_REQUEST, request.getTopicId())) {
+      // The client then asks for routes, and learns the cause.
+      sendRefusal(request, "the broker has no stream of the topic that the token may read");
+    } else if (request.hasSealedRun()) {
+      worker.acquireView(run.getStreamId(), view -> queueSearch(request, keyHash, view, run));
+    } else {
+      worker.requestBarrier(
+          new LookupBarriers.Request(
+              request.getTopicId(), keyHash, barrier -> onBarrier(request, keyHash, barrier)));
+    }
+  }
+
+  private void onBarrier(
+      LookupRequest request, long keyHash, LookupBarriers.@Nullable Barrier barrier) {
+    if (barrier == null || !barrier.intervals().contains(keyHash)) {
+      sendRefusal(request, "the broker does not lead the key, or has no quorum for it");
+      return;
+    }
+    worker.acquireView(
+        barrier.streamId(),
+        watched -> {
+          long position = barrier.position();
+          Ownership.Span span = watched.getView().ownership().findSpan(keyHash, position - 1);
+          KeyRun.Builder run = KeyRun.newBuilder().setStreamId(barrier.streamId());
+          // Without a span, no view covers the run.
+          run.setAfterPosition(span == null ? 0 : span.startPosition());
+          queueSearch(request, keyHash, watched, run.setThroughPosition(position).build());
+        });
+  }
+
+  private void queueSearch(
+      LookupRequest request, long keyHash, LookupWorker.WatchedView watched, KeyRun run) {
+    SearchQueue queue = watched.getView().remoteSource() == null ? localSearches : remoteSearches;
+    RunSearch search = new RunSearch(worker, watched, request, keyHash, run, () -> closed);
+    queue.waitingSearches.add(
+        () ->
+            search.start(
+                response -> {
+                  worker.releaseView(watched);
+                  queue.runningCount--;
+                  int sizeBytes = sendResponse(request, response);
+                  access.chargeConsumeQuota(
+                      request.getTopicId(),
+                      Math.max(sizeBytes, MIN_CHARGED_BYTES),
+                      loop.getMonotonicNanos());
+                  startSearches();
+                }));
+    startSearches();
+  }
+
+  private void startSearches() {
+    // A search that needs no read ends inline.
+    if (isStarting) {
+      return;
+    }
+    isStarting = true;
+    startSearches(localSearches);
+    startSearches(remoteSearches);
+    isStarting = false;
+  }
+
+  private void startSearches(SearchQueue queue) {
+    while (!queue.waitingSearches.isEmpty() && queue.runningCount < MAX_SEARCH_COUNT) {
+      if (!closed && isPaused()) {
+        scheduleResume();
+        return;
+      }
+      queue.runningCount++;
+      queue.waitingSearches.remove().run();
+    }
+  }
+
+  private boolean isPaused() {
+    return connection.getQueuedBytes() >= MAX_QUEUED_BYTES
+        || access.isConsumeQuotaExceeded(loop.getMonotonicNanos());
+  }
+
+  private void scheduleResume() {
+    if (!isResumeScheduled) {
+      isResumeScheduled = true;
+      loop.schedule(
+          RESUME_DELAY_NANOS,
+          () -> {
+            isResumeScheduled = false;
+            startSearches();
+          });
+    }
+  }
+
+  private void sendRefusal(LookupRequest request, String reason) {
+    sendResponse(request, LookupResponse.newBuilder().setRefusal(reason));
+  }
+
+  /** Returns the size of the response. */
+  private int sendResponse(LookupRequest request, LookupResponse.Builder response) {
+    if (closed) {
+      return 0;
+    }
+    addUnanswered(-1);
+    byte[] payload = response.setRequestId(request.getRequestId()).build().toByteArray();
+    connection.send(FrameType.LOOKUP_RESPONSE, payload);
+    return payload.length;
+  }
+
+  private void addUnanswered(int deltaCount) {
+    unansweredCount += deltaCount;
+    connection.setStateBytes((long) unansweredCount * HEAP_BYTES_PER_REQUEST);
+  }
+}
