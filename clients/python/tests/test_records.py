@@ -43,6 +43,20 @@ class TopicTestCase(unittest.TestCase):
         return [record for batch in consumer for record in batch.records]
 
 
+class LookupTest(TopicTestCase):
+    def test_latest_record_of_a_key_is_returned(self) -> None:
+        self.produce_pairs([(b"\xff+", b"1"), (b"", b"2"), (b"\xff+", b"3"), (b"text", b"4")])
+        record = self.client.get_latest(self.topic, b"\xff+")
+        self.assertEqual(record, self.read_records(key=b"\xff+")[-1])
+        for key, value in (("", b"2"), ("text", b"4")):
+            self.assertEqual(getattr(self.client.get_latest(self.topic, key), "value", None), value)
+
+    def test_absent_key_differs_from_an_absent_topic(self) -> None:
+        self.assertIsNone(self.client.get_latest(self.topic, "absent"))
+        with self.assertRaisesRegex(rangelog.NotFoundError, "TOPIC_NOT_FOUND"):
+            self.client.get_latest(self.topic + "-absent", "absent")
+
+
 class ProducerTest(TopicTestCase):
     def test_sequence_that_is_no_integer_is_refused(self) -> None:
         producer = self.client.create_producer(self.topic, producer_id="outbox")

@@ -1,8 +1,8 @@
 import type { CheckpointStore } from "./checkpoints.js";
 import { Consumer } from "./consumer.js";
-import { CursorError, DataLostError } from "./errors.js";
+import { CursorError, DataLostError, RangelogError } from "./errors.js";
 import { encodeBase64, Producer } from "./producer.js";
-import { formatStart, type Start } from "./records.js";
+import { type ConsumerRecord, createRecord, formatStart, type RecordRow, type Start } from "./records.js";
 import { type ClientOptions, type Request, Transport } from "./transport.js";
 import { type GroupOptions, TransactionalWorker, Worker } from "./worker.js";
 
@@ -75,6 +75,27 @@ export class Client {
       ? new TransactionalWorker(this.#transport, { topic, name }, options, options.store)
       : new Worker(this.#transport, { topic, name }, options);
     return this.#addResource(await Worker.startWorker(worker));
+  }
+
+  /**
+   * Returns the latest retained record of `key`, if there is one. It is at least as new as any
+   * record of that key that was acknowledged before the call.
+   */
+  async getLatest(topic: string, key: string | Uint8Array): Promise<ConsumerRecord | undefined> {
+    try {
+      const { records } = await this.#transport.sendToAnyBroker<{ records: [RecordRow] }>({
+        method: "GET",
+        path: ["topics", topic, "latest"],
+        query: { keyBase64: encodeBase64(key) },
+        requiredFields: ["records"],
+      });
+      return createRecord(records[0]);
+    } catch (error) {
+      if (error instanceof RangelogError && error.code === "KEY_NOT_FOUND") {
+        return undefined;
+      }
+      throw error;
+    }
   }
 
   /** Returns the cursor that `start` means now. */

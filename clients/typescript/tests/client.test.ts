@@ -87,6 +87,15 @@ async function pollSeveralRecords(worker: AsyncIterable<GroupBatch>): Promise<Gr
   throw new Error("the worker was closed");
 }
 
+test("getLatest returns a key's last record, and nothing for an absent key", async () => {
+  await producePairs();
+  const record = await client.getLatest(topic, "parcel-12");
+  assert.equal(`${record?.value}`, "199");
+  assert.deepEqual(record?.headers, [["index", Buffer.from("199")]]);
+  assert.equal(await client.getLatest(topic, Uint8Array.of(0xff)), undefined);
+  await assert.rejects(client.getLatest(`${topic}-absent`, "parcel-12"), NotFoundError);
+});
+
 test("bytes, text and headers are preserved", async () => {
   const bytes = Buffer.from(Array.from({ length: 256 }, (_, index) => index));
   const headers = [

@@ -56,6 +56,17 @@ class ProduceTest(TopicTestCase):
         batches = [json.loads(e["data"]) for e in events if "data" in e and "event" not in e]
         self.assertCountEqual(sum(batches, []), records)
 
+    def test_latest_record_of_a_key_is_returned(self) -> None:
+        records = [{"key": "a", "value": "1"}, {"key": "a", "value": "2"}, {"key": "", "value": ""}]
+        FIRST_BROKER.produce_records(self.topic, records)
+        path = f"{self.path}/latest"
+        self.assertEqual(SECOND_BROKER.send_request("GET", path, key="a"), records[1])
+        self.assertEqual(SECOND_BROKER.send_request("GET", path, key=""), records[2])
+        with self.assertRaisesRegex(ApiError, "404 KEY_NOT_FOUND"):
+            SECOND_BROKER.send_request("GET", path, keyBase64="/w==")
+        with self.assertRaisesRegex(ApiError, "400 INVALID_ARGUMENT"):
+            SECOND_BROKER.send_request("GET", path)
+
     def test_json_values_are_embedded_and_other_values_stay_strings(self) -> None:
         embedded = [{"key": "a", "valueJson": {"weight": [1.5, None], "city": "Zürich"}}]
         quoted = [{"key": "b", "value": text} for text in ["", '1}],"cursor":"x","y":[{"z":1']]

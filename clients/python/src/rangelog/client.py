@@ -12,9 +12,9 @@ from rangelog._process import ProcessLocal
 from rangelog._transport import Transport, format_duration, format_path
 from rangelog.checkpoints import CheckpointStore, GroupId
 from rangelog.consumer import Consumer
-from rangelog.errors import CursorError, DataLostError
+from rangelog.errors import CursorError, DataLostError, RangelogError
 from rangelog.producer import Producer
-from rangelog.records import Start, format_start
+from rangelog.records import Record, Start, format_start
 from rangelog.worker import DataLostHandler, Transaction, TransactionalWorker, Worker
 
 # A broker waits this long for the records before an end, whatever the timeout of the poll is.
@@ -161,6 +161,21 @@ class Client:
         worker = Worker(*arguments) if store is None else TransactionalWorker(*arguments, store)
         self._add_resource(worker)
         return worker
+
+    def get_latest(self, topic: str, key: bytes | str) -> Record | None:
+        """Returns the latest retained record of `key`, or None.
+
+        It is at least as new as any record of that key that was acknowledged before the call.
+        """
+        query = {"keyBase64": b64encode(key.encode() if isinstance(key, str) else key).decode()}
+        path = format_path("topics", topic, "latest")
+        try:
+            response = self._transport.send_to_any_broker("GET", path, query=query)
+        except RangelogError as error:
+            if error.code == "KEY_NOT_FOUND":
+                return None
+            raise
+        return Record._make(response["records"][0])
 
     def resolve_cursor(self, topic: str, start: Start) -> str:
         """Returns the cursor that `start` means now."""

@@ -42,7 +42,7 @@ class DataLostError(RangelogError):
 
     @property
     def resume_cursor(self) -> str:
-        """The cursor from which a new consumer continues after the loss."""
+        """The cursor from which a new consumer continues after the loss. A lookup has none."""
         return str(self.fields["resumeCursor"])
 
 

@@ -377,6 +377,7 @@ public final class Broker {
     return switch (hello.getKind()) {
       case CLIENT_CONTROL, PEER_CONTROL, PEER_REQUESTS -> clusterNode.admit(hello);
       case CLIENT_CONSUME -> node == null ? refuseWhileStarting() : delivery.admitConsumer(hello);
+      case CLIENT_LOOKUP -> node == null ? refuseWhileStarting() : node.admitLookupClient(access);
       case CLIENT_DELIVERY_RELAY -> {
         DeliveryRelay started = relay;
         yield started == null ? refuseWhileStarting() : started.admitClient(hello);

@@ -20,6 +20,7 @@ import io.rangelog.broker.dataplane.leader.LeaderServices;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
 import io.rangelog.broker.dataplane.leader.OutboundReplicationConnections;
 import io.rangelog.broker.dataplane.leader.StreamLeader;
+import io.rangelog.broker.dataplane.lookup.LookupService;
 import io.rangelog.broker.dataplane.produce.KeyHashes;
 import io.rangelog.broker.dataplane.produce.ProduceService;
 import io.rangelog.broker.dataplane.producerstate.ProducerStates;
@@ -68,6 +69,7 @@ final class DataNode {
   private final ReplicaStore replicas;
   private final LeaderServices leaderServices;
   private final ProduceService produceService;
+  private final LookupService lookupService;
   private final ForwardingService forwarding;
   private final LoadSampler loadSampler;
   private Optional<ArchiveService> archive = Optional.empty();
@@ -103,6 +105,7 @@ final class DataNode {
             reportSender,
             totals);
     produceService = new ProduceService(context, ioLoops, totals, commitCycle);
+    lookupService = new LookupService(context, delivery, produceService);
     forwarding =
         new ForwardingService(
             ioLoops.getForwardingLoop(),
@@ -145,6 +148,11 @@ final class DataNode {
   void start() {
     replicas.recoverStreams();
     context.loop().scheduleRepeating(DataPlaneConfig.TICK_NANOS, this::onTick);
+  }
+
+  /** Any thread may call this. */
+  Network.Admission admitLookupClient(TopicAccess access) {
+    return lookupService.admitClient(access);
   }
 
   long getClusterId() {

@@ -8,6 +8,7 @@ import io.rangelog.cli.broker.TokenCommand;
 import io.rangelog.cli.common.StandardStreams;
 import io.rangelog.cli.records.ConsumeCommand;
 import io.rangelog.cli.records.CursorCommand;
+import io.rangelog.cli.records.GetCommand;
 import io.rangelog.cli.records.ProduceCommand;
 import io.rangelog.runtime.Durations;
 import java.io.PrintWriter;
@@ -71,6 +72,7 @@ public final class Main {
             new GroupCommand(streams),
             new ProduceCommand(streams),
             new ConsumeCommand(streams),
+            new GetCommand(streams),
             new CursorCommand(streams),
             new BrokerCommand(streams),
             new TokenCommand(streams),

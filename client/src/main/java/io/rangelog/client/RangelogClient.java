@@ -7,6 +7,7 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
 import io.rangelog.runtime.netty.TlsContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +118,18 @@ public interface RangelogClient extends AutoCloseable {
   }
 
   CompletableFuture<Void> confirmTopicAsync(String topic, Cursor cursor);
+
+  /**
+   * Returns the latest retained record of {@code key}. It is at least as new as any record of that
+   * key that was acknowledged before the call. While that cannot be proved, the call waits, and
+   * fails with {@link ErrorCode#TIMEOUT} after the request timeout. It fails with {@link
+   * ErrorCode#DATA_LOST} if an accepted loss may have taken a newer record.
+   */
+  default Optional<ConsumerRecord> getLatest(String topic, byte[] key) {
+    return awaitResult(getLatestAsync(topic, key));
+  }
+
+  CompletableFuture<Optional<ConsumerRecord>> getLatestAsync(String topic, byte[] key);
 
   default GroupConsumer joinGroup(String topic, String group) {
     return joinGroup(topic, group, GroupOptions.createDefault());

@@ -68,6 +68,7 @@ record Convergence(
     waitUntilEmpty("pending operations", this::findTopicsWithOperations);
     scenario.topics().forEach(plan -> workload.startFinalRead(plan.topic()));
     waitUntilEmpty("final reads", workload::findUnfinishedReaders);
+    waitUntilEmpty("final lookups", workload::findPendingLookups);
     waitUntilEmpty("replacement of machines", lossOperator::listMachinesToReplace);
     waitUntilEmpty("start of brokers", redundancy::findStoppedBrokers);
     waitWhileShrinking("repair of lost data", this::findLossRepairWork);

@@ -248,6 +248,13 @@ public final class Simulation {
         .flatMap(record -> record.getSends().stream())
         .collect(Collectors.groupingBy(SentRecord.Send::outcome, Collectors.counting()))
         .forEach((outcome, count) -> addCount("send " + outcome, count));
+    history
+        .getLookups()
+        .forEach(
+            each ->
+                addCount(
+                    each.record() == null ? "lookups without a record" : "lookups with a record",
+                    1));
     for (Read read : history.getReads()) {
       addCount("read from " + read.getStart().getClass().getSimpleName(), 1);
       addCount("read records", read.getSteps().size());

@@ -71,6 +71,17 @@ class SingleBrokerIT {
   }
 
   @Test
+  void getPrintsTheLatestRecordOfAKey() throws IOException {
+    String latest = "{\"key\":\"a\",\"value\":\"2\"}";
+    CLUSTER.runCommand("topic create latest");
+    CLUSTER.tryCommand("produce latest", "{\"key\":\"a\",\"value\":\"1\"}\n" + latest + "\n");
+
+    assertThat(CLUSTER.runCommand("get latest a").getOutputLines()).containsExactly(latest);
+    assertThat(CLUSTER.runCommand("get latest --key-base64 YQ==").output()).contains(latest);
+    CLUSTER.tryCommand("get latest b", "").requireFailure("KEY_NOT_FOUND", "latest");
+  }
+
+  @Test
   void retentionSizeDeletesOldRecordsAndExpiresTheirCursors() throws Exception {
     CLUSTER
         .tryCommand("topic create sized --retention-bytes 1gb", "")

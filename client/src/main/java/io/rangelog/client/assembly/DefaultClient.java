@@ -1,9 +1,11 @@
 package io.rangelog.client.assembly;
 
+import com.google.protobuf.ByteString;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
 import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
+import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.ErrorCode;
 import io.rangelog.client.Futures;
@@ -33,9 +35,11 @@ import io.rangelog.client.group.GroupJoiner;
 import io.rangelog.client.group.GroupMembership;
 import io.rangelog.client.group.JoinedWorker;
 import io.rangelog.client.group.VisibleGroups;
+import io.rangelog.client.lookup.LookupClient;
 import io.rangelog.client.outbox.OutboxClient;
 import io.rangelog.client.produce.Sender;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.ProducerId;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.Network;
@@ -48,6 +52,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -71,6 +76,7 @@ public final class DefaultClient implements GatewayClient, OutboxClient {
   private final PendingCalls calls;
   private final Sender sender;
   private final NameResolver names;
+  private final LookupClient lookups;
   private final BrokerDiscovery discovery;
   private final AdminClient admin;
   private final GroupJoiner groupJoiner;
@@ -103,6 +109,7 @@ public final class DefaultClient implements GatewayClient, OutboxClient {
     this.calls = new PendingCalls(loops.get(0));
     this.sender = new Sender(firstLoop.context(), firstLoop.control(), calls);
     this.names = new NameResolver(firstLoop.control(), sender.getBarrierRequester());
+    this.lookups = new LookupClient(firstLoop.context(), firstLoop.control());
     this.admin =
         new AdminClient(
             firstLoop.context(), firstLoop.control(), calls, sender::invalidateTopicName);
@@ -234,6 +241,17 @@ public final class DefaultClient implements GatewayClient, OutboxClient {
         ConsumerOptions.createDefault(),
         StartResolver::confirmTopic,
         (resolved, future) -> future.complete(null));
+  }
+
+  @Override
+  public CompletableFuture<Optional<ConsumerRecord>> getLatestAsync(String topic, byte[] key) {
+    Objects.requireNonNull(topic, "topic");
+    if (key.length > Limits.MAX_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "key has " + key.length + " bytes; the limit is " + Limits.MAX_KEY_BYTES);
+    }
+    ByteString keyCopy = ByteString.copyFrom(key);
+    return calls.submitCall(future -> lookups.startLookup(topic, keyCopy, future));
   }
 
   @Override
@@ -427,6 +445,7 @@ public final class DefaultClient implements GatewayClient, OutboxClient {
       openConsumers.forEach(consumer -> consumer.abort(reason));
       firstLoop.context().ticker().removeListener(discovery);
       names.close();
+      lookups.close();
       firstLoop.control().close();
       for (IoLoop ioLoop : ioLoops.subList(1, ioLoops.size())) {
         ioLoop.context().loop().execute(ioLoop.control()::close);

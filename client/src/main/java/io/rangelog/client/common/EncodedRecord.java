@@ -1,13 +1,13 @@
 package io.rangelog.client.common;
 
 import io.rangelog.client.ConsumerRecord;
-import io.rangelog.protocol.HeaderCodec;
-import java.util.List;
-import io.rangelog.protocol.MalformedDataException;
-import io.rangelog.client.RangelogException;
-import io.rangelog.protocol.RecordView;
-import io.rangelog.client.Header;
 import io.rangelog.client.ErrorCode;
+import io.rangelog.client.Header;
+import io.rangelog.client.RangelogException;
+import io.rangelog.protocol.HeaderCodec;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.RecordView;
+import java.util.List;
 
 /** A record inside the bytes that a broker has sent. */
 public abstract class EncodedRecord implements ConsumerRecord {

@@ -1,15 +1,8 @@
 package io.rangelog.client.consume;
 
 import io.rangelog.client.common.EncodedRecord;
-import io.rangelog.client.ConsumerRecord;
-import io.rangelog.client.ErrorCode;
-import io.rangelog.client.Header;
-import io.rangelog.client.RangelogException;
-import io.rangelog.protocol.HeaderCodec;
 import io.rangelog.protocol.IntervalSet;
-import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.RecordView;
-import java.util.List;
 
 /** A record inside the DELIVERY payload that carried it. */
 final class PolledRecord extends EncodedRecord {

@@ -389,7 +389,10 @@ public final class ControlClient {
     private long computeAttemptTimeoutNanos() {
       // A heartbeat needs several attempts within a session timeout.
       boolean isLookup =
-          request.hasGetRoutes() || request.hasLocate() || request.getGroupRequest().hasHeartbeat();
+          request.hasGetRoutes()
+              || request.hasLocate()
+              || request.hasLocateKey()
+              || request.getGroupRequest().hasHeartbeat();
       return (isLookup ? LOOKUP_ATTEMPT_TIMEOUT_NANOS : ADMIN_ATTEMPT_TIMEOUT_NANOS)
               * Math.min(3, 1 + silentAttemptCount / 4)
           + (request.getGroupRequest().hasWatch() ? GroupLimits.MAX_WATCH_TIME.toNanos() : 0)

@@ -1,5 +1,6 @@
 package io.rangelog.client.control;
 
+import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.BrokerEndpoint;
@@ -8,6 +9,8 @@ import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Interval;
 import io.rangelog.protocol.proto.IntervalPosition;
+import io.rangelog.protocol.proto.KeyLocations;
+import io.rangelog.protocol.proto.LocateKey;
 import io.rangelog.protocol.proto.Locations;
 import io.rangelog.protocol.proto.Routes;
 import java.util.List;
@@ -28,6 +31,7 @@ final class ControlResponses {
               toSet(response.getRoutes().getRunsList().stream().map(Routes.Run::getInterval))
                   .equals(IntervalSet.ALL);
           case LOCATE -> answersLocate(request, response.getLocations());
+          case LOCATE_KEY -> answersLocateKey(request.getLocateKey(), response);
           case FORCE_OPERATIONS -> response.hasForcedProgress();
           case LIST_SEALS -> response.hasSealList();
           case LIST_UPLOADS -> response.hasUploadList();
@@ -75,6 +79,17 @@ final class ControlResponses {
             toSet(
                 request.getLocate().getPositionsList().stream()
                     .map(IntervalPosition::getInterval)));
+  }
+
+  /** A next page must be lower, so that a lookup ends. */
+  private static boolean answersLocateKey(LocateKey request, ControlResponse response) {
+    KeyLocations page = response.getKeyLocations();
+    return response.hasKeyLocations()
+        && HashInterval.fromProto(page.getInterval()).contains(request.getKeyHash())
+        && page.getNextPosition() >= 0
+        && page.getNextPosition() < request.getThroughPosition()
+        && page.getLocationsList().stream()
+            .allMatch(location -> location.getRun().getThroughPosition() > 0);
   }
 
   private static IntervalSet toSet(Stream<Interval> intervals) {

@@ -1,4 +1,5 @@
 package io.rangelog.client.lookup;
+
 import io.rangelog.client.common.EncodedRecord;
 import io.rangelog.protocol.RecordView;
 

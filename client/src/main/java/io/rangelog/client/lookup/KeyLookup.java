@@ -1,32 +1,33 @@
 package io.rangelog.client.lookup;
-import java.util.ArrayList;
-import io.rangelog.runtime.Backoff;
+
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
 import io.rangelog.client.ConsumerRecord;
-import java.time.Duration;
 import io.rangelog.client.ErrorCode;
-import io.rangelog.runtime.EventLoop;
-import io.rangelog.protocol.proto.Failure;
-import java.util.HashMap;
-import java.util.HashSet;
+import io.rangelog.client.RangelogException;
 import io.rangelog.protocol.Hashes;
-import java.time.Instant;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.RecordView;
+import io.rangelog.protocol.WireReader;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.KeyLocations;
 import io.rangelog.protocol.proto.KeyRun;
-import java.util.List;
 import io.rangelog.protocol.proto.LookupRequest;
 import io.rangelog.protocol.proto.LookupResponse;
-import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.proto.StatusCode;
+import io.rangelog.runtime.Backoff;
+import io.rangelog.runtime.EventLoop;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import io.rangelog.client.RangelogException;
-import io.rangelog.protocol.RecordView;
 import java.util.Set;
-import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.protocol.WireReader;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call of {@code getLatest}. Every request is sent after the call, so any answer is valid, and

@@ -1,16 +1,17 @@
 package io.rangelog.client.lookup;
+
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
 import io.rangelog.client.ConsumerRecord;
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.Ticker;
 import io.rangelog.client.control.ControlClient;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.rangelog.client.common.LoopContext;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import io.rangelog.client.common.Ticker;
+import java.util.concurrent.CompletableFuture;
 
 /** The lookups of one client, and the connections and metadata that they share. On one loop. */
 public final class LookupClient {

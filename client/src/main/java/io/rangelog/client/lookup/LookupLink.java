@@ -1,25 +1,26 @@
 package io.rangelog.client.lookup;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import io.rangelog.runtime.Connection;
-import io.rangelog.runtime.ConnectionHandler;
+
+import io.rangelog.client.common.LoopContext;
+import io.rangelog.client.common.Ticker;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Failure;
-import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.proto.Hello;
-import io.rangelog.protocol.Limits;
-import java.util.LinkedHashMap;
-import java.util.List;
 import io.rangelog.protocol.proto.LookupRequest;
 import io.rangelog.protocol.proto.LookupResponse;
-import io.rangelog.client.common.LoopContext;
-import io.rangelog.protocol.MalformedDataException;
-import java.util.Map;
-import io.rangelog.protocol.Messages;
-import java.util.Queue;
 import io.rangelog.protocol.proto.StatusCode;
-import io.rangelog.client.common.Ticker;
-import io.rangelog.protocol.WireVersion;
+import io.rangelog.runtime.Connection;
+import io.rangelog.runtime.ConnectionHandler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 
 /** A lookup connection to one broker, which is closed when it is silent or idle. */
 final class LookupLink implements ConnectionHandler {
@@ -31,7 +32,9 @@ final class LookupLink implements ConnectionHandler {
           .setMinVersion(WireVersion.V0_5)
           .build();
 
-  /** One request. Exactly one of its callbacks runs, unless it is cancelled or the client closed. */
+  /**
+   * One request. Exactly one of its callbacks runs, unless it is cancelled or the client closed.
+   */
   interface Call {
     boolean isCancelled();
 

@@ -1,22 +1,23 @@
 package io.rangelog.client.lookup;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+
+import io.rangelog.client.RangelogException;
+import io.rangelog.client.consume.NameResolver;
 import io.rangelog.client.control.ControlClient;
-import io.rangelog.protocol.proto.ControlRequest;
-import io.rangelog.runtime.EventLoop;
 import io.rangelog.protocol.HashInterval;
-import java.util.HashMap;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.KeyLocations;
 import io.rangelog.protocol.proto.KeyRun;
+import io.rangelog.protocol.proto.LocateKey;
+import io.rangelog.protocol.proto.Routes;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.rangelog.protocol.proto.LocateKey;
 import java.util.Map;
-import io.rangelog.client.consume.NameResolver;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.rangelog.client.RangelogException;
-import io.rangelog.protocol.proto.Routes;
 
 /** Fetches and caches the routes and the sealed runs that lookups need. */
 final class LookupMetadata {

@@ -31,6 +31,13 @@ final class RunIndex {
       this.interval = interval;
     }
 
+    @Nullable Node findChild(long hash) {
+      if (lower != null && lower.interval.contains(hash)) {
+        return lower;
+      }
+      return upper != null && upper.interval.contains(hash) ? upper : null;
+    }
+
     /** Returns the index of the first run that ends above {@code position}, or the run count. */
     int findIndexAbove(long position) {
       int lowIndex = 0;
@@ -114,6 +121,28 @@ final class RunIndex {
         searches.add(new Search(gap, nextBoundary));
       }
     }
+  }
+
+  /** Returns the last run of {@code hash} that starts below {@code position}. */
+  @Nullable Run findRunBefore(long hash, long position) {
+    // Each round passes at least one run, unless it finds the one that contains the position.
+    while (position > 0) {
+      long nextPosition = 0;
+      for (Node node = root; node != null; node = node.findChild(hash)) {
+        int index = node.findIndexAbove(position - 1);
+        if (index < node.runs.size()) {
+          Run run = node.runs.get(index);
+          if (run.startPosition() < position && run.interval().contains(hash)) {
+            return run;
+          }
+        }
+        if (index > 0) {
+          nextPosition = Math.max(nextPosition, node.runs.get(index - 1).endPosition());
+        }
+      }
+      position = nextPosition;
+    }
+    return null;
   }
 
   private static void collectCandidates(@Nullable Node node, Search search, List<Run> candidates) {

@@ -413,6 +413,25 @@ public final class Topic {
     return floors.getEntries();
   }
 
+  /** Returns the entry of {@link #getFloors} that contains {@code hash}. */
+  public IntervalMap.Entry<Long> getFloor(long hash) {
+    return new IntervalMap.Entry<>(floors.getIntervalAt(hash), requireNonNull(floors.get(hash)));
+  }
+
+  /**
+   * Returns the last retained run of {@code hash} that starts below {@code position}. The active
+   * run ends at {@code position} for this purpose.
+   */
+  public @Nullable Run findRunBefore(long hash, long position) {
+    OpenStream owner = getOwner(hash);
+    long startPosition = requireNonNull(owner.ownershipStarts.get(hash));
+    if (position <= startPosition) {
+      return runIndex.findRunBefore(hash, position);
+    }
+    HashInterval interval = owner.ownershipStarts.getIntervalAt(hash);
+    return new Run(owner.getStreamId(), interval, startPosition, position, position);
+  }
+
   /** Returns the unfinished and the latest finished forced requests, the oldest first. */
   public Collection<ForcedRequest> getForcedRequests() {
     return Collections.unmodifiableCollection(forcedRequests.values());

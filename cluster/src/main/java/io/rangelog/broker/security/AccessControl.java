@@ -1,6 +1,5 @@
 package io.rangelog.broker.security;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.rangelog.broker.cluster.routing.ControlClientSession;
 import io.rangelog.protocol.FrameType;
@@ -19,6 +18,7 @@ import io.rangelog.runtime.Network;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;

@@ -41,6 +41,7 @@ public final class Api implements AutoCloseable {
     routes.addAll(
         new ConsumeEndpoints(consumers, encodingBudget).createRoutes(clients, compression));
     routes.addAll(new WorkerEndpoints(workers, encodingBudget).createRoutes(clients, compression));
+    routes.add(new LatestEndpoint(consumers.getStateBudget(), encodingBudget).createRoute(clients));
     routes.addAll(new GroupEndpoints().createRoutes(clients));
     routes.addAll(CursorEndpoints.createRoutes(clients, consumers.getStateBudget()));
     return routes.stream().map(new ClusterCheck(clusterId)::wrapRoute).toList();

@@ -167,12 +167,15 @@ final class ConsumeEndpoints {
         .withFilter(HeaderFilter.parseConditions(request.listValues("filter")))
         .withStopAtEnd(request.getBoolean("untilEnd"))
         .withUntil(Selections.parseTime("parameter until", findWithPlusSigns(request, "until")))
-        .withKey(
-            Selections.parseKey(
-                "parameter key",
-                request.findParameter("key"),
-                "parameter keyBase64",
-                findWithPlusSigns(request, "keyBase64")));
+        .withKey(readKey(request));
+  }
+
+  static byte @Nullable [] readKey(Request request) {
+    return Selections.parseKey(
+        "parameter key",
+        request.findParameter("key"),
+        "parameter keyBase64",
+        findWithPlusSigns(request, "keyBase64"));
   }
 
   /** A '+' of a zone offset or of Base64 that was not percent-encoded arrives as a space. */

@@ -15,6 +15,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Writes records as a JSON array on one line. */
 final class JsonEncoder implements RecordEncoder {
+  /** An escaped byte takes six, and a growing buffer exists twice. */
+  static final int EXPANSION_FACTOR = 12;
+
   /** The names and punctuation of a record without headers. */
   private static final int RECORD_OVERHEAD_BYTES = 22;
 
@@ -46,10 +49,9 @@ final class JsonEncoder implements RecordEncoder {
     return output.capacity();
   }
 
-  /** An escaped byte takes six, and a growing buffer exists twice. */
   @Override
   public int getExpansionFactor() {
-    return 12;
+    return EXPANSION_FACTOR;
   }
 
   @Override

@@ -10,10 +10,14 @@ import tools.jackson.databind.node.ObjectNode;
 /** Builds the response to one poll, in the format that the request accepts. */
 sealed interface RecordEncoder permits JsonEncoder, MessagePackEncoder {
   static RecordEncoder createEncoder(Request request, PollSettings settings) {
-    String accepted = request.findHeader(HttpHeaderNames.ACCEPT);
-    return accepted != null && accepted.startsWith(MessagePackEncoder.CONTENT_TYPE)
+    return acceptsMessagePack(request)
         ? new MessagePackEncoder()
         : new JsonEncoder("{\"records\":", settings);
+  }
+
+  static boolean acceptsMessagePack(Request request) {
+    String accepted = request.findHeader(HttpHeaderNames.ACCEPT);
+    return accepted != null && accepted.startsWith(MessagePackEncoder.CONTENT_TYPE);
   }
 
   /** Makes room for the keys and values of {@code records}, and {@code overheadBytes} for each. */

@@ -30,6 +30,7 @@ public final class Checkers {
     diskChecker.checkReplicas();
     producerStateChecker.checkOccurrences();
     SendOrderChecker.checkOccurrences(model);
+    LookupChecker.create(model).checkLookups();
     checkHistory(model.getHistory(), model.getNowNanos());
   }
 

@@ -19,6 +19,7 @@ public final class History {
 
   private final List<SentRecord> records = new ArrayList<>();
   private final List<Read> reads = new ArrayList<>();
+  private final List<Lookup> lookups = new ArrayList<>();
   private final List<GroupHistory> groups = new ArrayList<>();
   private final PipelineRecords pipelineRecords = new PipelineRecords();
   private final List<Impairment> impairments = new ArrayList<>();
@@ -51,6 +52,14 @@ public final class History {
       HistoryTopic topic, String name, boolean usesStore, Read.Start start, long nowNanos) {
     groups.add(new GroupHistory(topic, name, usesStore, start, nowNanos));
     return groups.getLast();
+  }
+
+  public void addLookup(Lookup lookup) {
+    lookups.add(lookup);
+  }
+
+  public List<Lookup> getLookups() {
+    return lookups;
   }
 
   public PipelineRecords getPipelineRecords() {

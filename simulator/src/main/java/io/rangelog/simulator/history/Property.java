@@ -16,6 +16,7 @@ public enum Property {
   I7("a subscriber advances only through proven positions"),
   GROUP("a group skips no record, keeps key order, and fences replaced workers"),
   PIPELINE("the outputs of each committed record are stored once, in order, and no others"),
+  LOOKUP("a lookup returns the latest record of its key"),
   REPLICA_AGREEMENT("replicas hold prefixes of one sequence"),
   WELL_FORMED("brokers and clients accept each other's frames"),
   COMPATIBILITY("the previous release can run until an upgrade is finalized"),

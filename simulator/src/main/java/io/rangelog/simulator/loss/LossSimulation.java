@@ -6,6 +6,7 @@ import io.rangelog.protocol.proto.TopicState;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedNetwork;
 import io.rangelog.simulator.RunResult;
+import io.rangelog.simulator.checker.LookupChecker;
 import io.rangelog.simulator.cluster.SimulatedCluster;
 import io.rangelog.simulator.history.History;
 import io.rangelog.simulator.history.HistoryTopic;
@@ -21,8 +22,10 @@ import io.rangelog.simulator.trace.TraceHash;
 import io.rangelog.simulator.trace.Tracer;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -182,6 +185,16 @@ public final class LossSimulation {
     printTrace("FINAL READS");
     workload.stopRetention().forEach(call -> waitUntil("the end of retention", call::isDone));
     workload.getReadsByTopic().forEach(this::checkTopic);
+    Set<SentRecord> surviving = new HashSet<>(survivingRecords);
+    new LookupChecker(history, record -> listAppends(record, surviving.contains(record)))
+        .checkLookups();
+    addCount("lookups answered", history.getLookups().size());
+  }
+
+  private List<LookupChecker.Append> listAppends(SentRecord record, boolean survives) {
+    return ledger.getAppearances(record).stream()
+        .map(stored -> new LookupChecker.Append(stored.position(), stored.appendNanos(), survives))
+        .toList();
   }
 
   private void checkRestore() {

@@ -14,11 +14,13 @@ import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import io.rangelog.simulator.workload.ClientHost;
 import io.rangelog.simulator.workload.ClientSession;
+import io.rangelog.simulator.workload.LookupCaller;
 import io.rangelog.simulator.workload.MemoryCheckpointStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -42,6 +44,7 @@ final class LossWorkload {
   private final Map<HistoryTopic, List<ReadLog>> readsByTopic = new LinkedHashMap<>();
   private final List<RetryingWriter> writers = new ArrayList<>();
   private final List<ResumingReader> readers = new ArrayList<>();
+  private final LookupCaller lookups;
   private int topicCount;
   private int pendingCreationCount;
   private boolean stopped;
@@ -62,6 +65,15 @@ final class LossWorkload {
         IntStream.range(0, scenario.clientCount())
             .mapToObj(index -> new ClientHost(scheduler, network, "client" + index, config))
             .toList();
+    this.lookups =
+        new LookupCaller(
+            new SplittableRandom(seed),
+            history,
+            _ -> true,
+            error -> history.isLossAccepted() && error.getCode() == ErrorCode.TOPIC_NOT_FOUND);
+    if (scenario.runsLookups()) {
+      clientHosts.forEach(host -> host.addApplication(lookups));
+    }
   }
 
   /** Returns the session of a client that is never paused. */
@@ -118,6 +130,7 @@ final class LossWorkload {
   /** Starts no more sends, forced operations or lag. */
   void stop() {
     stopped = true;
+    lookups.stop();
     writers.forEach(RetryingWriter::stop);
     readers.forEach(ResumingReader::stopLagging);
   }

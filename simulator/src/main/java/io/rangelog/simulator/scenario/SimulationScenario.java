@@ -173,6 +173,11 @@ public record SimulationScenario(
         && !expiresNamedProducers();
   }
 
+  /** Returns whether applications look up keys during the faults. */
+  public boolean runsLookups() {
+    return new SplittableRandom(~seed).nextInt(3) > 0;
+  }
+
   public boolean expiresProducerIds() {
     return dataPlane.maxProducerCount() == SMALL_PRODUCER_LIMIT;
   }

@@ -29,6 +29,8 @@ import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.LookupRequest;
+import io.rangelog.protocol.proto.LookupResponse;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.RouteHint;
@@ -80,6 +82,8 @@ final class FrameFormatter {
               .map(FrameFormatter::formatDelivery)
               .collect(Collectors.joining("; "));
       case DELIVERY_STATUS -> parseAndFormat(DeliveryStatus.parser(), payload);
+      case LOOKUP_REQUEST -> parseAndFormat(LookupRequest.parser(), payload);
+      case LOOKUP_RESPONSE -> parseAndFormat(LookupResponse.parser(), payload);
       case REDIRECT -> parseAndFormat(Redirect.parser(), payload);
       case PEER_CONTROL -> formatPeerFrame(Messages.parse(PeerFrame.parser(), payload));
       case STREAM_START -> parseAndFormat(StreamStart.parser(), payload);

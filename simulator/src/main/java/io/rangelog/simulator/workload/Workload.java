@@ -2,6 +2,7 @@ package io.rangelog.simulator.workload;
 
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ErrorCode;
 import io.rangelog.client.ForwardingMode;
 import io.rangelog.client.RelayMode;
 import io.rangelog.protocol.HashInterval;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -48,6 +50,7 @@ public final class Workload {
   private final List<GroupApplication> groups = new ArrayList<>();
   private final Map<ProbeWriter, Reader> probes = new LinkedHashMap<>();
   private final List<SentRecord> finalRecords = new ArrayList<>();
+  private final LookupCaller lookups;
 
   public Workload(
       Scheduler scheduler, SimulatedNetwork network, History history, SimulationScenario scenario) {
@@ -75,6 +78,16 @@ public final class Workload {
     if (Draws.drawChance(random, 0.3)) {
       recreators.add(new TopicRecreator(random, history));
       probeHost.addApplication(recreators.getLast());
+    }
+    this.lookups =
+        new LookupCaller(
+            new SplittableRandom(scenario.seed()),
+            history,
+            topic -> scenario.topics().stream().anyMatch(plan -> plan.topic().equals(topic)),
+            error -> scenario.mixesReleases() && error.getCode() == ErrorCode.UNSUPPORTED_VERSION);
+    // A barrier is a write, which would hide the stall of an idle stream in the other runs.
+    if (scenario.runsLookups()) {
+      listAllHosts().forEach(host -> host.addApplication(lookups));
     }
   }
 
@@ -104,6 +117,7 @@ public final class Workload {
 
   public void stopWriters() {
     writers.forEach(Writer::stop);
+    lookups.stop();
   }
 
   /** Returns the reads whose consumers are running. */
@@ -182,9 +196,14 @@ public final class Workload {
     readers.forEach(Reader::beginFinishing);
   }
 
-  /** Reads {@code topic} from earliest to the end. */
+  /** Reads {@code topic} from earliest to the end, and looks up some of its keys. */
   public void startFinalRead(HistoryTopic topic) {
     addReader(probeHost, topic, "final", ReaderStyle.PROMPT).beginFinishing();
+    probeHost.addApplication(session -> lookups.startFinalLookups(session, topic));
+  }
+
+  public List<String> findPendingLookups() {
+    return lookups.hasPendingFinalLookups() ? List.of("final lookups") : List.of();
   }
 
   public List<String> findUnfinishedReaders() {

@@ -1,6 +1,7 @@
 package io.rangelog.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.rangelog.broker.security.TokenTable;
 import io.rangelog.client.ClientConfig;
@@ -64,16 +65,44 @@ class QuotaTest {
             %s
             unlimited %s admin=* produce=* consume=* cluster-admin
             limited %s produce=* consume=* produce-rate=%d consume-rate=%4$d
+            restricted %s admin=* produce=* consume=public
             """
                 .formatted(
                     Tokens.VERSION_2_HEADER_PREFIX + "0".repeat(64),
                     Tokens.hashToken("unlimited"),
                     Tokens.hashToken("limited"),
-                    BYTES_PER_SECOND)));
+                    BYTES_PER_SECOND,
+                    Tokens.hashToken("restricted"))));
     cluster.addBroker();
     scheduler.runFor(Duration.ofSeconds(2).toNanos());
     unlimited = createClient("unlimited");
     limited = createClient("limited");
+  }
+
+  @Test
+  void lookupsShareTheConsumeRate() {
+    createTopic("parcels");
+    waitForResult(waitForResult(unlimited.createProducerAsync("parcels")).trySend(KEY, value));
+    long endNanos = scheduler.getNowNanos() + Duration.ofSeconds(DURATION_SECONDS).toNanos();
+    int lookupCount = 0;
+
+    for (; scheduler.getNowNanos() < endNanos && lookupCount < 100; lookupCount++) {
+      assertThat(waitForResult(limited.getLatestAsync("parcels", KEY))).isPresent();
+    }
+
+    int expectedCount = DURATION_SECONDS * BYTES_PER_SECOND / value.length;
+    assertThat(lookupCount).isBetween(expectedCount, expectedCount + 2);
+  }
+
+  @Test
+  void lookupNeedsTheConsumeRightOnItsTopic() {
+    createTopic("parcels");
+    createTopic("public");
+    RangelogClient restricted = createClient("restricted");
+
+    assertThat(waitForResult(restricted.getLatestAsync("public", KEY))).isEmpty();
+    assertThatThrownBy(() -> waitForResult(restricted.getLatestAsync("parcels", KEY)))
+        .hasMessageContaining("PERMISSION_DENIED");
   }
 
   @Test

@@ -1,19 +1,20 @@
 package io.rangelog.broker.coordinator.request;
+
 import io.rangelog.broker.coordinator.archive.ArchiveRoutes;
-import io.rangelog.protocol.proto.BrokerEndpoint;
-import io.rangelog.protocol.HashInterval;
-import io.rangelog.protocol.IntervalMap;
-import io.rangelog.protocol.proto.KeyLocations;
-import io.rangelog.protocol.proto.KeyRun;
-import java.util.List;
-import io.rangelog.protocol.proto.LocateKey;
 import io.rangelog.broker.metadata.Location;
 import io.rangelog.broker.metadata.LossSpans;
-import java.util.Optional;
 import io.rangelog.broker.metadata.Run;
 import io.rangelog.broker.metadata.ShardMetadata;
-import io.rangelog.protocol.proto.StreamRoute;
 import io.rangelog.broker.metadata.Topic;
+import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.BrokerEndpoint;
+import io.rangelog.protocol.proto.KeyLocations;
+import io.rangelog.protocol.proto.KeyRun;
+import io.rangelog.protocol.proto.LocateKey;
+import io.rangelog.protocol.proto.StreamRoute;
+import java.util.List;
+import java.util.Optional;
 
 /** Lists the runs that may have records of one key, from the newest to the oldest. */
 final class KeyRunLister {

@@ -48,7 +48,13 @@ public final class RequestValidator {
       case ALTER_TOPIC -> findSettingsError(request.getAlterTopic().getSettings());
       case LOCATE -> findLocateError(request.getLocate());
       case FORCE_OPERATIONS -> findForceError(request);
-      case LIST_TOPICS, DELETE_TOPIC, DESCRIBE_TOPIC, GET_ROUTES, LOCATE_KEY, LIST_SEALS, LIST_UPLOADS ->
+      case LIST_TOPICS,
+          DELETE_TOPIC,
+          DESCRIBE_TOPIC,
+          GET_ROUTES,
+          LOCATE_KEY,
+          LIST_SEALS,
+          LIST_UPLOADS ->
           Optional.empty();
       case GET_CLUSTER_STATUS,
           GET_HEALTH,

@@ -33,9 +33,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Answers GetRoutes and Locate. Their answers are hints that replicas verify, so they are sent at
- * once. Only the final ones wait for the leadership to be confirmed: the topic ID of a name, a
- * missing topic, an unknown history ID and an expired position.
+ * Answers GetRoutes, Locate and LocateKey. Their answers are hints that replicas verify, so they
+ * are sent at once. Only the final ones wait for the leadership to be confirmed: the topic ID of a
+ * name, a missing topic, an unknown history ID, an expired position and the runs of a key.
  */
 public final class RouteRequests {
   /** Keeps a response below the frame limit. */
@@ -89,6 +89,10 @@ public final class RouteRequests {
   }
 
   private void sendResponse(ControlRequest request, Consumer<ControlResponse> responder) {
+    if (request.hasLocateKey()) {
+      services.proposer().confirmLeadership(() -> responder.accept(createResponse(request)));
+      return;
+    }
     ControlResponse response = createResponse(request);
     if ((request.hasGetRoutes() && request.hasTopicName())
         || request.getGetRoutes().getNeedsCurrentTimeline()
@@ -120,6 +124,12 @@ public final class RouteRequests {
     Topic topic = Responses.findTopic(services.metadata(), request);
     if (topic == null) {
       return Responses.createTopicNotFound(request);
+    }
+    if (request.hasLocateKey()) {
+      KeyRunLister lister = new KeyRunLister(services.metadata(), archiveRoutes, this::createRoute);
+      return ControlResponse.newBuilder()
+          .setKeyLocations(lister.listRuns(topic, request.getLocateKey()))
+          .build();
     }
     return request.hasLocate()
         ? locate(topic, request.getLocate())

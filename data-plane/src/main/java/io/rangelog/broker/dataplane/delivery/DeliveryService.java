@@ -9,6 +9,7 @@ import io.rangelog.runtime.Network;
 import io.rangelog.storage.StreamReader;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
@@ -90,6 +91,19 @@ public final class DeliveryService {
   /** Sets what derives a stream's view from that of its local copy, or removes it with null. */
   public void overrideView(long streamId, @Nullable UnaryOperator<StreamView> override) {
     views.setOverride(streamId, override);
+  }
+
+  /** Calls {@code listener} with the current view and with each later one, on the data loop. */
+  public void addViewListener(long streamId, BiConsumer<StreamView, List<Block>> listener) {
+    views.addListener(streamId, listener);
+  }
+
+  public void removeViewListener(long streamId, BiConsumer<StreamView, List<Block>> listener) {
+    views.removeListener(streamId, listener);
+  }
+
+  public List<EventLoop> listLoops() {
+    return workers.stream().map(DeliveryWorker::getLoop).toList();
   }
 
   public BlockSource getLocalSource() {

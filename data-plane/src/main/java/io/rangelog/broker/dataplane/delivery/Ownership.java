@@ -92,7 +92,7 @@ public final class Ownership {
   }
 
   /** Returns the span in which the stream owns {@code hash} right after {@code position}. */
-  @Nullable Span findSpan(long hash, long position) {
+  public @Nullable Span findSpan(long hash, long position) {
     List<Span> list = Objects.requireNonNull(spans.get(hash));
     int index = SortedLists.countAtMost(list, Span::endPosition, position);
     return index < list.size() && list.get(index).startPosition() <= position

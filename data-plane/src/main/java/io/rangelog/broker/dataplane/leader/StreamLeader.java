@@ -149,6 +149,10 @@ public final class StreamLeader implements ReplicaRole {
     }
   }
 
+  public long getStreamId() {
+    return replica.getStreamId();
+  }
+
   public IntervalSet getOpenIntervals() {
     return operations.getOpenIntervals();
   }

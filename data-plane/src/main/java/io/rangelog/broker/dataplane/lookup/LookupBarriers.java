@@ -1,16 +1,17 @@
 package io.rangelog.broker.dataplane.lookup;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
-import io.rangelog.runtime.EventLoop;
+import io.rangelog.broker.dataplane.leader.StreamLeader;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import io.rangelog.broker.dataplane.leader.StreamLeader;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Commits one barrier for all lookups of a batch that have the same leader. On the data loop. */
 final class LookupBarriers {

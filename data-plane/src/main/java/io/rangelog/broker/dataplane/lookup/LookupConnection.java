@@ -1,21 +1,22 @@
 package io.rangelog.broker.dataplane.lookup;
-import java.util.ArrayDeque;
+
+import io.rangelog.broker.dataplane.delivery.Ownership;
+import io.rangelog.broker.security.TopicAccess;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Hashes;
+import io.rangelog.protocol.Limits;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.KeyRun;
+import io.rangelog.protocol.proto.LookupRequest;
+import io.rangelog.protocol.proto.LookupResponse;
 import io.rangelog.runtime.Connection;
 import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
-import io.rangelog.protocol.proto.Failure;
-import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.Hashes;
-import io.rangelog.protocol.proto.KeyRun;
-import io.rangelog.protocol.Limits;
-import io.rangelog.protocol.proto.LookupRequest;
-import io.rangelog.protocol.proto.LookupResponse;
-import io.rangelog.protocol.MalformedDataException;
-import io.rangelog.protocol.Messages;
-import org.jspecify.annotations.Nullable;
-import io.rangelog.broker.dataplane.delivery.Ownership;
+import java.util.ArrayDeque;
 import java.util.Queue;
-import io.rangelog.broker.security.TopicAccess;
+import org.jspecify.annotations.Nullable;
 
 /** The broker's end of one client's lookup connection: its rights, its quota and its memory. */
 final class LookupConnection implements ConnectionHandler {

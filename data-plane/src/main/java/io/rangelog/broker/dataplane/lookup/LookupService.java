@@ -1,15 +1,16 @@
 package io.rangelog.broker.dataplane.lookup;
-import java.util.concurrent.atomic.AtomicInteger;
+
 import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
+import io.rangelog.broker.dataplane.produce.ProduceService;
+import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
-import java.util.List;
-import io.rangelog.runtime.Network;
-import io.rangelog.broker.dataplane.produce.ProduceService;
 import io.rangelog.protocol.version.RequestFeatures;
-import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.version.VersionFailures;
+import io.rangelog.runtime.Network;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Spreads lookup connections over the delivery loops. */
 public final class LookupService {

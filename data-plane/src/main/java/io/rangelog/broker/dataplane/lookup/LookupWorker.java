@@ -1,18 +1,19 @@
 package io.rangelog.broker.dataplane.lookup;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import io.rangelog.protocol.Block;
+
 import io.rangelog.broker.dataplane.delivery.BlockSource;
-import io.rangelog.runtime.CoalescedTask;
-import java.util.function.Consumer;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
+import io.rangelog.broker.dataplane.delivery.StreamView;
+import io.rangelog.protocol.Block;
+import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.rangelog.broker.dataplane.delivery.StreamView;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the lookups of one delivery loop share: their barriers and the views of their streams. */
 final class LookupWorker {
@@ -40,7 +41,6 @@ final class LookupWorker {
     StreamView getView() {
       return Objects.requireNonNull(view);
     }
-
   }
 
   private final EventLoop loop;

@@ -1,23 +1,24 @@
 package io.rangelog.broker.dataplane.lookup;
-import java.util.ArrayDeque;
-import io.rangelog.protocol.Block;
-import io.rangelog.broker.dataplane.delivery.BlockSource;
-import java.util.function.BooleanSupplier;
+
 import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import java.util.Deque;
+import com.google.protobuf.UnsafeByteOperations;
+import io.rangelog.broker.dataplane.delivery.BlockSource;
+import io.rangelog.broker.dataplane.delivery.Ownership;
+import io.rangelog.broker.dataplane.delivery.StreamView;
+import io.rangelog.protocol.Block;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.proto.KeyRun;
 import io.rangelog.protocol.proto.LookupRequest;
 import io.rangelog.protocol.proto.LookupResponse;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Optional;
-import io.rangelog.broker.dataplane.delivery.Ownership;
-import io.rangelog.protocol.RecordView;
-import io.rangelog.broker.dataplane.delivery.StreamView;
-import com.google.protobuf.UnsafeByteOperations;
-import io.rangelog.protocol.WireReader;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Searches one run for the last record of a key. A source may answer for any part of a span, and
@@ -151,9 +152,13 @@ final class RunSearch {
             Math.max(span.afterPosition(), result.afterPosition()),
             Math.min(span.throughPosition(), result.throughPosition()));
     for (Block block : result.blocks().reversed()) {
-      Optional<LookupResponse.Record> record = findLastRecord(block, searched);
-      if (record.isPresent()) {
-        return new ReadResult(searched, record);
+      try {
+        Optional<LookupResponse.Record> record = findLastRecord(block, searched);
+        if (record.isPresent()) {
+          return new ReadResult(searched, record);
+        }
+      } catch (MalformedDataException e) {
+        return new ReadResult(new Span(0, 0), Optional.empty());
       }
     }
     return new ReadResult(searched, Optional.empty());
@@ -169,9 +174,7 @@ final class RunSearch {
             block.countRecordsThrough(span.throughPosition()));
     RecordView record = new RecordView();
     for (int index = endIndex - 1; index >= startIndex; index--) {
-      int offset = block.getRecordOffset(index);
-      record.read(
-          new WireReader(block.getArray(), offset, block.getRecordOffset(index + 1) - offset));
+      record.read(block.readRecords(index, index + 1));
       ByteString key =
           UnsafeByteOperations.unsafeWrap(
               record.getArray(), record.getKeyOffset(), record.getKeyLength());

@@ -5,6 +5,7 @@ import io.rangelog.broker.dataplane.common.DataContext;
 import io.rangelog.broker.dataplane.common.TickSpreader;
 import io.rangelog.broker.dataplane.leader.LeaderListener;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
+import io.rangelog.broker.dataplane.leader.StreamLeader;
 import io.rangelog.broker.security.TopicAccess;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.IntervalMap;
@@ -158,6 +159,12 @@ public final class ProduceService {
 
   int getBrokerId() {
     return context.getBrokerId();
+  }
+
+  /** Returns the local leader that takes the records of {@code keyHash}. */
+  public @Nullable StreamLeader findLeader(long topicId, long keyHash) {
+    TopicRouter router = findRouter(topicId);
+    return router == null ? null : router.findLeader(keyHash);
   }
 
   @Nullable TopicRouter findRouter(long topicId) {

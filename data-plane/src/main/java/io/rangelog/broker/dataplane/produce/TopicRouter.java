@@ -120,6 +120,10 @@ final class TopicRouter implements LeaderListener {
     }
   }
 
+  @Nullable StreamLeader findLeader(long keyHash) {
+    return routes.get(keyHash) instanceof Open(StreamLeader leader) ? leader : null;
+  }
+
   /** Returns the topic's losses of producer state, as of the last tick. */
   List<StateLoss> getStateLosses() {
     return stateLosses;

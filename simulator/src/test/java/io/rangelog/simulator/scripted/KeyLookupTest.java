@@ -1,0 +1,146 @@
+package io.rangelog.simulator.scripted;
+
+import static io.rangelog.simulator.scripted.UncheckedCluster.TOPIC;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.rangelog.client.RangelogClient;
+import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.simulator.cluster.BrokerHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** {@code getLatest} answers with a key's latest record, or fails. */
+class KeyLookupTest {
+  @Test
+  void findsTheLatestRecordAcrossMoreRunsThanOnePageLists() {
+    UncheckedCluster cluster = new UncheckedCluster(1, 3);
+    RangelogClient client = cluster.createClient();
+    String sibling = Keys.ALL.get(1);
+    assertThat(getValue(cluster, client, Keys.LOWER)).isEmpty();
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.sendRecord(1, Keys.LOWER);
+    assertThat(getValue(cluster, client, Keys.LOWER)).contains("1");
+
+    for (int index = 0; index < 40; index++) {
+      cluster.handOff(Keys.LOWER, List.of(index % 3, (index + 1) % 3, (index + 2) % 3));
+      cluster.sendRecord(2 + index, sibling);
+    }
+
+    assertThat(getValue(cluster, client, Keys.LOWER)).contains("1");
+    assertThat(getValue(cluster, client, sibling)).contains("41");
+    assertThat(getValue(cluster, client, "absent")).isEmpty();
+  }
+
+  @SeededTest
+  void leaderThatIsCutOffFromItsFollowersDoesNotAnswer(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 6);
+    List<Integer> replicaIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, replicaIds);
+    cluster.sendRecord(0, Keys.LOWER);
+    RangelogClient client = cluster.createClient();
+    assertThat(getValue(cluster, client, Keys.LOWER)).contains("0");
+    List<String> otherHosts =
+        new ArrayList<>(cluster.getBrokers().stream().map(BrokerHost::getHost).toList());
+    String leaderHost = otherHosts.remove((int) replicaIds.getFirst());
+
+    cluster.getNetwork().partition(List.of(leaderHost), otherHosts);
+    cluster.sendRecord(1, Keys.LOWER);
+
+    assertThat(getValue(cluster, client, Keys.LOWER)).contains("1");
+  }
+
+  @SeededTest
+  void unavailableNewerRunIsNotSkipped(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 6);
+    List<Integer> replicaIds = sendToTwoStreams(cluster);
+
+    cluster.getBrokers(replicaIds).forEach(BrokerHost::crash);
+    assertThatThrownBy(() -> getValue(cluster, cluster.createClient(), Keys.LOWER))
+        .hasMessageContaining("TIMEOUT");
+
+    cluster.getBrokers(replicaIds).getLast().start();
+    assertThat(getValue(cluster, cluster.createClient(), Keys.LOWER)).contains("1");
+  }
+
+  @SeededTest
+  void lostRunFailsALookupUntilTheKeyHasANewerRecord(long seed) {
+    UncheckedCluster cluster = new UncheckedCluster(seed, 6);
+    List<Integer> replicaIds = sendToTwoStreams(cluster);
+    RangelogClient client = cluster.createClient();
+    assertThat(getValue(cluster, client, Keys.LOWER)).contains("1");
+
+    cluster.destroyAndAccept(replicaIds);
+
+    assertThatThrownBy(() -> getValue(cluster, client, Keys.LOWER))
+        .hasMessageContaining("DATA_LOST");
+    cluster.sendRecord(2, Keys.LOWER);
+    cluster.handOff(Keys.LOWER, cluster.listShardMemberIds().reversed());
+    assertThat(getValue(cluster, client, Keys.LOWER)).contains("2");
+  }
+
+  @SeededTest
+  void findsARecordThatExistsOnlyInTheArchive(long seed) {
+    UncheckedCluster cluster = StoreSteps.startCluster(seed, 3);
+    cluster.sendRecord(0, Keys.LOWER);
+    StoreSteps.archiveRecord(cluster, 1);
+    StoreSteps.releaseAllStreams(cluster);
+
+    assertThat(getValue(cluster, cluster.createClient(), Keys.LOWER)).contains("1");
+    assertThat(getValue(cluster, cluster.createClient(), Keys.ALL.get(1))).isEmpty();
+  }
+
+  @Test
+  void expiredRecordIsAbsent() {
+    UncheckedCluster cluster =
+        new UncheckedCluster(
+            new RunBuilder(1).setBrokerCount(3),
+            TopicSettings.newBuilder().setRetentionMillis(10_000).build());
+    RangelogClient client = cluster.createClient();
+    cluster.sendRecord(0, Keys.LOWER);
+    assertThat(getValue(cluster, client, Keys.LOWER)).contains("0");
+
+    cluster.runForSeconds(30);
+
+    assertThat(getValue(cluster, client, Keys.LOWER)).isEmpty();
+  }
+
+  @Test
+  void cachedRoutesDoNotAnswerForADeletedTopic() {
+    UncheckedCluster cluster = new UncheckedCluster(1, 3);
+    RangelogClient client = cluster.createClient();
+    cluster.sendRecord(0, Keys.LOWER);
+    assertThat(getValue(cluster, client, Keys.LOWER)).contains("0");
+
+    cluster.await(cluster.getAdmin().deleteTopicAsync(TOPIC));
+    assertThatThrownBy(() -> getValue(cluster, client, Keys.LOWER))
+        .hasMessageContaining("TOPIC_NOT_FOUND");
+
+    cluster.await(
+        cluster.getAdmin().createTopicAsync(TOPIC, 1, TopicSettings.getDefaultInstance()));
+    assertThat(getValue(cluster, client, Keys.LOWER)).isEmpty();
+  }
+
+  /** Leaves record 1 in a closed stream whose only copies are on the returned brokers. */
+  private static List<Integer> sendToTwoStreams(UncheckedCluster cluster) {
+    List<Integer> memberIds = cluster.listShardMemberIds();
+    List<Integer> otherIds = cluster.selectNonMemberIds();
+    cluster.handOff(Keys.LOWER, memberIds);
+    cluster.handOff(Keys.UPPER, memberIds);
+    cluster.sendRecord(0, Keys.LOWER);
+    cluster.handOff(Keys.LOWER, otherIds);
+    cluster.sendRecord(1, Keys.LOWER);
+    cluster.handOff(Keys.LOWER, memberIds);
+    return otherIds;
+  }
+
+  private static Optional<String> getValue(
+      UncheckedCluster cluster, RangelogClient client, String key) {
+    return cluster
+        .await(client.getLatestAsync(TOPIC, key.getBytes(UTF_8)))
+        .map(record -> new String(record.getValue(), UTF_8));
+  }
+}
