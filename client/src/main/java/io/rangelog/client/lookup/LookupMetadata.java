@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ final class LookupMetadata {
       Consumer<TopicRoutes> onResult,
       Consumer<RangelogException> onFailure) {
     TopicRoutes cached = routesByName.get(topicName);
-    if (cached != null && cached != outdated) {
+    if (cached != null && !Objects.equals(cached, outdated)) {
       onResult.accept(cached);
       return;
     }
@@ -87,7 +88,7 @@ final class LookupMetadata {
     removeExpiredPages();
     IntervalMap<KeyLocations> pages = pagesByKey.get(key);
     KeyLocations cached = pages == null ? null : pages.get(keyHash);
-    if (cached != null && cached != outdated) {
+    if (cached != null && !Objects.equals(cached, outdated)) {
       onResult.accept(cached);
       return;
     }

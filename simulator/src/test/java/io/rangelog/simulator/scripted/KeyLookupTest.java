@@ -37,7 +37,7 @@ class KeyLookupTest {
 
   @SeededTest
   void leaderThatIsCutOffFromItsFollowersDoesNotAnswer(long seed) {
-    UncheckedCluster cluster = new UncheckedCluster(seed, 6);
+    UncheckedCluster cluster = new UncheckedCluster(seed, 9);
     List<Integer> replicaIds = cluster.selectNonMemberIds();
     cluster.handOff(Keys.LOWER, replicaIds);
     cluster.sendRecord(0, Keys.LOWER);
@@ -55,7 +55,7 @@ class KeyLookupTest {
 
   @SeededTest
   void unavailableNewerRunIsNotSkipped(long seed) {
-    UncheckedCluster cluster = new UncheckedCluster(seed, 6);
+    UncheckedCluster cluster = new UncheckedCluster(seed, 9);
     List<Integer> replicaIds = sendToTwoStreams(cluster);
 
     cluster.getBrokers(replicaIds).forEach(BrokerHost::crash);
@@ -68,7 +68,7 @@ class KeyLookupTest {
 
   @SeededTest
   void lostRunFailsALookupUntilTheKeyHasANewerRecord(long seed) {
-    UncheckedCluster cluster = new UncheckedCluster(seed, 6);
+    UncheckedCluster cluster = new UncheckedCluster(seed, 9);
     List<Integer> replicaIds = sendToTwoStreams(cluster);
     RangelogClient client = cluster.createClient();
     assertThat(getValue(cluster, client, Keys.LOWER)).contains("1");
@@ -78,7 +78,7 @@ class KeyLookupTest {
     assertThatThrownBy(() -> getValue(cluster, client, Keys.LOWER))
         .hasMessageContaining("DATA_LOST");
     cluster.sendRecord(2, Keys.LOWER);
-    cluster.handOff(Keys.LOWER, cluster.listShardMemberIds().reversed());
+    cluster.handOff(Keys.LOWER, cluster.listShardMemberIds().subList(1, 4));
     assertThat(getValue(cluster, client, Keys.LOWER)).contains("2");
   }
 
@@ -126,7 +126,7 @@ class KeyLookupTest {
 
   /** Leaves record 1 in a closed stream whose only copies are on the returned brokers. */
   private static List<Integer> sendToTwoStreams(UncheckedCluster cluster) {
-    List<Integer> memberIds = cluster.listShardMemberIds();
+    List<Integer> memberIds = cluster.listShardMemberIds().subList(0, 3);
     List<Integer> otherIds = cluster.selectNonMemberIds();
     cluster.handOff(Keys.LOWER, memberIds);
     cluster.handOff(Keys.UPPER, memberIds);
