@@ -89,6 +89,7 @@ class Broker:
     def __init__(self, directory, broker_id, host, seeds, options=()):
         self.id, self.host, self.seeds, self.options = broker_id, host, seeds, options
         self.address = f"{host.ip}:7400"
+        self.rack = f"rack-{broker_id % 3}"
         self.directory = directory
         self.data_directory = directory / "data"
         self.log_path = directory / "broker.log"
@@ -110,7 +111,7 @@ class Broker:
                     "run",
                     f"--id={self.id}",
                     "--insecure",
-                    f"--rack=rack-{self.id % 3}",
+                    f"--rack={self.rack}",
                     f"--listen={self.address}",
                     f"--seeds={self.seeds}",
                     f"--data-dir={self.data_directory}",

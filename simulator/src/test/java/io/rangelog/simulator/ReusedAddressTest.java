@@ -13,7 +13,13 @@ import io.rangelog.client.Consumer;
 import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.StartPosition;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.proto.ConnectionKind;
+import io.rangelog.protocol.proto.Failure;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicSettings;
+import io.rangelog.runtime.ConnectionHandler;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedDisk;
@@ -75,6 +81,35 @@ class ReusedAddressTest {
             awaitResult(
                 createClient(List.of(ADDRESSES.get(REUSED_ID))).getAdmin().listTopicsAsync()))
         .containsExactly(TOPIC);
+  }
+
+  /** A client also notices the other cluster in a ticket's response, which hides this refusal. */
+  @Test
+  void otherClusterRefusesTheHandshake() {
+    Hello hello =
+        Hello.newBuilder()
+            .setKind(ConnectionKind.CLIENT_CONTROL)
+            .setClusterId(getClusterId(createClient(ADDRESSES)))
+            .build();
+    startSecondCluster();
+    CompletableFuture<Failure> refusal = new CompletableFuture<>();
+    ConnectionHandler handler =
+        new ConnectionHandler() {
+          @Override
+          public void onFrame(FrameType type, byte[] payload) {}
+
+          @Override
+          public void onClose(Failure failure) {
+            refusal.complete(failure);
+          }
+        };
+
+    SimulatedProcess process = scheduler.createProcess("client");
+    EventLoop loop = process.createLoop("client");
+    loop.execute(
+        () -> network.attach(process).connect(loop, ADDRESSES.get(REUSED_ID), hello, handler));
+
+    assertThat(awaitResult(refusal).getCode()).isEqualTo(StatusCode.WRONG_CLUSTER);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.rangelog.protocol.proto.BrokerMode;
 import io.rangelog.protocol.proto.Common;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.FinalizeUpgrade;
 import io.rangelog.protocol.proto.StatusCode;
 import java.util.ArrayList;
@@ -71,6 +72,13 @@ class FinalizationTest {
     joiner.startProcess();
     cluster.runFor(10_000);
 
+    assertThat(joiner.closeFailures)
+        .singleElement()
+        .returns(StatusCode.UNSUPPORTED_VERSION, Failure::getCode)
+        .extracting(Failure::getMessage)
+        .isEqualTo(
+            "protocol versions 5 to 6 were offered, but the broker supports 4 to 4: upgrade the"
+                + " broker");
     assertThat(joiner.node.getClusterId()).isZero();
     assertThat(cluster.getStatus(first).getBrokersList()).hasSize(5);
   }
@@ -106,8 +114,23 @@ class FinalizationTest {
   @Test
   void eachFieldThatNeedsTheFinalizationIsRefusedUntilThen() {
     startUpgraded();
+    List<Message> messages = listFinalizedFields(ControlRequest.getDefaultInstance(), Set.of());
+    assertThat(messages)
+        .map(FinalizationTest::formatFieldPath)
+        .containsExactlyInAnyOrder(
+            "list_uploads",
+            "create_topic.settings.compression",
+            "alter_topic.settings.compression",
+            "group_request.join.further_inputs",
+            "group_request.heartbeat.outbox",
+            "group_request.heartbeat.reported_loss_number",
+            "group_request.heartbeat.further_inputs",
+            "group_request.reset.further_inputs",
+            "group_request.open_outbox",
+            "group_request.discard_output",
+            "group_request.get_staging_position");
     List<ControlRequest.Builder> requests =
-        listFinalizedFields(ControlRequest.getDefaultInstance(), Set.of()).stream()
+        messages.stream()
             .map(request -> ((ControlRequest) request).toBuilder().setTopicName("parcels"))
             .toList();
     assertThat(requests)
@@ -236,6 +259,17 @@ class FinalizationTest {
       }
     }
     return messages;
+  }
+
+  /** Returns the names of the nested fields of a message of {@link #listFinalizedFields}. */
+  private static String formatFieldPath(Message message) {
+    FieldDescriptor field = message.getAllFields().keySet().iterator().next();
+    if (field.getOptions().hasExtension(Common.needsFinalization)) {
+      return field.getName();
+    }
+    Object value =
+        field.isRepeated() ? message.getRepeatedField(field, 0) : message.getField(field);
+    return field.getName() + "." + formatFieldPath((Message) value);
   }
 
   private static Object createValue(Message parent, FieldDescriptor field) {

@@ -6,8 +6,10 @@ import io.rangelog.broker.cluster.link.PeerTrafficMeter;
 import io.rangelog.broker.cluster.node.ClusterNode;
 import io.rangelog.broker.proto.StreamCommands;
 import io.rangelog.broker.proto.StreamReports;
+import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.WireVersion;
 import io.rangelog.protocol.proto.BrokerIdentity;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
 import io.rangelog.protocol.version.FeatureGate;
 import io.rangelog.protocol.version.FeatureVersion;
@@ -19,8 +21,10 @@ import io.rangelog.simulated.SimulatedDisk;
 import io.rangelog.simulated.SimulatedProcess;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.engine.LogStorage;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -47,12 +51,40 @@ final class TestBroker implements DataPlane {
   List<String> aliasAddresses = List.of();
   Map<String, List<String>> ipAddressesByHost = Map.of();
 
-  private record ResolvingNetwork(Network network, Map<String, List<String>> ipAddressesByHost)
+  /** Why the connections that this broker has dialled were closed. */
+  final Set<Failure> closeFailures = new HashSet<>();
+
+  private record RecordingHandler(ConnectionHandler handler, Set<Failure> closeFailures)
+      implements ConnectionHandler {
+    @Override
+    public void onOpen() {
+      handler.onOpen();
+    }
+
+    @Override
+    public void onFrame(FrameType type, byte[] payload) {
+      handler.onFrame(type, payload);
+    }
+
+    @Override
+    public void onPartialFrame() {
+      handler.onPartialFrame();
+    }
+
+    @Override
+    public void onClose(Failure failure) {
+      closeFailures.add(failure);
+      handler.onClose(failure);
+    }
+  }
+
+  private record ResolvingNetwork(
+      Network network, Map<String, List<String>> ipAddressesByHost, Set<Failure> closeFailures)
       implements Network {
     @Override
     public Connection connect(
         EventLoop loop, String address, Hello hello, ConnectionHandler handler) {
-      return network.connect(loop, address, hello, handler);
+      return network.connect(loop, address, hello, new RecordingHandler(handler, closeFailures));
     }
 
     @Override
@@ -101,7 +133,8 @@ final class TestBroker implements DataPlane {
                   throw new AssertionError(error);
                 }),
             dataLoop);
-    Network network = new ResolvingNetwork(cluster.network.attach(process), ipAddressesByHost);
+    Network network =
+        new ResolvingNetwork(cluster.network.attach(process), ipAddressesByHost, closeFailures);
     node =
         new ClusterNode(
             config,

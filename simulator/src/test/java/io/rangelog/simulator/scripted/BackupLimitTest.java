@@ -18,39 +18,31 @@ import io.rangelog.simulated.SimulatedObjectStore;
 import io.rangelog.simulator.cluster.BrokerHost;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs and the limits of the backup in journal/bugs/limits-of-the-backup.md. */
 class BackupLimitTest {
   private static final String SOURCE_URI = "source";
+  private static final int RECORD_PAGE_OFFSET_BYTES = 30;
 
   @Test
   void changedBytesBeforeTheLatestStreamsShowAtTheFirstRead() throws IOException {
-    UncheckedCluster cluster = startCluster(1, 3);
-    backUpRecord(cluster, 0);
-    releaseStreams(cluster);
-    List<String> oldKeys = listKeys(cluster, ".parquet");
-    for (int count = 0; count < 100 && listKeys(cluster, "/manifests/").size() < 100; count++) {
-      cluster.await(
-          cluster.getAdmin().forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 2));
-      cluster.runForSeconds(1);
-    }
-    cluster.runForSeconds(30);
-    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
-    SimulatedObjectStore store = cluster.getArchive().getStore();
-    for (String key : oldKeys) {
-      store.damageObject(key, store.getObject(key).length / 2);
-      store.damageObject(key, /* offsetBytes= */ 30);
-    }
+    UncheckedCluster cluster = restoreWithChangedOldObjects(_ -> RECORD_PAGE_OFFSET_BYTES);
 
-    RestoreProgress result =
-        cluster.await(cluster.getAdmin().restoreFromArchiveAsync(request.build()));
-
-    assertThat(result.getHasDamagedRecords()).isFalse();
     assertThatThrownBy(() -> StoreSteps.readRecords(cluster))
         .hasMessageContaining("ARCHIVE_DAMAGED");
     cluster.await(cluster.getAdmin().declareBrokerLostAsync(0, /* acceptDataLoss= */ true));
     assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.APPENDED);
+  }
+
+  /** The middle of an object with one record is in its Parquet footer, which no broker reads. */
+  @Test
+  void changedFooterBeforeTheLatestStreamsLosesNoRecord() throws IOException {
+    UncheckedCluster cluster = restoreWithChangedOldObjects(sizeBytes -> sizeBytes / 2);
+
+    assertThat(StoreSteps.readRecords(cluster)).containsExactly("0", ResumingConsumer.DATA_LOST);
+    assertThat(cluster.sendRecord(0, Keys.LOWER)).isEqualTo(SendResult.DUPLICATE);
   }
 
   @Test
@@ -130,5 +122,31 @@ class BackupLimitTest {
     keys.forEach(key -> cluster.getArchive().getStore().setUnreadable(key, false));
 
     assertThat(StoreSteps.restoreAndRead(cluster, request)).containsExactly("0");
+  }
+
+  /** {@code selectOffset} maps an object's size to the offset of its changed byte. */
+  private static UncheckedCluster restoreWithChangedOldObjects(IntUnaryOperator selectOffset)
+      throws IOException {
+    UncheckedCluster cluster = startCluster(1, 3);
+    backUpRecord(cluster, 0);
+    releaseStreams(cluster);
+    List<String> oldKeys = listKeys(cluster, ".parquet");
+    for (int count = 0; count < 100 && listKeys(cluster, "/manifests/").size() < 100; count++) {
+      cluster.await(
+          cluster.getAdmin().forceOperationsAsync(TOPIC, ForceOperations.Kind.HANDOFF, 2));
+      cluster.runForSeconds(1);
+    }
+    cluster.runForSeconds(30);
+    RestoreFromArchive.Builder request = cluster.replaceCluster(3);
+    SimulatedObjectStore store = cluster.getArchive().getStore();
+    for (String key : oldKeys) {
+      store.damageObject(key, selectOffset.applyAsInt(store.getObject(key).length));
+    }
+
+    RestoreProgress result =
+        cluster.await(cluster.getAdmin().restoreFromArchiveAsync(request.build()));
+
+    assertThat(result.getHasDamagedRecords()).isFalse();
+    return cluster;
   }
 }
