@@ -109,7 +109,10 @@ public final class ArchiveReader {
         : openRowGroup(rowGroupIndex).selectPages(intervals).thenApply(selection -> selection);
   }
 
-  /** Returns the original blocks of a row group, with their producer summaries and markers. */
+  /**
+   * Returns the blocks of a row group, with their producer summaries and markers. Those of an
+   * upload are plain, whichever kind the replicas stored, so they cannot repair a copy.
+   */
   public CompletableFuture<List<Block>> readBlocks(int rowGroupIndex) {
     return isInBackup()
         ? openRawRowGroup(rowGroupIndex).readRecords()

@@ -28,6 +28,7 @@ public final class ArchiveWriter {
   private ParquetBuilder file = new ParquetBuilder();
   private KeyFilter keyFilter = new KeyFilter();
   private long rowGroupBytes;
+  private int rowGroupStoredBytes;
   private long position;
 
   private ArchiveWriter(
@@ -92,20 +93,24 @@ public final class ArchiveWriter {
               .formatted(block.getPreviousPosition(), position));
     }
     position = block.getLastPosition();
-    rowGroupBlocks.add(block);
-    rowGroupBytes += Math.max(block.getSizeBytes(), block.getRecordCount() * MIN_BYTES_PER_ROW);
+    rowGroupBlocks.add(block.decompress());
+    rowGroupStoredBytes += block.getSizeBytes();
+    rowGroupBytes +=
+        Math.max(block.getPlainSizeBytes(), block.getRecordCount() * MIN_BYTES_PER_ROW);
     if (rowGroupBytes < sizes.rowGroupBytes() && position < endPosition) {
       return;
     }
     int objectIndex = manifest.getObjectsCount();
     manifest.addRowGroups(
         RowGroupEncoder.encodeBlocks(rowGroupBlocks, sizes.pageBytes(), file)
+            .setBlockBytes(rowGroupStoredBytes)
             .setObjectIndex(objectIndex));
     while (!keyFilter.tryAddRowGroup(rowGroupBlocks)) {
       writeKeyFilter(objectIndex);
     }
     rowGroupBlocks.clear();
     rowGroupBytes = 0;
+    rowGroupStoredBytes = 0;
     if (keyFilter.getSizeBytes() >= sizes.objectBytes() / 2 || position >= endPosition) {
       writeKeyFilter(objectIndex);
     }

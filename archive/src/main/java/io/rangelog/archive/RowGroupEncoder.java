@@ -28,7 +28,10 @@ final class RowGroupEncoder {
     }
   }
 
-  /** Appends the row group to {@code file}, and returns its entry without an object index. */
+  /**
+   * Appends a row group of plain blocks to {@code file}, and returns its entry without an object
+   * index and block bytes.
+   */
   static RowGroupEntry.Builder encodeBlocks(
       List<Block> blocks, int pageBytes, ParquetBuilder file) {
     int recordCount = blocks.stream().mapToInt(Block::getRecordCount).sum();
@@ -44,7 +47,6 @@ final class RowGroupEncoder {
           .setAfterPosition(blocks.getFirst().getPreviousPosition())
           .setLastPosition(blocks.getLast().getLastPosition())
           .setRecordCount(recordCount)
-          .setBlockBytes(blocks.stream().mapToInt(Block::getSizeBytes).sum())
           .setBlockChecksum(FormatChecks.computeChecksum(blocks))
           .setPageIndex(file.addExtent(encoder.compressBytes(encoder.index.build().toByteArray())))
           .setBlockTable(file.addExtent(encoder.compressBytes(BlockTable.encodeTable(blocks))));

@@ -50,6 +50,31 @@ class ArchiveFormatTest {
   }
 
   @Test
+  void compressedBlocksGiveTheRowGroupsOfPlainOnesAndKeepTheirStoredSize() {
+    List<Block> blocks = ParcelBlocks.buildBlocks(5_000, 500);
+    List<Block> stored =
+        blocks.stream()
+            .map(
+                block ->
+                    block.getRecordCount() % 3 == 0
+                        ? block
+                        : block.compress(/* pageBytes= */ 4096, /* keepsPlainBlock= */ false))
+            .toList();
+
+    ArchiveReader reader = fixture.uploadBlocks("stored", stored, SMALL_SIZES);
+
+    assertThat(wrapBlocks(fixture.readBlocks(reader))).isEqualTo(wrapBlocks(blocks));
+    assertThat(reader.getManifest().getRowGroupsCount())
+        .isEqualTo(
+            fixture.uploadBlocks("plain", blocks, SMALL_SIZES).getManifest().getRowGroupsCount());
+    assertThat(
+            reader.getManifest().getRowGroupsList().stream()
+                .mapToInt(entry -> entry.getBlockBytes())
+                .sum())
+        .isEqualTo(stored.stream().mapToInt(Block::getSizeBytes).sum());
+  }
+
+  @Test
   void returnsExactlyTheRecordsOfAnyIntervalsAndPositions() {
     List<Block> blocks = ParcelBlocks.buildBlocks(5_000, 500);
     ArchiveReader reader = fixture.uploadBlocks("stream", blocks, SMALL_SIZES);

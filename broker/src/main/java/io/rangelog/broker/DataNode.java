@@ -15,6 +15,7 @@ import io.rangelog.broker.dataplane.common.TransferClient;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.forwarding.ForwardingService;
 import io.rangelog.broker.dataplane.forwarding.ForwardingStatistics;
+import io.rangelog.broker.dataplane.leader.BlockCompressor;
 import io.rangelog.broker.dataplane.leader.FlushPacer;
 import io.rangelog.broker.dataplane.leader.LeaderServices;
 import io.rangelog.broker.dataplane.leader.LeaderTotals;
@@ -100,6 +101,8 @@ final class DataNode {
             clock,
             new OutboundReplicationConnections(context, totals),
             new FlushPacer(context.loop(), flushPolicy, commitCycle, totals),
+            new BlockCompressor(
+                context.loop(), ioLoops.getLoops(), totals, context.config().maxBlockBytes()),
             producerStates,
             new CommitWatcher(replicas, transferClient),
             reportSender,

@@ -140,6 +140,7 @@ abstract class DataPlaneFixture {
   final class TestStream {
     final long streamId = nextId++;
     final List<TestDataNode> replicas;
+    boolean allowsCompression;
     private final StreamDescriptor descriptor;
     private long version;
 
@@ -162,7 +163,11 @@ abstract class DataPlaneFixture {
 
     void assign(Operation... operations) {
       StreamCommand.Builder command = createCommand();
-      command.getAssignBuilder().setVersion(++version).addAllOperations(List.of(operations));
+      command
+          .getAssignBuilder()
+          .setVersion(++version)
+          .setAllowsCompression(allowsCompression)
+          .addAllOperations(List.of(operations));
       replicas.getFirst().sendCommand(command);
     }
 

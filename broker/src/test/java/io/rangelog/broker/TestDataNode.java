@@ -47,6 +47,9 @@ final class TestDataNode implements ControlPlane {
   /** Takes effect at the next start. */
   DataPlaneConfig config = DataPlaneFixture.createConfig();
 
+  /** Takes effect at the next start. */
+  FeatureGate features = FeatureGate.createAt(FeatureVersion.NEWEST);
+
   /** The address in later descriptors, and at which the next process listens. */
   String address;
 
@@ -97,7 +100,7 @@ final class TestDataNode implements ControlPlane {
                 network,
                 storage,
                 new SharedHeapBudget(),
-                FeatureGate.createAt(FeatureVersion.NEWEST),
+                features,
                 1,
                 identity,
                 this),

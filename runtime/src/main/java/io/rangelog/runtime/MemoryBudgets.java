@@ -33,6 +33,9 @@ public record MemoryBudgets(
   public static final long FORWARDING_QUEUE_BYTES_PER_PEER = 16 << 20;
   public static final long INPUT_QUEUE_BYTES_PER_BRIDGE = 8 << 20;
 
+  /** Half is for blocks being compressed, and half for those that a leader holds in both forms. */
+  public static final long COMPRESSION_BYTES = 8 << 20;
+
   /** Imports of producer IDs stop at this multiple of {@link #getMaxProducerCount}. */
   public static final int PRODUCER_IMPORT_FACTOR = 4;
 
@@ -235,6 +238,7 @@ public record MemoryBudgets(
         new Row("spans", computeSpanBytes(getMaxSpanCount()), 0),
         // The admission queue has six quarters, a leader and a follower four, and held records one.
         new Row("records", getRecordBufferBytes() / 4 * 15, getTailCacheBytes()),
+        new Row("compression of blocks", COMPRESSION_BYTES, 0),
         new Row("chunk cache", chunkBytes / CHUNK_HEAP_WEIGHT, chunkBytes),
         // ZGC rounds a request of 4 MiB up to 6 MiB.
         new Row("client buffers", clientBytes / 2 * 3, clientBytes),

@@ -121,9 +121,7 @@ public final class BrokerServer {
     NamespaceFile namespaces = new NamespaceFile(config.dataDirectory());
     TokenTable tokens = namespaces.selectStartTokens(fileTokens);
     LogStorage storage = openStorage(config.broker(), brokerRuntime);
-    ZstdLibrary.loadLibrary(
-        List.of(StateDirectory.getStateHome(), config.dataDirectory()),
-        /* isRequired= */ config.archive().isPresent());
+    ZstdLibrary.loadLibrary(List.of(StateDirectory.getStateHome(), config.dataDirectory()));
     warmUpUnlessCrashed(storage);
     Broker broker =
         Broker.startWithStorage(config.broker(), brokerRuntime, storage, memory, tokens);

@@ -1,6 +1,7 @@
 package io.rangelog.storage;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +13,8 @@ public interface StreamReader {
   /**
    * Reads consecutive appended blocks, durable or not, starting with the first one whose last
    * position is above {@code afterPosition}. Stops after the block that reaches {@code
-   * throughPosition} or {@code maxBytes}.
+   * throughPosition} or {@code maxBytes}. Blocks and their sizes are as stored, so they may be
+   * compressed.
    *
    * @return at least one block, or null if the first one is not in the tail cache
    */
@@ -53,4 +55,10 @@ public interface StreamReader {
       Function<List<Block>, T> converter,
       EventLoop loop,
       Consumer<T> callback);
+
+  /**
+   * Tells that the block after {@code previousPosition} did not decompress, although its checksum
+   * was right. The local copy, if there is one, is then verified and repaired.
+   */
+  void reportDamage(long streamId, long previousPosition, MalformedDataException cause);
 }

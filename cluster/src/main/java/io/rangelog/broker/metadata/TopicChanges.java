@@ -99,7 +99,7 @@ final class TopicChanges {
       // A member with a snapshot of an earlier release has not counted the earlier changes.
       topic.settingsVersion = Math.max(topic.settingsVersion + 1, metadata.elapsedNanos);
       topic.earlierExpiredPosition = ExpiryBounds.computeHighestExpiredPosition(topic);
-      // An assignment carries the retention.
+      // An assignment carries the retention and the compression.
       topic.openStreams.values().forEach(editor::raiseVersion);
     }
   }

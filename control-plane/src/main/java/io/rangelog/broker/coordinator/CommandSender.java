@@ -25,6 +25,7 @@ import io.rangelog.broker.proto.Successor;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.cursor.Timeline;
 import io.rangelog.protocol.proto.BrokerEndpoint;
 import io.rangelog.protocol.version.FeatureVersion;
@@ -77,6 +78,7 @@ public final class CommandSender {
         StreamCommand.Assign.newBuilder()
             .setVersion(stream.getAssignmentVersion())
             .setAcknowledgedOperationId(stream.getTopic().getAcknowledgedOperationId())
+            .setAllowsCompression(TopicDefaults.isCompressed(stream.getTopic().getSettings()))
             .setRetentionMillis(stream.getTopic().getSettings().getRetentionMillis());
     List<PendingOperation> operations = new ArrayList<>(stream.getOperations());
     operations.addAll(stream.getReplays());

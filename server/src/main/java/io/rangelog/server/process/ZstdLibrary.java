@@ -12,17 +12,14 @@ public final class ZstdLibrary {
   /**
    * Extracts the library to the temporary directory or, if that is full, read-only or mounted with
    * {@code noexec}, to the first usable one of {@code otherDirectories}. No file remains.
-   *
-   * @param isRequired false accepts a failure, after which deliveries are not compressed
    */
-  public static void loadLibrary(List<Path> otherDirectories, boolean isRequired)
-      throws IOException {
+  public static void loadLibrary(List<Path> otherDirectories) throws IOException {
     try {
       Native.load();
     } catch (LinkageError firstFailure) {
-      if (otherDirectories.stream().noneMatch(ZstdLibrary::tryLoadFrom) && isRequired) {
+      if (otherDirectories.stream().noneMatch(ZstdLibrary::tryLoadFrom)) {
         throw new IOException(
-            ("the archive needs the zstd library, which cannot be loaded from %s or from %s; set"
+            ("a broker needs the zstd library, which cannot be loaded from %s or from %s; set"
                     + " -Djava.io.tmpdir to a writable directory that allows execution (%s)")
                 .formatted(
                     System.getProperty("java.io.tmpdir"),

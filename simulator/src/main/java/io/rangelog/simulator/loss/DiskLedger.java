@@ -170,10 +170,9 @@ final class DiskLedger implements StorageObserver {
                   encoded.getPreviousPosition(), encoded.getLastPosition(), clock.getAsLong()));
     }
     RecordView view = new RecordView();
+    WireReader records = encoded.readRecords(0, encoded.getRecordCount());
     for (int index = 0; index < encoded.getRecordCount(); index++) {
-      int offset = encoded.getRecordOffset(index);
-      view.read(
-          new WireReader(encoded.getArray(), offset, encoded.getRecordOffset(index + 1) - offset));
+      view.read(records);
       if (history.getPipelineRecords().isPipelineRecord(view)) {
         history.getPipelineRecords().recordAppend(view, encoded.getRecordPosition(index));
         continue;

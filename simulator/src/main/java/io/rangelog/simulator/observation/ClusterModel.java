@@ -356,10 +356,9 @@ public final class ClusterModel implements StorageObserver {
   private BlockModel addBlock(StreamModel stream, Block encoded, long contentHash) {
     List<Occurrence> blockOccurrences = new ArrayList<>();
     RecordView view = new RecordView();
+    WireReader records = encoded.readRecords(0, encoded.getRecordCount());
     for (int index = 0; index < encoded.getRecordCount(); index++) {
-      int offset = encoded.getRecordOffset(index);
-      view.read(
-          new WireReader(encoded.getArray(), offset, encoded.getRecordOffset(index + 1) - offset));
+      view.read(records);
       SentRecord record = resolveRecord(view);
       if (record == null) {
         history.getPipelineRecords().recordAppend(view, encoded.getRecordPosition(index));

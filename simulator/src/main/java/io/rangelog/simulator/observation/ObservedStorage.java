@@ -1,6 +1,7 @@
 package io.rangelog.simulator.observation;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MachineMemory;
@@ -152,6 +153,11 @@ public final class ObservedStorage implements Storage {
       Consumer<T> callback) {
     delegate.readConverted(
         streamId, afterPosition, throughPosition, maxBytes, converter, loop, callback);
+  }
+
+  @Override
+  public void reportDamage(long streamId, long previousPosition, MalformedDataException cause) {
+    delegate.reportDamage(streamId, previousPosition, cause);
   }
 
   @Override

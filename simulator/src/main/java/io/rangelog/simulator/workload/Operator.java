@@ -9,9 +9,13 @@ import io.rangelog.simulator.scenario.Draws;
 import io.rangelog.simulator.scenario.TopicPlan;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** Creates one topic, then forces splits, merges and handoffs on it, one call at a time. */
+/**
+ * Creates one topic, then forces splits, merges and handoffs on it and alters its compression, one
+ * call at a time.
+ */
 final class Operator implements Application {
   private static final List<ForceOperations.Kind> KINDS =
       List.of(
@@ -21,16 +25,21 @@ final class Operator implements Application {
           ForceOperations.Kind.HANDOFF);
 
   private final RandomGenerator random;
+  private final RandomGenerator compressionRandom;
+  private final double compressionChangeProbability;
   private final TopicPlan plan;
   private final TopicSettings settings;
   private final Runnable onCreated;
   private final long maxGapNanos;
+  private boolean isCompressed = true;
   private boolean created;
   private boolean calling;
   private boolean stopped;
 
-  Operator(RandomGenerator random, TopicPlan plan, TopicSettings settings, Runnable onCreated) {
-    this.settings = settings;
+  Operator(RandomGenerator random, TopicPlan plan, long seed, Runnable onCreated) {
+    this.settings = plan.createSettings(seed);
+    this.compressionRandom = new SplittableRandom(seed + plan.topic().name().hashCode());
+    this.compressionChangeProbability = Draws.drawChance(compressionRandom, 0.3) ? 0.3 : 0;
     this.random = random;
     this.plan = plan;
     this.onCreated = onCreated;
@@ -82,8 +91,35 @@ final class Operator implements Application {
     session.loop().schedule(random.nextLong(maxGapNanos), () -> forceOperations(session));
   }
 
+  /** The open streams then hold blocks of both kinds. The next forced operation follows at once. */
+  private void toggleCompression(ClientSession session) {
+    isCompressed = !isCompressed;
+    TopicSettings altered =
+        TopicSettings.newBuilder()
+            .setCompression(
+                isCompressed ? TopicSettings.Compression.ZSTD : TopicSettings.Compression.NONE)
+            .build();
+    calling = true;
+    Runnable onEnded =
+        () -> {
+          calling = false;
+          forceOperations(session);
+        };
+    session.handleResult(
+        session.client().getAdmin().alterTopicAsync(plan.topic().name(), altered),
+        _ -> onEnded.run(),
+        failure -> {
+          ClientSession.requireCode(failure, ErrorCode.TIMEOUT);
+          onEnded.run();
+        });
+  }
+
   private void forceOperations(ClientSession session) {
     if (stopped) {
+      return;
+    }
+    if (Draws.drawChance(compressionRandom, compressionChangeProbability)) {
+      toggleCompression(session);
       return;
     }
     ForceOperations.Builder operations =

@@ -2,6 +2,7 @@ package io.rangelog.storage.engine;
 
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.DiskSpace;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFullException;
@@ -265,6 +266,11 @@ public final class LogStorage implements Storage {
       Consumer<T> callback) {
     streams.readConverted(
         streamId, Math.max(0, afterPosition), throughPosition, maxBytes, converter, loop, callback);
+  }
+
+  @Override
+  public void reportDamage(long streamId, long previousPosition, MalformedDataException cause) {
+    streams.reportDamage(streamId, previousPosition, cause);
   }
 
   @Override

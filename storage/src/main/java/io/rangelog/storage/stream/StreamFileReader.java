@@ -88,6 +88,13 @@ final class StreamFileReader {
     return blocks;
   }
 
+  /** Returns a boundary at or shortly before the block after {@code position}. */
+  BlockBoundary locateDamage(StoredStream stream, long position, MalformedDataException cause) {
+    LOGGER.warn("Cannot read {}: {}", stream.getDataFileName(), cause.toString());
+    return StreamIndex.findScanStart(
+        disk, stream, position, stream.writtenBytes, config.indexIntervalBytes());
+  }
+
   byte[] readUnverifiedBlock(StoredStream stream, long offset) {
     if (offset < 0) {
       return new byte[0];
@@ -105,7 +112,8 @@ final class StreamFileReader {
   }
 
   /** Verifies as {@code StreamRepair.verify} does. Only a failure to rewrite the index throws. */
-  Verification verify(StoredStream stream, BlockBoundary start) throws IOException {
+  Verification verify(StoredStream stream, BlockBoundary start, boolean decompresses)
+      throws IOException {
     long endOffset = stream.writtenBytes;
     if (start.offsetBytes() >= endOffset) {
       return new Verification(start, Verification.Next.NOTHING);
@@ -129,6 +137,9 @@ final class StreamFileReader {
         // The checksum matches if the block has only zeros in that sector.
         if (directReader.getUnreadableOffset() < scanner.getOffset()) {
           throw new IOException("unreadable sector at " + directReader.getUnreadableOffset());
+        }
+        if (decompresses) {
+          block.decompress();
         }
         entries.addBlock(end.position(), block.getSizeBytes());
         end = new BlockBoundary(scanner.getOffset(), block.getLastPosition());

@@ -47,13 +47,22 @@ public final class StreamScrubber {
 
   /** Implements {@code Storage.verify}. */
   public void verify(StoredStream stream, BlockBoundary start, Consumer<Verification> callback) {
+    verify(stream, start, /* decompresses= */ true, callback);
+  }
+
+  private void verify(
+      StoredStream stream,
+      BlockBoundary start,
+      boolean decompresses,
+      Consumer<Verification> callback) {
     AtomicReference<Verification> result = new AtomicReference<>();
     Runnable unpin = streams.pinStream(stream);
     queue.submit(
         () ->
             streams
                 .getFlusher()
-                .writeUnlessDiscarded(stream, () -> result.set(reader.verify(stream, start))),
+                .writeUnlessDiscarded(
+                    stream, () -> result.set(reader.verify(stream, start, decompresses))),
         () -> {
           Verification verification = result.get();
           loop.execute(
@@ -81,9 +90,11 @@ public final class StreamScrubber {
       loop.execute(this::scrubNextStream);
       return;
     }
+    // A block's checksum covers its pages, so a pass need not spend CPU time on them.
     verify(
         stream,
         start,
+        /* decompresses= */ false,
         verification -> {
           BlockBoundary end = verification.end();
           if (verification.next() == Verification.Next.DAMAGED_BLOCK) {

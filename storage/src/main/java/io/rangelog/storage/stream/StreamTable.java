@@ -1,6 +1,7 @@
 package io.rangelog.storage.stream;
 
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.BlockBoundary;
@@ -265,6 +266,16 @@ public final class StreamTable {
   public void readUnverifiedBlock(
       StoredStream stream, long offsetBytes, Consumer<byte[]> callback) {
     readThreads.submitRead(reader -> reader.readUnverifiedBlock(stream, offsetBytes), callback);
+  }
+
+  /** Implements {@code StreamReader.reportDamage}. */
+  public void reportDamage(long streamId, long previousPosition, MalformedDataException cause) {
+    StoredStream stream = findReadableStream(streamId);
+    if (stream != null) {
+      readThreads.submitRead(
+          reader -> reader.locateDamage(stream, previousPosition, cause),
+          boundary -> reportDamage(stream, boundary));
+    }
   }
 
   void reportDamage(StoredStream stream, BlockBoundary boundary) {

@@ -11,7 +11,7 @@ import java.util.function.Function;
 public interface BlockSource {
   /**
    * Asks for the records of {@code intervals} in (afterPosition, throughPosition]. The source may
-   * stop early, and must stop soon after {@code maxBytes}.
+   * stop early, and must stop soon after {@code maxBytes} of plain size.
    */
   record Request(
       long streamId,
@@ -21,9 +21,9 @@ public interface BlockSource {
       int maxBytes) {}
 
   /**
-   * Blocks in position order that hold every record of the requested intervals in (afterPosition,
-   * throughPosition]. That span may begin before the requested one. There may be no block, and
-   * blocks may hold other records too.
+   * Blocks of either kind, in position order, that hold every record of the requested intervals in
+   * (afterPosition, throughPosition]. That span may begin before the requested one. There may be no
+   * block, and blocks may hold other records too.
    */
   record Result(List<Block> blocks, long afterPosition, long throughPosition) {
     /** The subscriber is redirected to another replica. */

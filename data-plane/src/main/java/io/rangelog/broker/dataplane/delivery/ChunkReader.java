@@ -2,6 +2,7 @@ package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.StreamReader;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,7 @@ final class ChunkReader {
     }
   }
 
+  private final StreamReader storage;
   private final LocalBlockSource localSource;
   private final ChunkCache cache;
   private final DeliveryCounters counters;
@@ -85,6 +88,7 @@ final class ChunkReader {
       int chunkBytes,
       BooleanSupplier hasCachedWork) {
     this.diskReads = new ReadQueue(/* maxReadCountPerStream= */ 1, hasCachedWork);
+    this.storage = storage;
     this.localSource = new LocalBlockSource(storage);
     this.cache = cache;
     this.counters = counters;
@@ -131,11 +135,11 @@ final class ChunkReader {
       long streamId, NewBlocks newBlocks, long afterPosition, long throughPosition) {
     List<Block> blocks = newBlocks.findBlocks(afterPosition, chunkBytes);
     if (!blocks.isEmpty()) {
-      return new Chunk(
-          blocks,
-          afterPosition,
-          Math.min(blocks.getLast().getLastPosition(), throughPosition),
-          loop);
+      long lastPosition = Math.min(blocks.getLast().getLastPosition(), throughPosition);
+      return createChunk(
+          streamId,
+          new BlockSource.Result(blocks, afterPosition, lastPosition),
+          Block::decompressOnce);
     }
     BlockSource.Result result =
         localSource.readTailCache(
@@ -143,7 +147,10 @@ final class ChunkReader {
                 streamId, IntervalSet.ALL, afterPosition, throughPosition, chunkBytes));
     return result == null || result.throughPosition() <= afterPosition
         ? null
-        : new Chunk(result.blocks(), afterPosition, result.throughPosition(), loop);
+        : createChunk(
+            streamId,
+            new BlockSource.Result(result.blocks(), afterPosition, result.throughPosition()),
+            Block::decompress);
   }
 
   /** Returns null unless the records are in memory. {@link #releaseChunk} must follow. */
@@ -161,9 +168,12 @@ final class ChunkReader {
     if (result == null) {
       return null;
     }
+    chunk = createChunk(request.streamId(), result, Block::decompress);
+    if (chunk == null) {
+      return null;
+    }
     counters.cacheMissCount.increment();
-    chunk = new Chunk(result.blocks(), result.afterPosition(), result.throughPosition(), loop);
-    if (result.blocks().stream().mapToInt(Block::getSizeBytes).sum() < chunkBytes) {
+    if (result.blocks().stream().mapToInt(Block::getPlainSizeBytes).sum() < chunkBytes) {
       cache.addShortChunk(key, chunk);
     } else {
       cache.addChunk(key, chunk);
@@ -362,24 +372,45 @@ final class ChunkReader {
       List<Chunk> chunks = new ArrayList<>();
       for (BlockSource.Result part :
           divideResult(result, request.afterPosition(), Long.MAX_VALUE)) {
-        chunks.add(createChunk(part));
+        Chunk chunk = createChunk(request.streamId(), part, Block::decompress);
+        if (chunk == null) {
+          break;
+        }
+        chunks.add(chunk);
       }
       return chunks;
     }
     List<BlockSource.Result> parts =
         divideResult(result, request.afterPosition(), cache.getCapacityBytes() / 2);
     // The first chunk is needed first, so it must be evicted last.
-    for (int index = parts.size() - 1; index > 0; index--) {
-      Chunk chunk = createChunk(parts.get(index));
+    for (int index = parts.size() - 1; index >= 0; index--) {
+      Chunk chunk = createChunk(request.streamId(), parts.get(index), Block::decompress);
+      if (chunk == null) {
+        continue;
+      }
+      if (index == 0) {
+        return List.of(chunk);
+      }
       cache.addChunk(request.createKey(), chunk);
       chunk.release();
       counters.cacheMissCount.increment();
     }
-    return parts.isEmpty() ? List.of() : List.of(createChunk(parts.getFirst()));
+    return List.of();
   }
 
-  private Chunk createChunk(BlockSource.Result part) {
-    return new Chunk(part.blocks(), part.afterPosition(), part.throughPosition(), loop);
+  /** Returns null if a block is damaged. The plain size of {@code part} must be bounded. */
+  private @Nullable Chunk createChunk(
+      long streamId, BlockSource.Result part, UnaryOperator<Block> decompressor) {
+    List<Block> plainBlocks = new ArrayList<>(part.blocks().size());
+    for (Block block : part.blocks()) {
+      try {
+        plainBlocks.add(decompressor.apply(block));
+      } catch (MalformedDataException e) {
+        storage.reportDamage(streamId, block.getPreviousPosition(), e);
+        return null;
+      }
+    }
+    return new Chunk(plainBlocks, part.afterPosition(), part.throughPosition(), loop);
   }
 
   /** Returns one part per chunk, and stops once they have {@code maxBytes}. */
@@ -395,7 +426,7 @@ final class ChunkReader {
     int startIndex = 0;
     int sizeBytes = 0;
     for (int i = 0; i < blocks.size() - 1; i++) {
-      sizeBytes += blocks.get(i).getSizeBytes();
+      sizeBytes += blocks.get(i).getPlainSizeBytes();
       long position = blocks.get(i).getLastPosition();
       if (sizeBytes >= chunkBytes
           && position > requestedPosition

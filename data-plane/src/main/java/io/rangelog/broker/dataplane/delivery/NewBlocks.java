@@ -7,7 +7,10 @@ import java.util.List;
 
 /**
  * Consecutive blocks that were committed since a stream's last flush. They are still on the heap,
- * so a caught-up subscriber needs no copy of them from the tail cache.
+ * so a caught-up subscriber needs no copy of them from the tail cache. All delivery loops share
+ * these objects, and so one decompression of each.
+ *
+ * @param sizeBytes their plain size
  */
 record NewBlocks(List<Block> blocks, long sizeBytes) {
   static final NewBlocks NONE = new NewBlocks(List.of(), 0);
@@ -15,7 +18,7 @@ record NewBlocks(List<Block> blocks, long sizeBytes) {
   static NewBlocks createFrom(List<Block> blocks) {
     long sizeBytes = 0;
     for (Block block : blocks) {
-      sizeBytes += block.getSizeBytes();
+      sizeBytes += block.getPlainSizeBytes();
     }
     return new NewBlocks(blocks, sizeBytes);
   }
@@ -49,7 +52,7 @@ record NewBlocks(List<Block> blocks, long sizeBytes) {
     int toIndex = fromIndex;
     long foundBytes = 0;
     while (toIndex < blocks.size() && foundBytes < targetBytes) {
-      foundBytes += blocks.get(toIndex++).getSizeBytes();
+      foundBytes += blocks.get(toIndex++).getPlainSizeBytes();
     }
     return blocks.subList(fromIndex, toIndex);
   }

@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.delivery;
 
+import io.rangelog.broker.dataplane.common.CompressionAttempts;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.protocol.TopicDefaults;
 import io.rangelog.protocol.proto.TopicSettings;
@@ -17,20 +18,12 @@ final class TopicCompression {
   /** A nearly idle topic has nothing to gain, and so causes no requests. */
   private static final int MIN_BYTES_PER_REQUEST = 4 << 10;
 
-  /** An incompressible topic attempts to compress one in this many bytes. */
-  private static final int SKIPPED_BYTES_PER_FAILED_BYTE = 256;
-
-  /** The failures that a compressible topic may have in a row, before its attempts pause. */
-  private static final long MAX_TOLERATED_FAILED_BYTES = 256 << 10;
-
+  private final CompressionAttempts attempts = new CompressionAttempts();
   private final Consumer<Consumer<Optional<TopicSettings>>> settingsLoader;
   private boolean isAllowed;
   private boolean isLoading;
   private long settingAgeNanos = SETTING_EXPIRY_NANOS;
   private long bytesSinceRequest;
-
-  /** In skipped bytes. Attempts pause while it is negative. */
-  private long attemptBudget;
 
   /** {@code settingsLoader} answers once on this loop, with nothing if the request has failed. */
   TopicCompression(Consumer<Consumer<Optional<TopicSettings>>> settingsLoader) {
@@ -38,14 +31,12 @@ final class TopicCompression {
   }
 
   boolean isEnabled() {
-    return isAllowed && attemptBudget >= 0;
+    return isAllowed && !attempts.isPaused();
   }
 
   /** Counts a delivery to a session that accepts compression. */
   void addDelivery(int sizeBytes) {
-    if (attemptBudget < 0) {
-      attemptBudget = Math.min(0, attemptBudget + sizeBytes);
-    }
+    attempts.addSkippedBytes(sizeBytes);
     bytesSinceRequest += sizeBytes;
     if (!isLoading
         && settingAgeNanos >= REFRESH_INTERVAL_NANOS
@@ -57,11 +48,7 @@ final class TopicCompression {
   }
 
   void addAttempt(int sizeBytes, boolean isCompressed) {
-    long weight = (long) sizeBytes * SKIPPED_BYTES_PER_FAILED_BYTE;
-    attemptBudget =
-        Math.min(
-            attemptBudget + (isCompressed ? weight : -weight),
-            MAX_TOLERATED_FAILED_BYTES * SKIPPED_BYTES_PER_FAILED_BYTE);
+    attempts.addAttempt(sizeBytes, isCompressed);
   }
 
   void onTick() {

@@ -12,6 +12,7 @@ public record LeaderServices(
     ClusterClock clock,
     OutboundReplicationConnections links,
     FlushPacer flushPacer,
+    BlockCompressor compressor,
     ProducerStates producerStates,
     CommitWatcher commitWatcher,
     ReportSender reportSender,

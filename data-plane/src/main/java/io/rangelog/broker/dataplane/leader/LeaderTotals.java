@@ -59,7 +59,7 @@ public final class LeaderTotals {
     return leaderCount;
   }
 
-  /** Returns the size of the blocks that were committed since the start of the process. */
+  /** Returns the plain size of the blocks that were committed since the start of the process. */
   public long getCommittedBytes() {
     return committedBytes;
   }

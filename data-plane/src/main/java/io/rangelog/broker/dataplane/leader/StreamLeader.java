@@ -23,6 +23,7 @@ import io.rangelog.protocol.ProducerSummary;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Marker;
 import io.rangelog.protocol.proto.SequencePage;
+import io.rangelog.protocol.version.FeatureVersion;
 import io.rangelog.runtime.LatencyStage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -50,8 +51,6 @@ public final class StreamLeader implements ReplicaRole {
           .setInterval(HashInterval.ALL.toProto())
           .build();
 
-  private record UncommittedBlock(Block block, CommitActions actions, long cutNanos) {}
-
   private final LeaderServices services;
   private final DataContext context;
   private final StreamReplica replica;
@@ -66,6 +65,7 @@ public final class StreamLeader implements ReplicaRole {
   private final RangeLoadMeter loadMeter = new RangeLoadMeter();
   private final PendingSequences pendingSequences;
   private final BlockBuilder blockBuilder;
+  private final CompressionStage compressionStage;
   private final Deque<UncommittedBlock> uncommittedBlocks = new ArrayDeque<>();
   private final List<ObjLongConsumer<IntervalSet>> barrierCallbacks = new ArrayList<>();
   private final LeaderReporter reporter;
@@ -79,6 +79,7 @@ public final class StreamLeader implements ReplicaRole {
   private long uncommittedBytes;
   private long nanosSinceCommit;
   private boolean attached;
+  private boolean allowsCompression;
   private boolean flushRequested;
   private boolean commitUnsent;
   private DiskAdmission diskAdmission = DiskAdmission.APPEND;
@@ -97,6 +98,7 @@ public final class StreamLeader implements ReplicaRole {
     this.pendingSequences = new PendingSequences(replica.getProducerState().getTableId());
     this.scopeRebuilder = services.producerStates().createScopeRebuilder(replica.getTopicId());
     this.blockBuilder = new BlockBuilder(replica.getStreamId());
+    this.compressionStage = new CompressionStage(services.compressor());
     this.reporter = new LeaderReporter(services, this, loadMeter);
     this.endSchedule = new EndSchedule(services.clock().wrapLoop(context.loop()), this);
     this.lostStateRule =
@@ -137,6 +139,7 @@ public final class StreamLeader implements ReplicaRole {
     }
     if (assign.getVersion() >= operations.getVersion()) {
       scopeRebuilder.setOperations(assign.getOperationsList());
+      allowsCompression = assign.getAllowsCompression();
     }
     operations.onAssignment(assign.getVersion(), assign.getOperationsList());
     requestReport();
@@ -282,7 +285,7 @@ public final class StreamLeader implements ReplicaRole {
       CommitActions actions =
           blockBuilder.getRecordCount() > 0
               ? nextBlockActions
-              : uncommittedBlocks.getLast().actions();
+              : uncommittedBlocks.getLast().actions;
       actions.addAcknowledgement(sender, ProduceOutcome.DUPLICATE, record.serial);
     }
   }
@@ -316,6 +319,7 @@ public final class StreamLeader implements ReplicaRole {
     sendCommit();
     followers.forEach(FollowerProgress::detach);
     uncommittedBlocks.clear();
+    compressionStage.clear();
     listener.onIntervalsChanged(this);
   }
 
@@ -340,7 +344,7 @@ public final class StreamLeader implements ReplicaRole {
     CommitDelayMonitor monitor = services.totals().getCommitDelays();
     if (!stalled && !uncommittedBlocks.isEmpty()) {
       monitor.recordDelay(
-          context.loop().getMonotonicNanos() - uncommittedBlocks.element().cutNanos());
+          context.loop().getMonotonicNanos() - uncommittedBlocks.element().cutNanos);
     }
     if (commitsSlow != monitor.isSlow()) {
       commitsSlow = !commitsSlow;
@@ -352,8 +356,9 @@ public final class StreamLeader implements ReplicaRole {
     return operations;
   }
 
+  /** Returns the last assigned position, which the replica may not have reached yet. */
   long getLastPosition() {
-    return replica.getLastPosition();
+    return blockBuilder.getLastPosition();
   }
 
   List<FollowerProgress> getFollowers() {
@@ -386,8 +391,7 @@ public final class StreamLeader implements ReplicaRole {
       if (nextBlockActions.hasAcknowledgements()) {
         Block barrier =
             blockBuilder.buildMarkerBlock(endSchedule.getClockPosition(), List.of(BARRIER));
-        appendBlock(
-            new UncommittedBlock(barrier, nextBlockActions, context.loop().getMonotonicNanos()));
+        appendBlock(barrier, nextBlockActions);
         nextBlockActions = new CommitActions();
       }
       return;
@@ -402,7 +406,7 @@ public final class StreamLeader implements ReplicaRole {
         .loop()
         .recordLatency(
             LatencyStage.LEADER_QUEUE, nowNanos - nextBlockStartNanos, block.getRecordCount());
-    appendBlock(new UncommittedBlock(block, nextBlockActions, nowNanos));
+    appendBlock(block, nextBlockActions);
     nextBlockActions = new CommitActions();
   }
 
@@ -410,7 +414,7 @@ public final class StreamLeader implements ReplicaRole {
     Block block = blockBuilder.buildMarkerBlock(minPosition, markers);
     CommitActions actions = new CommitActions();
     actions.addCallback(() -> onCommitted.accept(block));
-    appendBlock(new UncommittedBlock(block, actions, context.loop().getMonotonicNanos()));
+    appendBlock(block, actions);
   }
 
   /** Commits what any majority has made durable, whether or not the leader is part of it. */
@@ -431,29 +435,25 @@ public final class StreamLeader implements ReplicaRole {
     long waitNanos =
         uncommittedBlocks.isEmpty()
             ? 0
-            : context.loop().getMonotonicNanos() - uncommittedBlocks.element().cutNanos();
+            : context.loop().getMonotonicNanos() - uncommittedBlocks.element().cutNanos;
     lastCommitDelayNanos = Math.max(nanosSinceCommit, Math.min(lastCommitDelayNanos, waitNanos));
     nanosSinceCommit = 0;
     updateStalled();
     long nowNanos = context.loop().getMonotonicNanos();
-    while (!uncommittedBlocks.isEmpty()
-        && uncommittedBlocks.getFirst().block().getLastPosition() <= position) {
+    while (!uncommittedBlocks.isEmpty() && uncommittedBlocks.getFirst().lastPosition <= position) {
       UncommittedBlock committed = uncommittedBlocks.removeFirst();
       context
           .loop()
-          .recordLatency(
-              LatencyStage.COMMIT,
-              nowNanos - committed.cutNanos(),
-              committed.block().getRecordCount());
-      addUncommittedBytes(-committed.block().getSizeBytes());
-      services.totals().committedBytes += committed.block().getSizeBytes();
-      if (committed.block().getRecordCount() > 0) {
+          .recordLatency(LatencyStage.COMMIT, nowNanos - committed.cutNanos, committed.recordCount);
+      addUncommittedBytes(-committed.plainBytes);
+      services.totals().committedBytes += committed.plainBytes;
+      if (committed.recordCount > 0) {
         pendingSequences.releaseBlock();
-        recordSizeBytes += committed.block().getSizeBytes();
+        recordSizeBytes += committed.storedBytes;
       } else {
-        markerSizeBytes += committed.block().getSizeBytes();
+        markerSizeBytes += committed.storedBytes;
       }
-      committed.actions().run();
+      committed.actions.run();
     }
     services.flushPacer().onCommit();
     // The notice shares a socket write with the next block, unless that would delay deliveries.
@@ -579,13 +579,20 @@ public final class StreamLeader implements ReplicaRole {
     }
   }
 
-  private void appendBlock(UncommittedBlock uncommitted) {
-    Block block = uncommitted.block();
-    endSchedule.checkBlock(block);
+  private void appendBlock(Block plain, CommitActions actions) {
+    endSchedule.checkBlock(plain);
+    UncommittedBlock uncommitted =
+        new UncommittedBlock(plain, actions, context.loop().getMonotonicNanos());
     uncommittedBlocks.add(uncommitted);
-    addUncommittedBytes(block.getSizeBytes());
-    replica.append(block);
-    FollowerProgress.sendBlock(context.loop(), block, followers);
+    addUncommittedBytes(uncommitted.plainBytes);
+    compressionStage.addBlock(
+        plain,
+        allowsCompression && context.features().isEnabled(FeatureVersion.V0_5),
+        stored -> {
+          uncommitted.storedBytes = stored.getSizeBytes();
+          replica.append(stored);
+          FollowerProgress.sendBlock(context.loop(), stored, followers);
+        });
   }
 
   private void addUncommittedBytes(long deltaBytes) {
@@ -634,7 +641,7 @@ public final class StreamLeader implements ReplicaRole {
     requestReport();
     if (stalled) {
       Set<RecordSender> senders = new LinkedHashSet<>();
-      uncommittedBlocks.forEach(block -> block.actions().drainSenders(senders));
+      uncommittedBlocks.forEach(block -> block.actions.drainSenders(senders));
       nextBlockActions.drainSenders(senders);
       listener.onCommitInterrupted(senders, getClaimedIntervals());
     }

@@ -76,7 +76,7 @@ final class CommittedPrefix {
       position = block.getLastPosition();
       if (block.getRecordCount() > 0) {
         deferredBlocks.add(block);
-        deferredBytes += block.getSizeBytes();
+        deferredBytes += block.getPlainSizeBytes();
       } else {
         applyMarkers(block.readMarkers());
       }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
@@ -110,6 +111,34 @@ class ChunkReaderTest {
     assertThat(startedPositions).containsExactly(1L, livePosition);
   }
 
+  @Test
+  void localReadIsLimitedByPlainSizeAndThenRequestsFewerStoredBytes() {
+    List<Integer> requestedBytes = new ArrayList<>();
+    LocalBlockSource source =
+        new LocalBlockSource(
+            new EmptyStorage() {
+              @Override
+              public List<Block> readCached(
+                  long streamId, long afterPosition, long throughPosition, int maxBytes) {
+                requestedBytes.add(maxBytes);
+                return blocks.stream()
+                    .map(block -> block.compress(CHUNK_BYTES, /* keepsPlainBlock= */ false))
+                    .toList();
+              }
+            });
+    BlockSource.Request request =
+        new BlockSource.Request(1, IntervalSet.ALL, 0, Long.MAX_VALUE, 3 * CHUNK_BYTES);
+
+    for (int index = 0; index < 2; index++) {
+      assertThat(source.readTailCache(request))
+          .returns(3, result -> result.blocks().size())
+          .returns(blocks.get(2).getLastPosition(), BlockSource.Result::throughPosition);
+    }
+
+    assertThat(requestedBytes.getFirst()).isEqualTo(request.maxBytes());
+    assertThat(requestedBytes.getLast()).isLessThan(request.maxBytes() / 8);
+  }
+
   private Block buildBlock() {
     WireWriter writer = new WireWriter();
     RecordView.write(writer, new byte[1], new byte[CHUNK_BYTES], new byte[0]);
@@ -175,6 +204,11 @@ class ChunkReaderTest {
         EventLoop resultLoop,
         Consumer<T> callback) {
       throw new AssertionError("a remote read must not use the local storage");
+    }
+
+    @Override
+    public void reportDamage(long streamId, long previousPosition, MalformedDataException cause) {
+      throw new AssertionError("no block is damaged", cause);
     }
   }
 }

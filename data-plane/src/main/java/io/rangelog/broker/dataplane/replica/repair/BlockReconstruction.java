@@ -103,7 +103,7 @@ final class BlockReconstruction {
 
   private static boolean isIntact(byte[] candidate) {
     try {
-      Block.read(new WireReader(candidate));
+      Block.read(new WireReader(candidate)).decompress();
       return true;
     } catch (MalformedDataException e) {
       return false;

@@ -326,9 +326,14 @@ public final class BlockRepair {
    */
   private List<Block> readReplacements(byte[] bytes) {
     List<Block> blocks = new ArrayList<>();
-    for (WireReader reader = new WireReader(bytes); reader.hasRemaining(); ) {
+    long plainBytes = 0;
+    for (WireReader reader = new WireReader(bytes);
+        reader.hasRemaining() && plainBytes < Block.MAX_BYTES; ) {
       try {
-        blocks.add(Block.read(reader));
+        Block block = Block.read(reader);
+        // A replacement must pass the verification that follows its write.
+        plainBytes += block.decompress().getSizeBytes();
+        blocks.add(block);
       } catch (MalformedDataException e) {
         break;
       }
