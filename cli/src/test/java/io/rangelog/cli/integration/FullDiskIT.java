@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -101,8 +102,10 @@ class FullDiskIT {
 
   /** Returns false if the record is refused for lack of space. */
   private static boolean trySend(Producer producer) {
+    byte[] value = new byte[VALUE_BYTES];
+    new SplittableRandom(1).nextBytes(value);
     try {
-      producer.send(new byte[] {'k'}, new byte[VALUE_BYTES]).join();
+      producer.send(new byte[] {'k'}, value).join();
       return true;
     } catch (CompletionException e) {
       assertThat(((SendException) e.getCause()).getCode()).isEqualTo(ErrorCode.RESOURCE_EXHAUSTED);

@@ -86,7 +86,7 @@ class SingleBrokerIT {
     CLUSTER
         .tryCommand("topic create sized --retention-bytes 1gb", "")
         .requireFailure("INVALID_ARGUMENT", "--retention-bytes");
-    CLUSTER.runCommand("topic create sized --retention-bytes 1GiB");
+    CLUSTER.runCommand("topic create sized --retention-bytes 1GiB --compression none");
     String consume = "consume sized --until-end --cursor-file " + directory.resolve("cursor");
     CLUSTER.runCommand(consume);
     CLUSTER.tryCommand("produce sized", NumberedRecords.createInput(0, 1000)).requireSuccess();
@@ -280,7 +280,7 @@ class SingleBrokerIT {
   void retentionFreesDiskSpaceAndExpiresCursors() throws Exception {
     int recordCount = 200;
     int valueBytes = 100_000;
-    CLUSTER.runCommand("topic create expiring");
+    CLUSTER.runCommand("topic create expiring --compression none");
     String command = "consume expiring --cursor-file " + directory.resolve("cursor");
     String input = (formatLine("k", "x".repeat(valueBytes)) + "\n").repeat(recordCount);
     long minStoredBytes = measureDataBytes() + (long) recordCount * valueBytes * 3 / 4;

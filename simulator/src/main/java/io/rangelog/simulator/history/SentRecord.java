@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** One logical record, with every call that sent it. Its value starts with its ID. */
 public final class SentRecord {
@@ -33,6 +34,8 @@ public final class SentRecord {
   /** One send call. */
   public record Send(long startNanos, long endNanos, Outcome outcome) {}
 
+  private static final int MIN_PATTERN_BYTES = 32;
+
   private final int id;
   private final HistoryTopic topic;
   private final String producerName;
@@ -41,6 +44,7 @@ public final class SentRecord {
   private final int valueBytes;
   private final List<Send> sends = new ArrayList<>(1);
   private long acknowledgedNanos = History.NEVER;
+  private boolean isCompressible;
   private boolean hasHeaders;
   private boolean stopsProducerOnFailure;
   private boolean refusedForSpace;
@@ -65,9 +69,19 @@ public final class SentRecord {
     return key.getBytes(StandardCharsets.UTF_8);
   }
 
+  /** Makes the whole value repetitive. That must precede the first send. */
+  public void markCompressible() {
+    isCompressible = true;
+  }
+
+  /** Only the start is compressible by default, so a large value loads disks and links fully. */
   public byte[] encodeValue() {
     byte[] value = new byte[valueBytes];
-    for (int i = Integer.BYTES; i < valueBytes; i++) {
+    int patternBytes = isCompressible ? valueBytes : Math.min(valueBytes, MIN_PATTERN_BYTES);
+    if (patternBytes < valueBytes) {
+      new SplittableRandom(id).nextBytes(value);
+    }
+    for (int i = Integer.BYTES; i < patternBytes; i++) {
       value[i] = (byte) (id + i);
     }
     ByteBuffer.wrap(value).putInt(id);

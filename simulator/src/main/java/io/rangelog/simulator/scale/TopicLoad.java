@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
@@ -75,6 +76,8 @@ final class TopicLoad {
               ? (long) StrictMath.pow(HOT_KEY_COUNT, random.nextDouble())
               : random.nextLong() | Long.MIN_VALUE;
       ByteBuffer value = ByteBuffer.allocate(valueBytes);
+      // The cost models were fitted to incompressible values.
+      new SplittableRandom(sentCount).nextBytes(value.array());
       value.putInt(sentCount++).putLong(loop.getMonotonicNanos());
       var _ =
           producers

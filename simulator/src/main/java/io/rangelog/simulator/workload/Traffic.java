@@ -49,7 +49,12 @@ final class Traffic {
 
   SentRecord createRecord(String producerName) {
     int valueBytes = Draws.drawCount(random, Integer.BYTES, maxValueBytes);
-    return history.createRecord(plan.topic(), producerName, drawKey(), valueBytes);
+    SentRecord record = history.createRecord(plan.topic(), producerName, drawKey(), valueBytes);
+    // Three of four writers have compressible values.
+    if (maxValueBytes % 4 != 0) {
+      record.markCompressible();
+    }
+    return record;
   }
 
   SentRecord createRecord(String producerName, String key) {

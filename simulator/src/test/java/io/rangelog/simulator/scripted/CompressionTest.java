@@ -61,6 +61,7 @@ class CompressionTest {
     FrameRules.Rule batches = recordFrames(run, FrameType.DELIVERY_BATCH);
     TestProducer producer = run.startProducer("producer");
     producer.setValueBytes(600);
+    producer.enableCompressibleValues();
 
     producer.startTraffic(Keys.ALL, Duration.ofMillis(1));
     run.runFor(Duration.ofMillis(200));
@@ -110,6 +111,7 @@ class CompressionTest {
   private static void startTraffic(ScriptedRun run) {
     TestProducer producer = run.startProducer("producer");
     producer.setValueBytes(2000);
+    producer.enableCompressibleValues();
     producer.startTraffic(Keys.ALL, Duration.ofMillis(20));
   }
 

@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -156,10 +157,16 @@ class RestoreCheckTest {
     cluster.handOff(Keys.LOWER, List.of(1, 2, 0));
     cluster.runForSeconds(8);
     cluster.handOff(Keys.UPPER, List.of(2, 0, 1));
+    byte[] largeValue = new byte[100_000];
+    // Random ASCII is stored uncompressed, and has one character per byte.
+    SplittableRandom random = new SplittableRandom(1);
+    for (int index = 0; index < largeValue.length; index++) {
+      largeValue[index] = (byte) random.nextInt(128);
+    }
     cluster.await(
         cluster
             .createProducer(cluster.createHost())
-            .trySend(1, Keys.UPPER.getBytes(StandardCharsets.UTF_8), new byte[100_000]));
+            .trySend(1, Keys.UPPER.getBytes(StandardCharsets.UTF_8), largeValue));
     cluster.runForSeconds(8);
     RestoreFromArchive.Builder request = cluster.replaceCluster(3);
     cluster.runForSeconds(200);

@@ -19,6 +19,7 @@ import io.rangelog.simulator.workload.ClientHost;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -172,8 +173,10 @@ class ScopeReplayTest {
     cluster = new UncheckedCluster(1, REPLICA_IDS.size());
     SequencedProducer producer = cluster.createProducer(cluster.createHost());
     byte[] key = Keys.LOWER.getBytes(StandardCharsets.UTF_8);
+    byte[] value = new byte[64 << 10];
+    new SplittableRandom(1).nextBytes(value);
     for (int sequence = 0; sequence < recordCount; sequence++) {
-      cluster.await(producer.trySend(sequence, key, new byte[64 << 10]));
+      cluster.await(producer.trySend(sequence, key, value));
     }
     cluster.runForSeconds(3);
     var backups = UncheckedCluster.takeSnapshots(cluster.getBrokers());

@@ -25,6 +25,7 @@ final class TestProducer {
   private final WorkloadSender sender;
   private final List<SentRecord> records = new ArrayList<>();
   private int valueBytes = DEFAULT_VALUE_BYTES;
+  private boolean sendsCompressibleValues;
   private boolean sendsHeaders;
   private EventLoop.@Nullable Timer trafficTimer;
 
@@ -74,6 +75,10 @@ final class TestProducer {
     this.valueBytes = valueBytes;
   }
 
+  void enableCompressibleValues() {
+    sendsCompressibleValues = true;
+  }
+
   void enableHeaders() {
     sendsHeaders = true;
   }
@@ -81,6 +86,9 @@ final class TestProducer {
   SentRecord send(String key) {
     records.add(
         run.getModel().getHistory().createRecord(run.getTopic(), producerId, key, valueBytes));
+    if (sendsCompressibleValues) {
+      records.getLast().markCompressible();
+    }
     sender.sendRecord(records.getLast());
     return records.getLast();
   }
