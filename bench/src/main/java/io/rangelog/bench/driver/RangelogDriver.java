@@ -52,6 +52,9 @@ public final class RangelogDriver implements SharedClusterDriver {
     if (spec.retention() != null) {
       settings.setRetentionMillis(spec.retention().toMillis());
     }
+    if (!spec.isCompressed()) {
+      settings.setCompression(TopicSettings.Compression.NONE);
+    }
     String name = spec.name() + topicSuffix;
     int rangeCount = spec.rangeCount() == null ? 0 : spec.rangeCount();
     adminClient.getAdmin().createTopic(name, rangeCount, settings.build());

@@ -81,7 +81,10 @@ public record Report(
 
   /** What the generator processes, or the brokers, measured in themselves. */
   public record Stages(
-      int processCount, double socketWritesPerRecord, Map<String, LatencySummary> stages) {}
+      int processCount,
+      double socketWritesPerRecord,
+      double storedBytesPerRecord,
+      Map<String, LatencySummary> stages) {}
 
   /** The result of one consumer class. */
   public record ClassResult(

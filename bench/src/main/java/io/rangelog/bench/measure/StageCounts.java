@@ -10,18 +10,22 @@ import java.util.regex.Pattern;
 import org.HdrHistogram.Histogram;
 
 /**
- * The latency histograms and socket writes of some processes, since their start or in a period.
+ * The latency histograms, socket writes and stored bytes of some processes, since their start or in
+ * a period.
  *
  * @param bucketCounts per stage label, the sample counts by their bucket's upper bound in seconds
  */
-public record StageCounts(long socketWriteCount, Map<String, Map<Double, Long>> bucketCounts) {
-  public static final StageCounts ZERO = new StageCounts(0, Map.of());
+public record StageCounts(
+    long socketWriteCount, long storedBytes, Map<String, Map<Double, Long>> bucketCounts) {
+  public static final StageCounts ZERO = new StageCounts(0, 0, Map.of());
 
   private static final Pattern BUCKET_LINE =
       Pattern.compile(
           "rangelog_stage_latency_seconds_bucket\\{stage=\"(\\w+)\",le=\"([^\"]+)\"} (\\d+)");
   private static final Pattern WRITE_LINE =
       Pattern.compile("^rangelog_socket_writes_total (\\S+)", Pattern.MULTILINE);
+  private static final Pattern STORED_BYTES_LINE =
+      Pattern.compile("^rangelog_appended_bytes_total (\\S+)", Pattern.MULTILINE);
 
   static StageCounts readOwnProcess() {
     double[] bounds = LoopMetrics.getUpperBoundsSeconds();
@@ -32,7 +36,7 @@ public record StageCounts(long socketWriteCount, Map<String, Map<Double, Long>> 
         addCount(stages, stage.getLabel(), bounds[i], counts[i]);
       }
     }
-    return new StageCounts(LoopMetrics.PROCESS.getSocketWriteCount(), stages);
+    return new StageCounts(LoopMetrics.PROCESS.getSocketWriteCount(), /* storedBytes= */ 0, stages);
   }
 
   /** Parses a broker's {@code /metrics}, whose buckets are cumulative and in ascending order. */
@@ -46,8 +50,13 @@ public record StageCounts(long socketWriteCount, Map<String, Map<Double, Long>> 
           stages, line.group(1), bound, count - cumulativeCounts.getOrDefault(line.group(1), 0L));
       cumulativeCounts.put(line.group(1), count);
     }
-    Matcher writes = WRITE_LINE.matcher(text);
-    return new StageCounts(writes.find() ? (long) Double.parseDouble(writes.group(1)) : 0, stages);
+    return new StageCounts(
+        parseCounter(WRITE_LINE, text), parseCounter(STORED_BYTES_LINE, text), stages);
+  }
+
+  private static long parseCounter(Pattern linePattern, String text) {
+    Matcher line = linePattern.matcher(text);
+    return line.find() ? (long) Double.parseDouble(line.group(1)) : 0;
   }
 
   public StageCounts addCounts(StageCounts other) {
@@ -79,6 +88,7 @@ public record StageCounts(long socketWriteCount, Map<String, Map<Double, Long>> 
   /** Returns whether a count is negative, as in a difference across a restart. */
   boolean hasNegativeCount() {
     return socketWriteCount < 0
+        || storedBytes < 0
         || bucketCounts.values().stream()
             .flatMap(buckets -> buckets.values().stream())
             .anyMatch(count -> count < 0);
@@ -90,7 +100,10 @@ public record StageCounts(long socketWriteCount, Map<String, Map<Double, Long>> 
     other.bucketCounts.forEach(
         (stage, buckets) ->
             buckets.forEach((bound, count) -> addCount(stages, stage, bound, factor * count)));
-    return new StageCounts(socketWriteCount + factor * other.socketWriteCount, stages);
+    return new StageCounts(
+        socketWriteCount + factor * other.socketWriteCount,
+        storedBytes + factor * other.storedBytes,
+        stages);
   }
 
   /** Keeps no empty bucket. */

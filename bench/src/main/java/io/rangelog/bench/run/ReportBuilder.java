@@ -152,6 +152,7 @@ record ReportBuilder(
     return new Report.Stages(
         processCount,
         Math.round(1e3 * counts.socketWriteCount() / recordCount) / 1e3,
+        Math.round(10.0 * counts.storedBytes() / recordCount) / 10.0,
         counts.summarizeStages());
   }
 

@@ -22,6 +22,7 @@ public record TopicSpec(
     boolean autoscale,
     @Nullable Double splitRecordsPerSecond,
     @Nullable Duration retention,
+    boolean isCompressed,
     @Nullable Integer producerIdCount,
     boolean hasNamedProducers,
     KeyHeader header,
@@ -65,6 +66,7 @@ public record TopicSpec(
     boolean autoscale = true;
     @Nullable Double splitRate;
     @Nullable Duration retention;
+    boolean compression = true;
     @Nullable Integer producerIds;
     boolean namedProducers;
     int headerValues;
@@ -121,6 +123,7 @@ public record TopicSpec(
                 autoscale,
                 splitRate == null ? null : fields.requireNumber("splitRate", splitRate, 1e-3, 1e9),
                 retention == null ? null : fields.requirePositive("retention", retention),
+                compression,
                 producerIds == null
                     ? null
                     : fields.requireInteger(

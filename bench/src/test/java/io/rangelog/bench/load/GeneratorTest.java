@@ -105,6 +105,7 @@ class GeneratorTest {
                 true,
                 null,
                 null,
+                true,
                 null,
                 false,
                 KeyHeader.ABSENT,

@@ -9,6 +9,7 @@ class StageCountsTest {
       """
       # TYPE rangelog_socket_writes_total counter
       rangelog_socket_writes_total %s
+      rangelog_appended_bytes_total %1$s
       rangelog_stage_latency_seconds_bucket{stage="commit",le="1.0E-4"} %d
       rangelog_stage_latency_seconds_bucket{stage="commit",le="0.02"} %d
       rangelog_stage_latency_seconds_bucket{stage="commit",le="+Inf"} %3$d
@@ -23,6 +24,7 @@ class StageCountsTest {
     StageCounts difference = later.subtractCounts(earlier);
 
     assertThat(difference.socketWriteCount()).isEqualTo(9_999_995);
+    assertThat(difference.storedBytes()).isEqualTo(9_999_995);
     assertThat(difference.summarizeStages()).containsOnlyKeys("commit");
     LatencySummary commit = difference.summarizeStages().get("commit");
     assertThat(commit.count()).isEqualTo(100);
