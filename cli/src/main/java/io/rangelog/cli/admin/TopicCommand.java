@@ -256,7 +256,7 @@ public final class TopicCommand {
     @Option(
         names = "--compression",
         paramLabel = "zstd|none",
-        description = "How deliveries are compressed (initially zstd).")
+        description = "How stored and delivered records are compressed (initially zstd).")
     private @Nullable String compression;
 
     TopicSettings toSettings() {
