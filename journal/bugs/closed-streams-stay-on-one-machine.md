@@ -9,4 +9,4 @@ The closed stream still had its three copies on the first machine. Without that 
 **Cause.** `RepairDriver.addIfDegraded`, `RepairDriver.planRackSpread` and `HealthScan.hasUnusedRack` count only racks. Three racks hide that, because a machine is in one rack.
 By reading, the same follows an upgrade from 0.4.0 with fewer than three racks. The simulator's `Redundancy` checks the machines of open streams only.
 
-**Test.** `cases/placement/closed-streams-stay-on-one-machine`. It passes if the cluster starts with all three machines.
+**Fix and test.** The coordinator applies the limit per machine there too. `MachineSpreadTest` fails without that, and so does `cases/placement/closed-streams-stay-on-one-machine`. It passes if the cluster starts with all three machines.

@@ -7,4 +7,4 @@ The manual's upgrade script ends at that step. By reading, so does a drain of al
 
 **Cause.** `HealthScan.countRoles` counts a follower as movable if any usable broker is outside its stream. `ReplicaSelector` rightly refuses a broker on a machine that already has a replica, so the follower never moves.
 
-**Test.** `cases/placement/drain-waits-for-another-machine`. It passes if each broker has its own machine.
+**Fix and test.** The coordinator applies the limit per machine there too. `MachineSpreadTest` fails without that, and so does `cases/placement/drain-waits-for-another-machine`. It passes if each broker has its own machine.

@@ -184,6 +184,27 @@ public final class PlacementView {
     return (int) brokerIds.stream().map(this::getRack).distinct().count();
   }
 
+  /** Returns whether the machine of {@code addedId} may hold a replica beside {@code brokerIds}. */
+  public boolean permitsMachine(List<Integer> brokerIds, int addedId) {
+    return spreadLimits.permitsMachine(listLocations(brokerIds), getLocation(addedId));
+  }
+
+  /** Returns whether a machine has more of {@code brokerIds} than it may. */
+  public boolean hasCrowdedMachine(List<Integer> brokerIds) {
+    return !spreadLimits.permitsMachines(listLocations(brokerIds));
+  }
+
+  /** Returns whether a usable broker may hold a further replica beside {@code brokerIds}. */
+  public boolean canAddReplica(List<Integer> brokerIds, Collection<Integer> excludedIds) {
+    return brokers.keySet().stream()
+        .filter(id -> isUsable(id) && !brokerIds.contains(id) && !excludedIds.contains(id))
+        .anyMatch(id -> permitsMachine(brokerIds, id));
+  }
+
+  private List<BrokerLocation> listLocations(List<Integer> brokerIds) {
+    return brokerIds.stream().map(this::getLocation).toList();
+  }
+
   public BrokerLoad getLoad(int brokerId) {
     return getBroker(brokerId).load();
   }

@@ -81,9 +81,7 @@ public final class ReplicaReplacementPolicy {
     return new Quality(
         cluster.isUsable(brokerIds.getFirst()),
         workingIds.size(),
-        cluster
-            .getSpreadLimits()
-            .permitsMachines(brokerIds.stream().map(cluster::getLocation).toList()),
+        !cluster.hasCrowdedMachine(brokerIds),
         cluster.countRacks(workingIds),
         brokerIds.size());
   }

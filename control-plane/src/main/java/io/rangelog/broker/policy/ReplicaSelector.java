@@ -1,6 +1,5 @@
 package io.rangelog.broker.policy;
 
-import io.rangelog.broker.cluster.replicaset.BrokerLocation;
 import io.rangelog.broker.cluster.replicaset.ReplicaSet;
 import io.rangelog.protocol.proto.BrokerMode;
 import java.util.ArrayList;
@@ -98,7 +97,7 @@ public final class ReplicaSelector {
             cluster.isUsable(id)
                 && !selectedIds.contains(id)
                 && !avoidedIds.contains(id)
-                && permitsMachine(selectedIds, id);
+                && cluster.permitsMachine(selectedIds, id);
     List<String> racks = findLeastUsedRacks(selectedIds, isAvailable);
     return preferredIds.stream()
         .filter(isAvailable)
@@ -167,11 +166,6 @@ public final class ReplicaSelector {
     return racks;
   }
 
-  private boolean permitsMachine(List<Integer> selectedIds, int brokerId) {
-    List<BrokerLocation> selected = selectedIds.stream().map(cluster::getLocation).toList();
-    return cluster.getSpreadLimits().permitsMachine(selected, cluster.getLocation(brokerId));
-  }
-
   private int selectRemainingBroker(List<Integer> selectedIds, List<Integer> preferredIds) {
     List<String> selectedRacks = selectedIds.stream().map(cluster::getRack).toList();
     return cluster.getBrokerIds().stream()
@@ -179,7 +173,7 @@ public final class ReplicaSelector {
         .min(
             Comparator.<Integer, Boolean>comparing(
                     id -> cluster.getMode(id) == BrokerMode.DECOMMISSIONED)
-                .thenComparing(id -> !permitsMachine(selectedIds, id))
+                .thenComparing(id -> !cluster.permitsMachine(selectedIds, id))
                 .thenComparing(id -> !cluster.isAlive(id))
                 // The broker that went down last is the most likely to return with its disk.
                 .thenComparingLong(cluster::getDownNanos)

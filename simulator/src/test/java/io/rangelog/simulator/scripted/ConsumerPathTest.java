@@ -14,11 +14,13 @@ import io.rangelog.simulator.history.SentRecord;
 import io.rangelog.simulator.observation.Hosts;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A consumer chooses its replica by progress and by load. The topic has one stream. */
@@ -116,12 +118,14 @@ class ConsumerPathTest {
   @SeededTest
   void consumerBacksOffWhileTheClusterIsDown(long seed) {
     ScriptedRun run = startRun(seed);
-    run.startConsumer(0);
+    TestConsumer consumer = run.startConsumer(0);
     run.runFor(Duration.ofSeconds(1));
     AtomicInteger attemptCount = new AtomicInteger();
+    List<SimulatedProcess> refusingProcesses = new ArrayList<>();
     for (int brokerId = 0; brokerId < 3; brokerId++) {
       run.getBroker(brokerId).crash();
       SimulatedProcess process = run.createProcess(Hosts.formatBrokerHost(brokerId));
+      refusingProcesses.add(process);
       run.getNetwork()
           .attach(process)
           .listen(
@@ -138,6 +142,12 @@ class ConsumerPathTest {
 
     // At most one attempt per broker in two seconds.
     assertThat(attemptCount).hasValueLessThanOrEqualTo(45);
+
+    refusingProcesses.forEach(SimulatedProcess::crash);
+    IntStream.range(0, 3).forEach(brokerId -> run.getBroker(brokerId).start());
+    SentRecord record = run.startProducer("producer").sendAndWait(Keys.LOWER);
+    run.runFor(Duration.ofSeconds(3));
+    assertThat(consumer.hasReceived(record)).isTrue();
   }
 
   private static ScriptedRun startRun(long seed) {

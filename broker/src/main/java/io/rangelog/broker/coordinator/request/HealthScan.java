@@ -34,6 +34,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,8 @@ final class HealthScan {
 
   private static final String SHARED_RACK_ERROR =
       "copies share a rack while a running rack has none of them";
+  private static final String SHARED_MACHINE_ERROR =
+      "copies share a machine while another running machine could hold one";
 
   /**
    * The state of a closed stream's copies.
@@ -62,7 +65,7 @@ final class HealthScan {
       List<Integer> missingIds,
       int missingCopyCount,
       boolean listsStoppedBroker,
-      boolean hasUnusedRack) {}
+      Optional<String> spreadError) {}
 
   private record TopicScan(
       String name,
@@ -296,10 +299,14 @@ final class HealthScan {
       scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED)
           .addStream(hasStatus ? incompleteIds : missingIds)
           .addIntervals(stream.getOwnedIntervals());
-    } else if (hasUnusedRack(stream.getReplicas())) {
-      FindingBuilder finding = scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED);
-      finding.addStream(List.of()).addIntervals(stream.getOwnedIntervals());
-      finding.setError(SHARED_RACK_ERROR);
+    } else {
+      findSpreadError(stream.getReplicas())
+          .ifPresent(
+              error -> {
+                FindingBuilder finding = scan.getFinding(Finding.Kind.KEYS_UNDER_REPLICATED);
+                finding.addStream(List.of()).addIntervals(stream.getOwnedIntervals());
+                finding.setError(error);
+              });
     }
   }
 
@@ -313,11 +320,18 @@ final class HealthScan {
             || !DiskGeneration.isSameDiskGeneration(incarnation, namedIncarnation));
   }
 
-  /** Returns whether the copies span fewer racks than the active brokers allow. */
-  private boolean hasUnusedRack(List<ReplicaId> replicas) {
-    return stoppedIds.isEmpty()
-        && cluster.countRacks(ReplicaId.getBrokerIds(replicas))
-            < Math.min(cluster.getReplicationFactor(), activeRackCount);
+  /** Returns an error if the copies span fewer racks or machines than the active brokers allow. */
+  private Optional<String> findSpreadError(List<ReplicaId> replicas) {
+    if (!stoppedIds.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Integer> brokerIds = ReplicaId.getBrokerIds(replicas);
+    if (cluster.countRacks(brokerIds) < Math.min(cluster.getReplicationFactor(), activeRackCount)) {
+      return Optional.of(SHARED_RACK_ERROR);
+    }
+    return cluster.hasCrowdedMachine(brokerIds) && cluster.canAddReplica(brokerIds, List.of())
+        ? Optional.of(SHARED_MACHINE_ERROR)
+        : Optional.empty();
   }
 
   /**
@@ -394,8 +408,9 @@ final class HealthScan {
     }
     if (stream.getBrokerIds().stream().skip(1).anyMatch(stoppedIds::contains)) {
       roles.setFollowedStreamCount(roles.getFollowedStreamCount() + 1);
-      if (cluster.getBrokerIds().stream()
-          .anyMatch(id -> cluster.isUsable(id) && !stream.getBrokerIds().contains(id))) {
+      List<Integer> keptIds =
+          stream.getBrokerIds().stream().filter(id -> !stoppedIds.contains(id)).toList();
+      if (cluster.canAddReplica(keptIds, stream.getBrokerIds())) {
         roles.setMovableFollowerCount(roles.getMovableFollowerCount() + 1);
       }
     }
@@ -457,9 +472,7 @@ final class HealthScan {
       if (lacksProvenCopy && truncations.isTruncationPending(stream)) {
         addPendingTruncation(stream);
       }
-      if (verdict.hasUnusedRack()) {
-        finding.setError(SHARED_RACK_ERROR);
-      }
+      verdict.spreadError().ifPresent(finding::setError);
       for (Run run : stream.runs()) {
         finding.addRun(run);
       }
@@ -512,8 +525,8 @@ final class HealthScan {
     } else if (proven.size() < cluster.getReplicationFactor()) {
       kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
     }
-    boolean hasUnusedRack = kind == null && hasUnusedRack(proven);
-    if (hasUnusedRack) {
+    Optional<String> spreadError = kind == null ? findSpreadError(proven) : Optional.empty();
+    if (spreadError.isPresent()) {
       kind = Finding.Kind.HISTORY_UNDER_REPLICATED;
     }
     List<ReplicaId> present = kind == Finding.Kind.HISTORY_UNAVAILABLE ? available : proven;
@@ -525,7 +538,7 @@ final class HealthScan {
             .toList(),
         Math.max(1, cluster.getReplicationFactor() - proven.size()),
         brokerIds.stream().anyMatch(stoppedIds::contains),
-        hasUnusedRack);
+        spreadError);
   }
 
   private boolean isSelected(List<Integer> brokerIds) {

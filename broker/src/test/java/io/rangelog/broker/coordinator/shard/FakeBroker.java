@@ -9,6 +9,8 @@ import io.rangelog.broker.cluster.BrokerLoad;
 import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.LoadUnits;
 import io.rangelog.broker.cluster.proto.LossDeclarations;
+import io.rangelog.broker.cluster.replicaset.BrokerLocation;
+import io.rangelog.broker.cluster.replicaset.ReplicaSets;
 import io.rangelog.broker.metadata.OpenStream;
 import io.rangelog.broker.metadata.Range;
 import io.rangelog.broker.proto.BrokerReport;
@@ -71,6 +73,8 @@ final class FakeBroker {
   boolean running = true;
   boolean aliveInGossip = true;
   boolean draining;
+  String rack;
+  String machineId;
   BrokerMode mode = BrokerMode.ACTIVE;
   boolean completesPrepares = true;
   long writeDelayNanos = MILLISECONDS.toNanos(1);
@@ -94,6 +98,8 @@ final class FakeBroker {
   FakeBroker(FakeCluster cluster, int brokerId) {
     this.cluster = cluster;
     this.brokerId = brokerId;
+    this.rack = "rack-" + brokerId % 3;
+    this.machineId = "broker " + brokerId;
     diskId = cluster.random.nextLong();
     startDiskGeneration();
     cluster.scheduler.schedule(cluster.random.nextLong(TICK_NANOS), this::onTick);
@@ -105,7 +111,7 @@ final class FakeBroker {
         BrokerEndpoint.newBuilder()
             .setBrokerId(brokerId)
             .setAddress("broker-" + brokerId)
-            .setRack("rack-" + brokerId % 3)
+            .setRack(rack)
             .build();
     BrokerLoad load =
         new BrokerLoad(ledRecordsPerSecond, 0, 0, 0, writeDelayNanos, draining, ByteString.EMPTY)
@@ -120,7 +126,9 @@ final class FakeBroker {
         load,
         mode,
         cluster.losses,
-        List.of());
+        List.of(),
+        new BrokerLocation(brokerId, rack, machineId),
+        ReplicaSets.NONE);
   }
 
   /** Sets whether the process runs, and tells the gossip. */

@@ -29,10 +29,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores the replication factor and the rack spread of closed streams, a few per broker and the
- * fewest surviving copies first. A lost replica stays listed until its replacement is complete,
- * since it may return with the only copy. So does the replica of a broker that is being
- * decommissioned.
+ * Restores the replication factor and the spread of closed streams, a few per broker and the fewest
+ * surviving copies first. A lost replica stays listed until its replacement is complete, since it
+ * may return with the only copy. So does the replica of a broker that is being decommissioned.
  *
  * <p>A slow <i>sweep</i> compares every closed stream with the present state of the brokers,
  * without end, so no missed event can prevent a repair. Events only make repair start sooner.
@@ -212,7 +211,7 @@ public final class RepairDriver {
       return;
     }
     boolean isDegraded =
-        stream.replicas().size() != getExpectedCount(stream) || hasUnusedRack(stream.replicas());
+        stream.replicas().size() != getExpectedCount(stream) || isPoorlySpread(stream.replicas());
     for (ReplicaId replica : stream.replicas()) {
       isDegraded |=
           needsReplacement(replica.brokerId())
@@ -342,7 +341,7 @@ public final class RepairDriver {
             .filter(replica -> DiskGenerationCheckDriver.areMarksCurrent(services, replica))
             .toList();
     if (stayingSurvivors.size() >= expectedCount) {
-      return planRackSpread(stream, stayingSurvivors, expectedCount);
+      return planSpread(stream, stayingSurvivors, expectedCount);
     }
     List<ReplicaId> replicas =
         new ArrayList<>(stream.replicas().stream().map(brokers::getCurrentReplica).toList());
@@ -365,8 +364,8 @@ public final class RepairDriver {
     return replicas;
   }
 
-  /** Drops surplus copies, and adds one in an unused rack. It replaces another once complete. */
-  private List<ReplicaId> planRackSpread(
+  /** Drops surplus copies, and adds one that improves the spread, which later replaces another. */
+  private List<ReplicaId> planSpread(
       ClosedStream stream, List<ReplicaId> survivors, int expectedCount) {
     PlacementView cluster = services.brokers().getView();
     List<ReplicaId> replicas = new ArrayList<>(survivors);
@@ -375,19 +374,21 @@ public final class RepairDriver {
           replicas.stream().map(replica -> cluster.getLocation(replica.brokerId())).toList();
       replicas.remove(locations.indexOf(SpreadLimits.findMostCrowded(locations)));
     }
-    if (!hasUnusedRack(replicas)) {
+    if (!isPoorlySpread(replicas)) {
       return replicas;
     }
     List<Integer> keptIds = ReplicaId.getBrokerIds(replicas);
-    IntPredicate addsRack =
-        id -> keptIds.stream().noneMatch(kept -> cluster.getRack(kept).equals(cluster.getRack(id)));
+    IntPredicate improvesSpread =
+        id ->
+            keptIds.stream().noneMatch(kept -> cluster.getRack(kept).equals(cluster.getRack(id)))
+                || (cluster.hasCrowdedMachine(keptIds) && cluster.permitsMachine(keptIds, id));
     // A copy itself makes a disk low until the next checkpoint. If that ended it, it would restart
     // without end, so it stays listed, and another broker may only overtake it.
     List<ReplicaId> receivers =
         stream.replicas().stream()
             .filter(replica -> !survivors.contains(replica) && isAlive(replica))
             .filter(replica -> !needsReplacement(replica.brokerId()))
-            .filter(replica -> addsRack.test(replica.brokerId()))
+            .filter(replica -> improvesSpread.test(replica.brokerId()))
             .toList();
     replicas.addAll(receivers);
     if (receivers.stream().noneMatch(receiver -> hasSpace(receiver.brokerId()))) {
@@ -396,17 +397,19 @@ public final class RepairDriver {
           .createSelector()
           .selectUsableBroker(
               keptIds, ReplicaId.getBrokerIds(stream.replicas()), addBrokersWithoutSpace(List.of()))
-          .filter(addsRack::test)
+          .filter(improvesSpread::test)
           .ifPresent(brokerId -> replicas.add(services.brokers().getReplicaId(brokerId)));
     }
     return replicas;
   }
 
-  /** Returns whether two of the replicas share a rack, while a usable rack has none of them. */
-  private boolean hasUnusedRack(List<ReplicaId> replicas) {
+  /** Returns whether replicas share a rack although a usable one has none, or crowd a machine. */
+  private boolean isPoorlySpread(List<ReplicaId> replicas) {
     PlacementView cluster = services.brokers().getView();
-    return cluster.countRacks(ReplicaId.getBrokerIds(replicas))
-        < Math.min(replicas.size(), cluster.getUsableRacks().size());
+    List<Integer> brokerIds = ReplicaId.getBrokerIds(replicas);
+    return cluster.countRacks(brokerIds)
+            < Math.min(replicas.size(), cluster.getUsableRacks().size())
+        || cluster.hasCrowdedMachine(brokerIds);
   }
 
   /** A lagging copy of the registry must not lower the replica count. */
