@@ -1,0 +1,11 @@
+# Tests that compressed blocks changed
+
+No test was deleted, and no assertion, limit or seed changed. Many tests filled disks and links with repetitive values, which compression would have shrunk to almost nothing. These changes keep their byte loads.
+
+| Test | Change |
+|---|---|
+| All scripted simulations, through `SentRecord` | A value is random after its first 32 bytes. Before, it repeated every 256 bytes. Its deliveries and archive objects are therefore larger too. |
+| `CompressionTest` | It asks for the former repetitive values. |
+| `RestoreCheckTest`, `ScopeReplayTest`, `FullDiskIT`, and the scale simulation's `TopicLoad` | Random bytes replace zeros in values of the same size. |
+| `SingleBrokerIT` (two retention tests), `cases/reads/lowered-size-limit-not-reached` | Their topics have `--compression none`, because they compare stored sizes with the sizes of repetitive values. |
+| Random seeds | Three of four writers keep the repetitive values. In 30% of the topics, the operator also alters the compression. That and the smaller blocks shift the schedules. |
