@@ -40,7 +40,9 @@ public final class RangelogDriver implements SharedClusterDriver {
         ConsumerOptions.createDefault().withCompression(scenario.consumers().compression());
     adminClient = RangelogClient.connect(config);
     producerClients = connectClients(config, share.divideCount(scenario.load().clientCount()));
-    consumerClients = connectClients(config, share.divideCount(scenario.consumers().clientCount()));
+    String rack = scenario.consumers().rack();
+    ClientConfig consumerConfig = rack.isEmpty() ? config : bootstrap.setRack(rack).build();
+    consumerClients = connectClients(consumerConfig, share.divideCount(scenario.consumers().clientCount()));
   }
 
   @Override

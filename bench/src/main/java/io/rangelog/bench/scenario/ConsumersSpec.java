@@ -11,6 +11,7 @@ public record ConsumersSpec(
     int clientCount,
     boolean compression,
     RelayMode relay,
+    String rack,
     List<ConsumerClass> classes) {
 
   static final class Json {
@@ -18,6 +19,7 @@ public record ConsumersSpec(
     @Nullable Integer clients;
     boolean compression = true;
     RelayMode relay = RelayMode.NEVER;
+    String rack = "";
     List<ConsumerClass.Json> classes = List.of();
 
     ConsumersSpec createSpec(FieldChecker fields, List<TopicSpec> topics, Duration runDuration) {
@@ -33,6 +35,7 @@ public record ConsumersSpec(
           clients == null ? threads : fields.requireInteger("clients", clients, 1, 10_000),
           compression,
           relay,
+          rack,
           specs);
     }
   }
