@@ -93,9 +93,17 @@ public final class Delivery {
 
   /** Encodes what precedes the slices. */
   public static byte[] encodeHeader(IntervalSet intervals, long throughPosition, int recordCount) {
-    WireWriter writer = new WireWriter();
+    WireWriter writer = new WireWriter(computeHeaderBytes(intervals));
     intervals.write(writer);
-    return writer.writeLong(throughPosition).writeInt(recordCount).toByteArray();
+    return writer.writeLong(throughPosition).writeInt(recordCount).getArray();
+  }
+
+  public static int computeHeaderBytes(IntervalSet intervals) {
+    int intervalCount = intervals.getIntervals().size();
+    return CodedOutputStream.computeUInt32SizeNoTag(intervalCount)
+        + intervalCount * 2 * Long.BYTES
+        + Long.BYTES
+        + Integer.BYTES;
   }
 
   public static int computeSliceHeaderBytes(long distance, int recordCount) {

@@ -30,14 +30,30 @@ public final class DeliveryBatch {
 
   /** Adds the delivery whose payload is {@code header} followed by {@code body}. */
   public void addDelivery(byte[] header, ByteBuffer body) {
-    content.writeVarint(header.length + body.remaining()).writeBytes(header).writeBytes(body);
+    reserveDelivery(header.length + body.remaining()).put(header).put(body);
+  }
+
+  /** Adds a delivery, and returns its payload, which the caller must fill before the next call. */
+  public ByteBuffer reserveDelivery(int sizeBytes) {
+    content.writeVarint(sizeBytes).ensureCapacity(sizeBytes);
+    content.advance(sizeBytes);
+    return ByteBuffer.wrap(content.getArray(), content.getSize() - sizeBytes, sizeBytes);
   }
 
   /** Compresses and removes the added deliveries. The result is valid until the next call. */
   public WireWriter buildPayload() {
+    return buildPayload(/* prefersSpeed= */ false);
+  }
+
+  /** With {@code prefersSpeed}, it takes two thirds of the time, for a third more bytes. */
+  public WireWriter buildPayload(boolean prefersSpeed) {
     payload.clear();
     payload.writeVarint(content.getSize());
-    ZstdCodec.compress(content.getArray(), content.getSize(), payload);
+    if (prefersSpeed) {
+      ZstdCodec.compressFast(content.getArray(), content.getSize(), payload);
+    } else {
+      ZstdCodec.compress(content.getArray(), content.getSize(), payload);
+    }
     int missingBytes = content.getSize() / MAX_COMPRESSION_RATIO + 1 - payload.getSize();
     if (missingBytes > 0) {
       ZstdCodec.writePadding(missingBytes, payload);

@@ -14,8 +14,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 public final class ZstdCodec {
   private static final int LEVEL = 1;
 
-  /** Omits the Huffman tables, which take up to half of a small frame's time. */
-  private static final int SMALL_FRAME_LEVEL = -1;
+  /** Omits the Huffman coding, which takes a third of the time, and half for a small frame. */
+  private static final int FAST_LEVEL = -1;
 
   private static final int MAX_SMALL_FRAME_BYTES = 4 << 10;
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184d2a50;
@@ -26,8 +26,12 @@ public final class ZstdCodec {
 
   /** Appends the compressed form of the first {@code length} bytes of {@code source}. */
   public static void compress(byte[] source, int length, WireWriter target) {
-    compress(
-        source, 0, length, length <= MAX_SMALL_FRAME_BYTES ? SMALL_FRAME_LEVEL : LEVEL, target);
+    compress(source, 0, length, length <= MAX_SMALL_FRAME_BYTES ? FAST_LEVEL : LEVEL, target);
+  }
+
+  /** As {@link #compress}, for a frame whose time counts more than its size. */
+  static void compressFast(byte[] source, int length, WireWriter target) {
+    compress(source, 0, length, FAST_LEVEL, target);
   }
 
   /** Appends a frame that is stored, and so repays its Huffman tables at any size. */

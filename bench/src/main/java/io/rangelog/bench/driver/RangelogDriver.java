@@ -42,7 +42,8 @@ public final class RangelogDriver implements SharedClusterDriver {
     producerClients = connectClients(config, share.divideCount(scenario.load().clientCount()));
     String rack = scenario.consumers().rack();
     ClientConfig consumerConfig = rack.isEmpty() ? config : bootstrap.setRack(rack).build();
-    consumerClients = connectClients(consumerConfig, share.divideCount(scenario.consumers().clientCount()));
+    consumerClients =
+        connectClients(consumerConfig, share.divideCount(scenario.consumers().clientCount()));
   }
 
   @Override

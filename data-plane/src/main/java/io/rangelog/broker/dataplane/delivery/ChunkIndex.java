@@ -28,6 +28,9 @@ final class ChunkIndex {
   /** Exceeds the record count of a read of the maximum size. */
   private static final long RECORD_INDEX_MASK = (1 << 21) - 1;
 
+  /** Bounds the heap of {@link #coveringIntervals}, which the chunk's weight omits. */
+  private static final int MAX_KEPT_INTERVAL_COUNT = 256;
+
   /** Takes the records in position order. */
   static final class Builder {
     private final int recordCount;
@@ -59,6 +62,9 @@ final class ChunkIndex {
   private final SharedBuffer buffer;
   private final LongBuffer values;
   private final int recordCount;
+
+  /** Known to hold every record. Most subscribers of a stream have the same such intervals. */
+  private volatile IntervalSet coveringIntervals = IntervalSet.ALL;
 
   private ChunkIndex(SharedBuffer buffer, int recordCount) {
     this.buffer = buffer;
@@ -92,22 +98,39 @@ final class ChunkIndex {
 
   /** Returns the indexes of the records whose key hashes lie in {@code intervals}. */
   BitSet findRecords(IntervalSet intervals) {
+    if (intervals.equals(coveringIntervals)) {
+      BitSet records = new BitSet(recordCount);
+      records.set(0, recordCount);
+      return records;
+    }
     if (countCandidates(intervals) <= recordCount / 2) {
       return collectRecords(intervals);
     }
     BitSet records = collectRecords(intervals.getComplement());
+    if (records.isEmpty() && intervals.getIntervals().size() <= MAX_KEPT_INTERVAL_COUNT) {
+      coveringIntervals = intervals;
+    }
     records.flip(0, recordCount);
     return records;
   }
 
   /**
    * Returns the indexes of {@code matches} whose key hashes lie in {@code intervals}, in time
-   * proportional to the smaller of the two sets. Intervals without records need no matches.
+   * proportional to the smaller of the two sets. Intervals without records need no matches. The
+   * caller must not change the result.
    */
   BitSet findRecords(IntervalSet intervals, Supplier<BitSet> matches) {
+    if (intervals.equals(coveringIntervals)) {
+      return matches.get();
+    }
     long candidateCount = countCandidates(intervals);
     if (candidateCount == 0) {
       return new BitSet();
+    }
+    if (candidateCount >= recordCount) {
+      BitSet records = findRecords(intervals);
+      records.and(matches.get());
+      return records;
     }
     BitSet records = new BitSet(recordCount);
     records.or(matches.get());

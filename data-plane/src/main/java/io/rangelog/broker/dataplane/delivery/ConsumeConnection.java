@@ -198,24 +198,28 @@ final class ConsumeConnection implements ConnectionHandler {
     recentStreamIds.clear();
   }
 
-  /** Takes over the reference to {@code frame}, which was just encoded for {@code topic}. */
-  void sendDelivery(DeliveryFrame frame, TopicCompression topic) {
+  /** Takes over the reference to {@code delivery}, which was just prepared for {@code topic}. */
+  void sendDelivery(OutgoingDelivery delivery, TopicCompression topic) {
     DeliveryCodec frameCodec = selectCodec(topic);
-    int sizeBytes = frame.uncompressedBytes();
+    int sizeBytes = delivery.uncompressedBytes();
     creditBytes -= sizeBytes;
     quotaPauseNanos = connection.chargeQuota(sizeBytes);
     if (nanosSinceReceipt < MAX_RECEIPT_INTERVAL_NANOS) {
       heartbeat.onFrameSent();
     }
-    lastTaskNumber = socket.countDelivery(frame.getSizeBytes(), lastTaskNumber);
+    lastTaskNumber =
+        socket.countDelivery(
+            delivery instanceof DeliveryFrame encoded ? encoded.getSizeBytes() : sizeBytes,
+            lastTaskNumber);
     if (codec != DeliveryCodec.NONE) {
       topic.addDelivery(sizeBytes);
     }
     if (frameCodec.compressesInBatch(sizeBytes)) {
-      batch.addFrame(frame, topic);
+      batch.addDelivery(delivery, topic, hasFilter());
       return;
     }
     batch.sendFrames();
+    DeliveryFrame frame = delivery.toFrame();
     if (frameCodec.compressesAlone(sizeBytes)) {
       topic.addAttempt(sizeBytes, /* isCompressed= */ frame.type() != FrameType.DELIVERY);
     }

@@ -5,6 +5,7 @@ import io.rangelog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,6 +16,9 @@ import java.util.Set;
  * them, and compresses equal ones only once.
  */
 final class DeliveryBatcher {
+  /** Bounds the memory of the chunks that are kept only for waiting batches. */
+  private static final int MAX_HELD_CHUNK_BYTES = 4 << 20;
+
   private final EventLoop loop;
   private final DeliveryEncoder encoder;
   private final TopicSettingsLoader settingsLoader;
@@ -22,8 +26,12 @@ final class DeliveryBatcher {
   private final List<SessionBatch> waitingBatches = new ArrayList<>();
   private final Map<Long, TopicCompression> topicsById = new LinkedHashMap<>();
 
-  /** Equal selections get identical frames from a chunk, so the keys compare no bytes. */
-  private final Map<List<DeliveryFrame>, Optional<DeliveryFrame>> resultsByFrames = new HashMap<>();
+  /** The keys compare chunks and selections, and no bytes. */
+  private final Map<List<OutgoingDelivery>, Optional<DeliveryFrame>> resultsByDeliveries =
+      new HashMap<>();
+
+  private final Set<Chunk> heldChunks = new LinkedHashSet<>();
+  private long heldChunkBytes;
 
   DeliveryBatcher(EventLoop loop, DeliveryEncoder encoder, TopicSettingsLoader settingsLoader) {
     this.loop = loop;
@@ -52,15 +60,34 @@ final class DeliveryBatcher {
     sendTask.request();
   }
 
+  /** Keeps {@code chunk} until the batches are sent. It must precede the chunk's deliveries. */
+  void holdChunk(Chunk chunk) {
+    if (heldChunks.contains(chunk)) {
+      return;
+    }
+    if (heldChunkBytes >= MAX_HELD_CHUNK_BYTES) {
+      sendBatches();
+    }
+    chunk.retain();
+    heldChunks.add(chunk);
+    heldChunkBytes += chunk.getSlices().getSizeBytes();
+    sendTask.request();
+  }
+
   /** Returns nothing if compression gains too little. The frame is valid in the current task. */
-  Optional<DeliveryFrame> compressFrames(List<DeliveryFrame> frames) {
-    return resultsByFrames.computeIfAbsent(List.copyOf(frames), encoder::compressBatch);
+  Optional<DeliveryFrame> compressDeliveries(
+      List<OutgoingDelivery> deliveries, boolean isFiltered) {
+    return resultsByDeliveries.computeIfAbsent(
+        List.copyOf(deliveries), key -> encoder.compressBatch(key, isFiltered));
   }
 
   void sendBatches() {
     waitingBatches.forEach(SessionBatch::sendFrames);
     waitingBatches.clear();
-    resultsByFrames.values().forEach(result -> result.ifPresent(DeliveryFrame::release));
-    resultsByFrames.clear();
+    resultsByDeliveries.values().forEach(result -> result.ifPresent(DeliveryFrame::release));
+    resultsByDeliveries.clear();
+    heldChunks.forEach(Chunk::release);
+    heldChunks.clear();
+    heldChunkBytes = 0;
   }
 }

@@ -10,13 +10,12 @@ import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.SharedBuffer;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import org.agrona.collections.MutableInteger;
 
 /** Encodes the frames of one delivery loop. The caller must release each frame. */
 final class DeliveryEncoder {
@@ -34,11 +33,6 @@ final class DeliveryEncoder {
   /** The records of {@code chunk} in (afterPosition, throughPosition]. */
   record Part(Chunk chunk, long afterPosition, long throughPosition) {}
 
-  private interface SliceVisitor {
-    /** The records from {@code fromIndex} up to {@code toIndex} are adjacent in one block. */
-    void visitSlice(int fromIndex, int toIndex);
-  }
-
   private final EventLoop loop;
   private final DeliveryBatch batch = new DeliveryBatch();
   private HeaderFilter lastFilter = HeaderFilter.MATCH_ALL;
@@ -49,24 +43,30 @@ final class DeliveryEncoder {
   }
 
   /**
-   * As {@link #encodeFrame}, but the chunk keeps the frame for other subscribers.
+   * Returns the selected records of {@code part} unencoded if their session will compress them in a
+   * batch, and else a frame that the chunk keeps for other subscribers.
    *
    * @param sharesCopies false spares the cache's memory a frame that only copies some records,
    *     until a second subscriber requests it
    */
-  DeliveryFrame encodeSharedFrame(Selection selection, Part part, boolean sharesCopies) {
+  OutgoingDelivery prepareDelivery(Selection selection, Part part, boolean sharesCopies) {
     Chunk chunk = part.chunk();
     Chunk.FrameKey key =
         new Chunk.FrameKey(selection, part.afterPosition(), part.throughPosition());
     DeliveryFrame frame = chunk.acquireFrame(key);
-    if (frame == null) {
-      frame = encodeFrame(selection, List.of(part), part.throughPosition());
-      if (sharesCopies
-          || selection.codec().compressesAlone(frame.uncompressedBytes())
-          || frame.body().equals(chunk.getSlices())
-          || chunk.admitCopy(key)) {
-        chunk.addFrame(key, frame);
-      }
+    if (frame != null) {
+      return frame;
+    }
+    SelectedRecords records = selectRecords(selection, part, part.throughPosition());
+    if (selection.codec().compressesInBatch(records.uncompressedBytes())) {
+      return records;
+    }
+    frame = encodeSelected(selection, List.of(records), part.throughPosition());
+    if (sharesCopies
+        || selection.codec().compressesAlone(frame.uncompressedBytes())
+        || frame.body().equals(chunk.getSlices())
+        || chunk.admitCopy(key)) {
+      chunk.addFrame(key, frame);
     }
     return frame;
   }
@@ -74,41 +74,37 @@ final class DeliveryEncoder {
   /** Encodes the selected records of {@code parts}, which are in position order. */
   DeliveryFrame encodeFrame(Selection selection, List<Part> parts, long throughPosition) {
     Map<Chunk, BitSet> recordsByChunk = new HashMap<>();
+    List<SelectedRecords> selected = new ArrayList<>();
     for (Part part : parts) {
-      recordsByChunk.computeIfAbsent(part.chunk(), chunk -> selectRecords(selection, chunk));
+      BitSet records =
+          recordsByChunk.computeIfAbsent(part.chunk(), chunk -> findRecords(selection, chunk));
+      selected.add(new SelectedRecords(selection, part, records, throughPosition));
     }
-    if (selection.positionsOnly()) {
-      return encodeFirstPosition(selection.intervals(), parts, recordsByChunk, throughPosition);
-    }
-    DeliveryFrame frame = encodeRecords(selection, parts, recordsByChunk, throughPosition);
-    if (!selection.codec().compressesAlone(frame.getSizeBytes())) {
-      return frame;
-    }
-    Optional<DeliveryFrame> compressed =
-        selection.codec() == DeliveryCodec.LZ4
-            ? compressWithLz4(frame)
-            : compressBatch(List.of(frame));
-    compressed.ifPresent(_ -> frame.release());
-    return compressed.orElse(frame);
+    return encodeSelected(selection, selected, throughPosition);
   }
 
-  /** Returns nothing if compression gains too little. The caller keeps its references. */
-  Optional<DeliveryFrame> compressBatch(List<DeliveryFrame> frames) {
+  /**
+   * Returns nothing if compression gains too little. The caller keeps its references.
+   *
+   * @param isFiltered few sessions share such a frame, so its time counts more than its size
+   */
+  Optional<DeliveryFrame> compressBatch(
+      List<? extends OutgoingDelivery> deliveries, boolean isFiltered) {
     int recordCount = 0;
     int sizeBytes = 0;
-    for (DeliveryFrame frame : frames) {
-      batch.addDelivery(frame.header(), frame.body().createView());
-      recordCount += frame.recordCount();
-      sizeBytes += frame.getSizeBytes();
+    for (OutgoingDelivery delivery : deliveries) {
+      delivery.writePayload(batch.reserveDelivery(delivery.uncompressedBytes()));
+      recordCount += delivery.recordCount();
+      sizeBytes += delivery.uncompressedBytes();
     }
-    WireWriter payload = batch.buildPayload();
+    WireWriter payload = batch.buildPayload(/* prefersSpeed= */ isFiltered);
     if (payload.getSize() > sizeBytes * CompressedDelivery.MAX_COMPRESSED_FRACTION) {
       return Optional.empty();
     }
     // The cache may keep a frame that is compressed alone, and its heap budget is small.
     SharedBuffer body =
         payload.getSize() <= MAX_HEAP_BODY_BYTES
-                && !DeliveryCodec.ZSTD.compressesAlone(frames.getFirst().getSizeBytes())
+                && !DeliveryCodec.ZSTD.compressesAlone(deliveries.getFirst().uncompressedBytes())
             ? new SharedBuffer(ByteBuffer.wrap(payload.toByteArray()))
             : copyToBuffer(payload);
     return Optional.of(
@@ -126,7 +122,12 @@ final class DeliveryEncoder {
     return chunk.findMatches(filter, expectsOtherFilters, this::getScratchArray);
   }
 
-  private BitSet selectRecords(Selection selection, Chunk chunk) {
+  private SelectedRecords selectRecords(Selection selection, Part part, long throughPosition) {
+    return new SelectedRecords(
+        selection, part, findRecords(selection, part.chunk()), throughPosition);
+  }
+
+  private BitSet findRecords(Selection selection, Chunk chunk) {
     IntervalSet intervals = selection.intervals();
     if (selection.positionsOnly()) {
       intervals =
@@ -139,100 +140,54 @@ final class DeliveryEncoder {
         : index.findRecords(intervals, () -> findMatches(chunk, selection.filter()));
   }
 
-  private DeliveryFrame encodeRecords(
-      Selection selection,
-      List<Part> parts,
-      Map<Chunk, BitSet> recordsByChunk,
-      long throughPosition) {
-    IntervalSet intervals = selection.intervals();
-    if (parts.size() == 1 && isWholeChunk(parts.getFirst(), recordsByChunk, throughPosition)) {
-      Chunk chunk = parts.getFirst().chunk();
-      chunk.getSlices().retain();
-      return createFrame(
-          intervals, throughPosition, chunk.getSlices(), chunk.getIndex().getRecordCount());
+  private DeliveryFrame encodeSelected(
+      Selection selection, List<SelectedRecords> parts, long throughPosition) {
+    if (selection.positionsOnly()) {
+      return encodeFirstPosition(selection.intervals(), parts, throughPosition);
     }
-    // A key slice of a block has few records, so a gathering write would cost more than this copy.
-    MutableInteger recordCount = new MutableInteger();
-    MutableInteger sizeBytes = new MutableInteger();
-    for (Part part : parts) {
-      ChunkIndex index = part.chunk().getIndex();
-      visitSlices(
-          part,
-          recordsByChunk,
-          (from, to) -> {
-            recordCount.addAndGet(to - from);
-            sizeBytes.addAndGet(
-                Delivery.computeSliceHeaderBytes(
-                        throughPosition - index.getPosition(from), to - from)
-                    + index.getEndOffset(to - 1)
-                    - index.getStartOffset(from));
-          });
+    DeliveryFrame frame = encodeRecords(selection, parts, throughPosition);
+    if (!selection.codec().compressesAlone(frame.getSizeBytes())) {
+      return frame;
+    }
+    Optional<DeliveryFrame> compressed =
+        selection.codec() == DeliveryCodec.LZ4
+            ? compressWithLz4(frame)
+            : compressBatch(List.of(frame), !selection.filter().matchesAll());
+    compressed.ifPresent(_ -> frame.release());
+    return compressed.orElse(frame);
+  }
+
+  private DeliveryFrame encodeRecords(
+      Selection selection, List<SelectedRecords> parts, long throughPosition) {
+    IntervalSet intervals = selection.intervals();
+    int recordCount = 0;
+    int sizeBytes = 0;
+    for (SelectedRecords part : parts) {
+      recordCount += part.recordCount();
+      sizeBytes += part.getSliceBytes();
+    }
+    if (parts.size() == 1 && parts.getFirst().isWholeChunk()) {
+      SharedBuffer slices = parts.getFirst().getChunk().getSlices();
+      slices.retain();
+      return createFrame(intervals, throughPosition, slices, recordCount);
     }
     // The cache may keep the frame of a compressing subscriber, and its heap budget is small.
     SharedBuffer body =
-        sizeBytes.get() <= MAX_HEAP_BODY_BYTES
-                && !selection.codec().compressesAlone(sizeBytes.get())
-            ? new SharedBuffer(ByteBuffer.allocate(sizeBytes.get()))
-            : loop.allocateBuffer(sizeBytes.get());
+        sizeBytes <= MAX_HEAP_BODY_BYTES && !selection.codec().compressesAlone(sizeBytes)
+            ? new SharedBuffer(ByteBuffer.allocate(sizeBytes))
+            : loop.allocateBuffer(sizeBytes);
+    // A key slice of a block has few records, so a gathering write would cost more than this copy.
     ByteBuffer target = body.createView();
-    for (Part part : parts) {
-      ChunkIndex index = part.chunk().getIndex();
-      ByteBuffer source = part.chunk().getSlices().createView();
-      visitSlices(
-          part,
-          recordsByChunk,
-          (from, to) -> {
-            Delivery.writeSliceHeader(target, throughPosition - index.getPosition(from), to - from);
-            int offset = index.getStartOffset(from);
-            int length = index.getEndOffset(to - 1) - offset;
-            target.put(target.position(), source, offset, length);
-            target.position(target.position() + length);
-          });
-    }
-    return createFrame(intervals, throughPosition, body, recordCount.get());
-  }
-
-  private static boolean isWholeChunk(
-      Part part, Map<Chunk, BitSet> recordsByChunk, long throughPosition) {
-    Chunk chunk = part.chunk();
-    return part.afterPosition() <= chunk.getAfterPosition()
-        && part.throughPosition() == chunk.getThroughPosition()
-        && throughPosition == chunk.getThroughPosition()
-        && Objects.requireNonNull(recordsByChunk.get(chunk)).cardinality()
-            == chunk.getIndex().getRecordCount();
-  }
-
-  private static void visitSlices(
-      Part part, Map<Chunk, BitSet> recordsByChunk, SliceVisitor visitor) {
-    ChunkIndex index = part.chunk().getIndex();
-    BitSet records = Objects.requireNonNull(recordsByChunk.get(part.chunk()));
-    int endIndex = index.countRecordsThrough(part.throughPosition());
-    int from = records.nextSetBit(index.countRecordsThrough(part.afterPosition()));
-    while (from >= 0 && from < endIndex) {
-      int to = from + 1;
-      while (to < endIndex
-          && records.get(to)
-          && index.getStartOffset(to) == index.getEndOffset(to - 1)) {
-        to++;
-      }
-      visitor.visitSlice(from, to);
-      from = records.nextSetBit(to);
-    }
+    parts.forEach(part -> part.writeSlices(target));
+    return createFrame(intervals, throughPosition, body, recordCount);
   }
 
   private DeliveryFrame encodeFirstPosition(
-      IntervalSet intervals,
-      List<Part> parts,
-      Map<Chunk, BitSet> recordsByChunk,
-      long throughPosition) {
-    for (Part part : parts) {
-      ChunkIndex index = part.chunk().getIndex();
-      int firstIndex =
-          Objects.requireNonNull(recordsByChunk.get(part.chunk()))
-              .nextSetBit(index.countRecordsThrough(part.afterPosition()));
-      if (firstIndex >= 0 && index.getPosition(firstIndex) <= part.throughPosition()) {
+      IntervalSet intervals, List<SelectedRecords> parts, long throughPosition) {
+    for (SelectedRecords part : parts) {
+      if (part.recordCount() > 0) {
         WireWriter slice =
-            Delivery.encodeEmptyRecordSlice(throughPosition - index.getPosition(firstIndex));
+            Delivery.encodeEmptyRecordSlice(throughPosition - part.getFirstPosition());
         return createFrame(intervals, throughPosition, copyToBuffer(slice), 1);
       }
     }
@@ -241,7 +196,7 @@ final class DeliveryEncoder {
 
   private Optional<DeliveryFrame> compressWithLz4(DeliveryFrame frame) {
     byte[] payload = getScratchArray(frame.getSizeBytes());
-    ByteBuffer.wrap(payload).put(frame.header()).put(frame.body().createView());
+    frame.writePayload(ByteBuffer.wrap(payload));
     return Optional.ofNullable(CompressedDelivery.compressPayload(payload, frame.getSizeBytes()))
         .map(
             compressed ->

@@ -2,15 +2,13 @@ package io.rangelog.broker.dataplane.delivery;
 
 import io.rangelog.protocol.FrameType;
 import io.rangelog.runtime.SharedBuffer;
+import java.nio.ByteBuffer;
 
-/**
- * An encoded delivery, whose payload is {@code header} followed by {@code body}.
- *
- * @param uncompressedBytes what the frame takes of a consumer's memory, and so of its credit
- */
+/** An encoded delivery, whose payload is {@code header} followed by {@code body}. */
 @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
 record DeliveryFrame(
-    FrameType type, byte[] header, SharedBuffer body, int recordCount, int uncompressedBytes) {
+    FrameType type, byte[] header, SharedBuffer body, int recordCount, int uncompressedBytes)
+    implements OutgoingDelivery {
   DeliveryFrame(byte[] header, SharedBuffer body, int recordCount) {
     this(FrameType.DELIVERY, header, body, recordCount, header.length + body.getSizeBytes());
   }
@@ -19,7 +17,18 @@ record DeliveryFrame(
     return header.length + body.getSizeBytes();
   }
 
-  void release() {
+  @Override
+  public void writePayload(ByteBuffer target) {
+    target.put(header).put(body.createView());
+  }
+
+  @Override
+  public DeliveryFrame toFrame() {
+    return this;
+  }
+
+  @Override
+  public void release() {
     body.release();
   }
 }

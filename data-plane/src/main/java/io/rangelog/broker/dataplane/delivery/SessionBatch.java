@@ -20,10 +20,11 @@ final class SessionBatch {
   private final DeliveryBatcher batcher;
   private final ConsumeSocket socket;
   private final Connection connection;
-  private final List<DeliveryFrame> frames = new ArrayList<>();
+  private final List<OutgoingDelivery> deliveries = new ArrayList<>();
   private int sizeBytes;
+  private boolean isFiltered;
 
-  /** Null while there are no frames. */
+  /** Null while there are no deliveries. */
   private @Nullable TopicCompression topic;
 
   SessionBatch(DeliveryBatcher batcher, ConsumeSocket socket, Connection connection) {
@@ -32,17 +33,18 @@ final class SessionBatch {
     this.connection = connection;
   }
 
-  /** Takes over the reference to {@code frame}. */
-  void addFrame(DeliveryFrame frame, TopicCompression frameTopic) {
-    if (!frameTopic.equals(topic)) {
+  /** Takes over the reference to {@code delivery}. */
+  void addDelivery(OutgoingDelivery delivery, TopicCompression deliveryTopic, boolean hasFilter) {
+    if (!deliveryTopic.equals(topic)) {
       sendFrames();
-      topic = frameTopic;
+      topic = deliveryTopic;
       batcher.addBatch(this);
     }
-    frames.add(frame);
-    sizeBytes += frame.getSizeBytes();
-    socket.addBatchedBytes(frame.getSizeBytes());
-    if (sizeBytes >= FULL_BATCH_BYTES || frames.size() == DeliveryBatch.MAX_DELIVERY_COUNT) {
+    isFiltered = hasFilter;
+    deliveries.add(delivery);
+    sizeBytes += delivery.uncompressedBytes();
+    socket.addBatchedBytes(delivery.uncompressedBytes());
+    if (sizeBytes >= FULL_BATCH_BYTES || deliveries.size() == DeliveryBatch.MAX_DELIVERY_COUNT) {
       sendFrames();
     }
   }
@@ -54,18 +56,21 @@ final class SessionBatch {
     }
     Optional<DeliveryFrame> compressed = Optional.empty();
     if (sizeBytes >= MIN_COMPRESSED_BYTES && topic.isEnabled()) {
-      compressed = batcher.compressFrames(frames);
+      compressed = batcher.compressDeliveries(deliveries, isFiltered);
       topic.addAttempt(sizeBytes, compressed.isPresent());
     }
-    for (DeliveryFrame frame : compressed.map(List::of).orElse(frames)) {
-      socket.sendFrame(connection, frame);
+    if (compressed.isPresent()) {
+      socket.sendFrame(connection, compressed.get());
+    } else {
+      deliveries.replaceAll(OutgoingDelivery::toFrame);
+      deliveries.forEach(delivery -> socket.sendFrame(connection, delivery.toFrame()));
     }
     discardFrames();
   }
 
   void discardFrames() {
-    frames.forEach(DeliveryFrame::release);
-    frames.clear();
+    deliveries.forEach(OutgoingDelivery::release);
+    deliveries.clear();
     socket.addBatchedBytes(-sizeBytes);
     sizeBytes = 0;
     topic = null;

@@ -378,14 +378,17 @@ final class StreamSubscribers {
       advanceSubscription(subscription, throughPosition);
       return;
     }
-    DeliveryFrame frame =
+    OutgoingDelivery frame =
         throughPosition == part.throughPosition()
-            ? encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ isTail)
+            ? encoder.prepareDelivery(selection, part, /* sharesCopies= */ isTail)
             : encoder.encodeFrame(selection, List.of(part), throughPosition);
     // The end of a backlog may be the end of the consumer's read.
     subscription.hasUnsentAdvance = frame.recordCount() == 0 && (isTail || subscription.isLagging);
     if (!subscription.hasUnsentAdvance) {
       subscription.hasFrameSinceTick = true;
+      if (frame instanceof SelectedRecords) {
+        batcher.holdChunk(chunk);
+      }
       subscription.sendDelivery(frame);
     } else {
       frame.release();

@@ -86,11 +86,12 @@ final class Subscription {
   }
 
   /**
-   * Takes over the reference to {@code frame}, which was just encoded for {@link #getSelection}.
+   * Takes over the reference to {@code delivery}, which was just prepared for {@link
+   * #getSelection}.
    */
-  void sendDelivery(DeliveryFrame frame) {
+  void sendDelivery(OutgoingDelivery delivery) {
     awaitsConfirmation = false;
-    consumer.sendDelivery(frame, stream.getCompression());
+    consumer.sendDelivery(delivery, stream.getCompression());
   }
 
   /** Adopts an equal selection of {@code selections}, so that they compare by identity. */

@@ -65,7 +65,7 @@ class DeliveryEncoderTest {
         Delivery.write(expected, selection.intervals(), after, through, blocks);
 
         DeliveryFrame frame =
-            encoder.encodeSharedFrame(
+            encodeSharedFrame(
                 selection,
                 new DeliveryEncoder.Part(chunk, after, through),
                 /* sharesCopies= */ frameIndex % 2 == 0);
@@ -108,8 +108,7 @@ class DeliveryEncoderTest {
       Selection selection =
           ALL_RECORDS.withIntervals(IntervalSet.of(new HashInterval(0, lastHash)));
       framesBySelection.add(
-          Stream.generate(
-                  () -> encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ false))
+          Stream.generate(() -> encodeSharedFrame(selection, part, /* sharesCopies= */ false))
               .limit(3)
               .toList());
     }
@@ -141,8 +140,7 @@ class DeliveryEncoderTest {
     cache.addChunk(new ChunkCache.Key(1, IntervalSet.ALL), chunk);
     assertThat(cache.getSizeBytes()).isPositive();
 
-    encoder
-        .encodeSharedFrame(
+    encodeSharedFrame(
             ALL_RECORDS, new DeliveryEncoder.Part(chunk, 1000, 1002), /* sharesCopies= */ true)
         .release();
     cache.updateWeight(chunk);
@@ -150,6 +148,14 @@ class DeliveryEncoderTest {
 
     assertThat(cache.getSizeBytes()).isZero();
     assertThat(process.getAllocatedBufferCount()).isZero();
+  }
+
+  private DeliveryFrame encodeSharedFrame(
+      Selection selection, DeliveryEncoder.Part part, boolean sharesCopies) {
+    OutgoingDelivery delivery = encoder.prepareDelivery(selection, part, sharesCopies);
+    DeliveryFrame frame = delivery.toFrame();
+    assertThat(frame.uncompressedBytes()).isEqualTo(delivery.uncompressedBytes());
+    return frame;
   }
 
   private List<Long> findFirstPosition(Chunk chunk, HashInterval interval, long afterPosition) {
@@ -163,7 +169,7 @@ class DeliveryEncoderTest {
         new DeliveryEncoder.Part(chunk, afterPosition, chunk.getThroughPosition());
     List<DeliveredRecord> records =
         listRecords(
-            decodeAndRelease(encoder.encodeSharedFrame(selection, part, /* sharesCopies= */ true)),
+            decodeAndRelease(encodeSharedFrame(selection, part, /* sharesCopies= */ true)),
             HeaderFilter.MATCH_ALL);
     assertThat(records).allMatch(record -> record.bytes().equals(ByteBuffer.allocate(3)));
     return records.stream().map(DeliveredRecord::position).toList();
