@@ -79,7 +79,7 @@ class ConsumerTest {
   }
 
   @Test
-  void filterHoldsOnABrokerThatIgnoresItAndLeavesTheCursorValidWithoutIt() {
+  void filterReachesTheBrokerAndLeavesTheCursorValidWithoutIt() {
     Producer producer = simulation.createProducer();
     for (String value : List.of("early", "late", "lost")) {
       List<Header> headers = List.of(new Header("type", toBytes(value)));

@@ -6,10 +6,12 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
+import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.Messages;
+import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
@@ -35,6 +37,7 @@ final class FakeConsumeConnection implements ConnectionHandler {
   private final EventLoop loop;
   private final Connection connection;
   private final IntervalMap<Subscription> subscriptions = new IntervalMap<>();
+  private HeaderFilter filter = HeaderFilter.MATCH_ALL;
   private long creditBytes;
   private long lastHeartbeatNanos;
   private boolean closed;
@@ -55,6 +58,7 @@ final class FakeConsumeConnection implements ConnectionHandler {
       return;
     }
     Subscribe request = Messages.parse(Subscribe.parser(), payload);
+    filter = HeaderFilter.fromProto(request.getFilter());
     for (IntervalPosition entry : request.getPositionsList()) {
       HashInterval interval = HashInterval.fromProto(entry.getInterval());
       assertThat(subscriptions.getEntries(interval)).as("subscriptions in %s", interval).isEmpty();
@@ -111,6 +115,9 @@ final class FakeConsumeConnection implements ConnectionHandler {
     WireWriter writer = new WireWriter();
     Delivery.write(
         writer, IntervalSet.of(interval), subscription.position(), throughPosition, blocks);
+    if (!filter.matchesAll()) {
+      writer = filterDelivery(new Delivery(writer.toByteArray()));
+    }
     creditBytes -= writer.getSize();
     BiConsumer<Connection, byte[]> sender = topic.deliverySenders.poll();
     if (sender == null) {
@@ -119,6 +126,24 @@ final class FakeConsumeConnection implements ConnectionHandler {
       sender.accept(connection, writer.toByteArray());
     }
     subscriptions.put(interval, new Subscription(subscription.streamId(), throughPosition));
+  }
+
+  private WireWriter filterDelivery(Delivery delivery) {
+    WireWriter slices = new WireWriter();
+    int recordCount = 0;
+    while (delivery.readRecord()) {
+      RecordView record = delivery.getRecord();
+      if (filter.matchesRecord(record)) {
+        recordCount++;
+        slices.writeVarint(delivery.getThroughPosition() - delivery.getPosition()).writeVarint(1);
+        slices.writeBytes(record.getArray(), record.getOffset(), record.getLength());
+      }
+    }
+    return new WireWriter()
+        .writeBytes(
+            Delivery.encodeHeader(
+                delivery.getIntervals(), delivery.getThroughPosition(), recordCount))
+        .writeBytes(slices.toByteArray());
   }
 
   private void sendRedirect(HashInterval interval, Redirect.Builder redirect) {

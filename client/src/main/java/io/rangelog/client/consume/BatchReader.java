@@ -12,7 +12,6 @@ import io.rangelog.client.consume.PrefetchQueue.Move;
 import io.rangelog.client.consume.PrefetchQueue.Rebase;
 import io.rangelog.client.consume.PrefetchQueue.Records;
 import io.rangelog.protocol.Delivery;
-import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalMap;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.MalformedDataException;
@@ -39,9 +38,6 @@ final class BatchReader {
   /** Null to return all keys. The cursor selects a hash, which other keys may share. */
   private final byte @Nullable [] key;
 
-  /** Brokers of release 0.2 deliver all records. */
-  private final HeaderFilter filter;
-
   private ArrayDeque<Item> takenItems = new ArrayDeque<>();
 
   /** The records already read from the first taken item. */
@@ -56,7 +52,6 @@ final class BatchReader {
 
   BatchReader(PrefetchQueue queue, ResolvedStart start, ConsumerOptions options) {
     ByteString key = options.key();
-    this.filter = HeaderFilter.parseConditions(options.filter().formatConditions());
     this.key = key == null ? null : key.toByteArray();
     this.queue = queue;
     this.topic = start.topicName();
@@ -173,7 +168,6 @@ final class BatchReader {
       readRecordCount++;
       if ((!item.crossesEnd() || !isAboveEnd(delivery))
           && matchesKey(delivery.getRecord())
-          && filter.matchesRecord(delivery.getRecord())
           && !skipFilter.skipsRecord(delivery.getRecord(), delivery.getPosition())
           && (!hasMovedKeys || intervals.contains(delivery.getRecord().computeKeyHash()))) {
         records.add(new PolledRecord(origin, delivery.getPosition(), delivery.getRecord()));
