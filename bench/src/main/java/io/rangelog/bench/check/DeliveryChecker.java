@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +24,11 @@ public final class DeliveryChecker {
   private static final int MAX_SUSPICION_COUNT = 1 << 12;
 
   /** What the worker has received of one lane. */
-  static final class LaneProgress {
+  final class LaneProgress {
     final Lane lane;
     final long excludedBelow;
     final long requiredFrom;
-    // Includes the sequences below excludedBelow.
-    final SequenceSet delivered;
+    private final int laneIndex;
     // Only a record below this sequence can be the late side of an inversion.
     private long highestGapSequence;
     // The repeats of each sequence, less its refused commits. No value is 0.
@@ -38,7 +38,17 @@ public final class DeliveryChecker {
       this.lane = lane;
       this.excludedBelow = excludedBelow;
       this.requiredFrom = requiredFrom;
-      this.delivered = SequenceSet.createBelow(excludedBelow);
+      this.laneIndex = lane.getId() - firstLaneId;
+      delivered.addLane(laneIndex, excludedBelow);
+    }
+
+    /** Includes the sequences below {@link #excludedBelow}. */
+    long getDeliveredWord(long wordNumber) {
+      return delivered.getWord(laneIndex, wordNumber);
+    }
+
+    long getDeliveredPrefixLength() {
+      return delivered.getFullPrefixLength(laneIndex);
     }
 
     private void addUnexplainedRepeats(long sequence, int count) {
@@ -55,6 +65,7 @@ public final class DeliveryChecker {
   private final String workerName;
   private final int firstLaneId;
   private final @Nullable LaneProgress[] progressByLane;
+  private final DeliveredSequences delivered;
   private final List<LaneProgress> ownLanes = new ArrayList<>();
   private final Violations violations;
   // The highest sequence of each key that arrived without its predecessor. In any inversion, some
@@ -78,6 +89,7 @@ public final class DeliveryChecker {
     this.firstLaneId = ledger.getFirstLaneId();
     this.violations = violations;
     progressByLane = new LaneProgress[ledger.getLaneCount()];
+    delivered = new DeliveredSequences(ledger.getLaneCount());
     for (int i = 0; i < progressByLane.length; i++) {
       Lane lane = ledger.getLanes().get(i);
       if (lane.isSelected(keyHashes, filterValues)) {
@@ -90,13 +102,14 @@ public final class DeliveryChecker {
   /** Checks a record for which {@code stamp} was just read successfully. */
   public void checkDelivery(Stamp stamp, RecordBytes record) {
     deliveryCount++;
-    LaneProgress progress = findProgress(stamp);
-    if (progress == null) {
+    int laneIndex = stamp.getLaneId() - firstLaneId;
+    if (!delivered.hasLane(laneIndex)) {
       violations.add(Kind.OUTSIDE_SLICE, () -> describeDelivery(stamp, record));
       return;
     }
     long sequence = stamp.getSequence();
-    if (!progress.delivered.add(sequence)) {
+    if (!delivered.add(laneIndex, sequence)) {
+      LaneProgress progress = getProgress(laneIndex);
       if (sequence < progress.excludedBelow) {
         addSuspicion(progress, Kind.BEFORE_START, stamp, record, "from before its start position");
       } else if (!defersDuplicateCheck) {
@@ -107,11 +120,11 @@ public final class DeliveryChecker {
       }
       return;
     }
-    if (sequence < progress.highestGapSequence) {
+    if (!gaps.isEmpty() && sequence < getProgress(laneIndex).highestGapSequence) {
       Long laterSequence = gaps.get(createLaneKey(stamp, record));
       if (laterSequence != null && laterSequence > sequence) {
         addSuspicion(
-            progress,
+            getProgress(laneIndex),
             Kind.OUT_OF_ORDER,
             stamp,
             record,
@@ -119,8 +132,8 @@ public final class DeliveryChecker {
       }
     }
     long predecessor = stamp.getPredecessor();
-    if (predecessor != Stamp.NO_PREDECESSOR && !progress.delivered.contains(predecessor)) {
-      addGap(progress, stamp, record);
+    if (predecessor != Stamp.NO_PREDECESSOR && !delivered.contains(laneIndex, predecessor)) {
+      addGap(getProgress(laneIndex), stamp, record);
     }
   }
 
@@ -151,11 +164,10 @@ public final class DeliveryChecker {
     defersDuplicateCheck = true;
   }
 
-  /** Permits one repeat of the record with {@code stamp}, whose commit was refused. */
-  public synchronized void permitRedelivery(Stamp stamp) {
-    LaneProgress progress = findProgress(stamp);
-    if (progress != null) {
-      progress.addUnexplainedRepeats(stamp.getSequence(), -1);
+  /** Permits one repeat of a record whose commit was refused. */
+  public synchronized void permitRedelivery(int laneId, long sequence) {
+    if (delivered.hasLane(laneId - firstLaneId)) {
+      getProgress(laneId - firstLaneId).addUnexplainedRepeats(sequence, -1);
     }
   }
 
@@ -208,9 +220,8 @@ public final class DeliveryChecker {
     return workerName + " (" + deliveryCount + " deliveries; " + lastResume + ")";
   }
 
-  private @Nullable LaneProgress findProgress(Stamp stamp) {
-    int laneIndex = stamp.getLaneId() - firstLaneId;
-    return laneIndex >= 0 && laneIndex < progressByLane.length ? progressByLane[laneIndex] : null;
+  private LaneProgress getProgress(int laneIndex) {
+    return Objects.requireNonNull(progressByLane[laneIndex]);
   }
 
   private void addGap(LaneProgress progress, Stamp stamp, RecordBytes record) {

@@ -132,7 +132,7 @@ public final class RunVerifier {
               progress.excludedBelow,
               word ->
                   progress.lane.getWord(SendOutcome.NOT_STORED, word)
-                      & progress.delivered.getWord(word));
+                      & progress.getDeliveredWord(word));
         }
       }
     }
@@ -143,7 +143,7 @@ public final class RunVerifier {
     for (LaneProgress progress : checker.getOwnLanes()) {
       long firstSequence;
       synchronized (checker) {
-        firstSequence = Math.max(progress.requiredFrom, progress.delivered.getFullPrefixLength());
+        firstSequence = Math.max(progress.requiredFrom, progress.getDeliveredPrefixLength());
       }
       reportMatches(
           sink,
@@ -154,7 +154,7 @@ public final class RunVerifier {
           firstSequence,
           word ->
               progress.lane.getWord(SendOutcome.ACKNOWLEDGED, word)
-                  & ~progress.delivered.getWord(word));
+                  & ~progress.getDeliveredWord(word));
       SequenceSet stored = storedUnknowns.get(progress.lane);
       if (stored != null) {
         reportMatches(
@@ -164,7 +164,7 @@ public final class RunVerifier {
             checker,
             progress,
             firstSequence,
-            word -> stored.getWord(word) & ~progress.delivered.getWord(word));
+            word -> stored.getWord(word) & ~progress.getDeliveredWord(word));
       }
     }
   }
@@ -191,7 +191,7 @@ public final class RunVerifier {
           for (long word = progress.excludedBelow >>> 6; word << 6 < lane.getSentCount(); word++) {
             long bits =
                 lane.getWord(SendOutcome.UNKNOWN, word)
-                    & progress.delivered.getWord(word)
+                    & progress.getDeliveredWord(word)
                     & ~stored.getWord(word)
                     & getMaskFrom(progress.excludedBelow, word);
             for (; bits != 0; bits &= bits - 1) {

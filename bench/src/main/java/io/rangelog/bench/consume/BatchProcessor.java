@@ -9,6 +9,7 @@ import io.rangelog.bench.measure.LatencySeries;
 import io.rangelog.bench.measure.ReplayMeter;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Checks and times the batches of one worker, without allocating. */
 final class BatchProcessor {
@@ -36,6 +37,10 @@ final class BatchProcessor {
   private final ReplayMeter replay;
   private final IntPredicate isOwnLane;
   private final ThreadState thread;
+
+  /** Null outside a group. */
+  private final @Nullable ProcessedStamps processed;
+
   private final Consumer<RecordBytes> recordHandler = this::processRecord;
   private long pollNanos;
   private int intactCount;
@@ -49,7 +54,9 @@ final class BatchProcessor {
       LatencySeries.Recorder latencies,
       ReplayMeter replay,
       IntPredicate isOwnLane,
-      ThreadState thread) {
+      ThreadState thread,
+      @Nullable ProcessedStamps processed) {
+    this.processed = processed;
     this.topicIndex = plan.topicIndex();
     this.isHeadline = plan.consumerClass().isHeadline();
     this.stamp = stamp;
@@ -94,6 +101,9 @@ final class BatchProcessor {
       return;
     }
     checker.checkDelivery(stamp, record);
+    if (processed != null) {
+      processed.addStamp(stamp);
+    }
     if (replay.isBacklog(stamp.getScheduledNanos(), pollNanos)) {
       backlogCount++;
       backlogBytes += record.getKeyLength() + record.getValueLength();

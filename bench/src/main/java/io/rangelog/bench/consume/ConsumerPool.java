@@ -188,7 +188,9 @@ public final class ConsumerPool implements AutoCloseable {
   private ConsumerPoller joinWorker(WorkerPlan plan, int workerIndex) throws InterruptedException {
     ConsumerClass spec = plan.consumerClass();
     TopicLedger ledger = ledgers.get(plan.topicIndex());
-    Function<StartPoint, DriverConsumer> opener = createOpener(plan, workerIndex);
+    ProcessedStamps processed =
+        new ProcessedStamps(() -> Objects.requireNonNull(checkersByIndex.get(plan.checkerIndex())));
+    Function<StartPoint, DriverConsumer> opener = createOpener(plan, workerIndex, processed);
     if (spec.start() == ConsumerClass.Start.READ_BACK) {
       readBackStarted.await();
     } else if (!isInitial(plan)) {
@@ -225,12 +227,13 @@ public final class ConsumerPool implements AutoCloseable {
         thread.executor(),
         opened.consumer(),
         opener,
-        createProcessor(plan, opened.bounds(), thread),
+        createProcessor(plan, opened.bounds(), thread, processed),
         new SplittableRandom(
             scenario.seed() + 1 + (long) workerIndex * share.count() + share.index()));
   }
 
-  private Function<StartPoint, DriverConsumer> createOpener(WorkerPlan plan, int workerIndex) {
+  private Function<StartPoint, DriverConsumer> createOpener(
+      WorkerPlan plan, int workerIndex, ProcessedStamps processed) {
     Driver.Topic topic = topics.get(plan.topicIndex());
     int clientIndex = workerIndex % share.divideCount(scenario.consumers().clientCount());
     int prefetchBytes = plan.consumerClass().prefetchBytes();
@@ -243,13 +246,7 @@ public final class ConsumerPool implements AutoCloseable {
             "service-" + plan.checkerIndex(),
             group.hasStableNames() ? "worker-" + workerIndex : "",
             group.commitInterval(),
-            record -> {
-              Stamp stamp = new Stamp(scenario.topics().get(plan.topicIndex()).valueFormat());
-              if (stamp.read(record)) {
-                Objects.requireNonNull(checkersByIndex.get(plan.checkerIndex()))
-                    .permitRedelivery(stamp);
-              }
-            });
+            processed::takeRefusalHandler);
     return _ -> topic.joinGroup(clientIndex, plan.slice(), member, prefetchBytes);
   }
 
@@ -271,7 +268,7 @@ public final class ConsumerPool implements AutoCloseable {
   }
 
   private BatchProcessor createProcessor(
-      WorkerPlan plan, StartBounds bounds, ConsumerThread thread) {
+      WorkerPlan plan, StartBounds bounds, ConsumerThread thread, ProcessedStamps processed) {
     TopicLedger ledger = ledgers.get(plan.topicIndex());
     DeliveryChecker checker =
         checkersByIndex.computeIfAbsent(plan.checkerIndex(), _ -> createChecker(plan, bounds));
@@ -293,6 +290,7 @@ public final class ConsumerPool implements AutoCloseable {
         recorder,
         timeline.getReplay(plan.consumerClass()),
         isOwnLane,
-        thread.state());
+        thread.state(),
+        plan.consumerClass().group() == null ? null : processed);
   }
 }

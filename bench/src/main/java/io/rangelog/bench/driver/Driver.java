@@ -7,7 +7,7 @@ import io.rangelog.protocol.IntervalSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The clients of one system under test. Thread-safe; calls block and throw unchecked errors. */
 public interface Driver extends AutoCloseable {
@@ -59,14 +59,14 @@ public interface Driver extends AutoCloseable {
    * One worker of a consumer group.
    *
    * @param workerName empty for the client's default
-   * @param refusedCommitListener receives each processed record whose commit was refused, and which
-   *     the group may therefore deliver again
+   * @param refusalHandlers is asked after each read for what to run if the commit of its records is
+   *     refused, after which the group may deliver them again
    */
   record GroupMember(
       String groupName,
       String workerName,
       Duration commitInterval,
-      Consumer<RecordBytes> refusedCommitListener) {}
+      Supplier<Runnable> refusalHandlers) {}
 
   /** Where a consumer starts. */
   sealed interface StartPoint {

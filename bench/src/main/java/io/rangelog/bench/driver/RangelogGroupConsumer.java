@@ -20,7 +20,8 @@ final class RangelogGroupConsumer implements DriverConsumer {
   private final Driver.GroupMember member;
   private final Executor commitTimer;
   private final RecordBytes view = new RecordBytes();
-  private final List<GroupBatch> uncommittedBatches = new ArrayList<>();
+  private final List<Runnable> refusalHandlers = new ArrayList<>();
+  private @Nullable GroupBatch lastUncommittedBatch;
   private @Nullable GroupBatch batch;
   private volatile @Nullable Throwable commitFailure;
 
@@ -66,23 +67,24 @@ final class RangelogGroupConsumer implements DriverConsumer {
   }
 
   private synchronized void addProcessedBatch(GroupBatch processed) {
-    if (uncommittedBatches.isEmpty()) {
+    if (lastUncommittedBatch == null) {
       commitTimer.execute(this::commitProcessedBatches);
-    } else if (uncommittedBatches.getLast().getGeneration() != processed.getGeneration()) {
+    } else if (lastUncommittedBatch.getGeneration() != processed.getGeneration()) {
       // The worker may have been replaced, which only a commit of the earlier batch shows.
       commitProcessedBatches();
     }
-    uncommittedBatches.add(processed);
+    lastUncommittedBatch = processed.withoutRecords();
+    refusalHandlers.add(member.refusalHandlers().get());
   }
 
   private synchronized void commitProcessedBatches() {
-    if (uncommittedBatches.isEmpty()) {
+    if (lastUncommittedBatch == null) {
       return;
     }
-    List<GroupBatch> batches = List.copyOf(uncommittedBatches);
+    List<Runnable> handlers = List.copyOf(refusalHandlers);
     CompletableFuture<?> _ =
         consumer
-            .commitAsync(batches.getLast())
+            .commitAsync(lastUncommittedBatch)
             .whenComplete(
                 (isStored, failure) -> {
                   if (failure != null) {
@@ -90,14 +92,10 @@ final class RangelogGroupConsumer implements DriverConsumer {
                   }
                   // A close fails the commits that the cluster has not answered in time.
                   if (failure != null || !isStored) {
-                    batches.forEach(this::reportRefusedBatch);
+                    handlers.forEach(Runnable::run);
                   }
                 });
-    uncommittedBatches.clear();
-  }
-
-  private void reportRefusedBatch(GroupBatch refused) {
-    RangelogConsumer.passRecords(
-        refused, refused.getRecordCount(), new RecordBytes(), member.refusedCommitListener());
+    lastUncommittedBatch = null;
+    refusalHandlers.clear();
   }
 }

@@ -128,9 +128,7 @@ class DeliveryCheckerTest {
     Consumer<DeliveryChecker> refuseOneCommit =
         checker -> {
           checker.deferDuplicateCheck();
-          Stamp stamp = new Stamp(ValueFormat.RANDOM);
-          stamp.setFields(0, record.sequence(), record.predecessor(), 0, 0);
-          checker.permitRedelivery(stamp);
+          checker.permitRedelivery(/* laneId= */ 0, record.sequence());
         };
 
     assertThat(runChecker(List.of(record), List.of(record, record), refuseOneCommit)).isEmpty();
