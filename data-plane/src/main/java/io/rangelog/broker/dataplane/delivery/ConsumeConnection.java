@@ -191,7 +191,7 @@ final class ConsumeConnection implements ConnectionHandler {
 
   /** Returns the current views of the streams to which the consumer has recently subscribed. */
   Map<Long, StreamView> getRecentViews() {
-    return worker.getViews(recentStreamIds);
+    return worker.getGroup(hasFilter()).getViews(recentStreamIds);
   }
 
   void clearRecentStreams() {

@@ -8,50 +8,31 @@ import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.FlushPolicy;
 import io.rangelog.runtime.Network;
 import io.rangelog.storage.StreamReader;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
- * Decides when one delivery loop flushes. Socket writes are the scarce resource: an idle loop
- * flushes at once, and a flush that wrote to many connections is followed by a pause in which
- * commits accumulate ({@link FlushDelay}).
+ * The connections of one delivery loop. Sessions with and without a filter are flushed apart, so
+ * that a few of one kind do not wait for the pause that hundreds of the other kind need.
  */
 final class DeliveryWorker {
-  private static final long MIN_FLUSH_DELAY_NANOS = 100_000;
-
   private final DataPlaneConfig config;
   private final FlushDelay flushDelay;
   private final EventLoop loop;
-  private final ViewFeed viewFeed;
   private final ChunkReader reader;
-  private final DeliveryEncoder encoder;
   private final DeliveryBatcher batcher;
   private final TaskMeter meter;
   private final CatchUpScheduler catchUpScheduler;
   private final DeliveryCounters counters;
   private final Set<ConsumeConnection> connections = new LinkedHashSet<>();
-  private final Map<Long, StreamSubscribers> subscribersByStreamId = new LinkedHashMap<>();
-  private final Queue<StreamSubscribers> waitingStreams = new ArrayDeque<>();
-  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private final FlushGroup filteredGroup;
+  private final FlushGroup unfilteredGroup;
   private final SaturationMonitor saturation;
   private volatile boolean mayRedirect;
   private volatile long subscribedIntervalCount;
-  private volatile long lastDelayNanos;
   private boolean ticking;
-  private boolean applyingUpdates;
-
-  // The state of a flush, which may take several tasks.
-  private @Nullable StreamSubscribers flushingStream;
-  private int unflushedStreamCount;
-  private long longestDelayNanos;
 
   DeliveryWorker(
       DataPlaneConfig config,
@@ -66,16 +47,21 @@ final class DeliveryWorker {
     this.config = config;
     this.flushDelay = new FlushDelay(flushPolicy, config.maxFlushDelayNanos(), loop.getUsage());
     this.loop = loop;
-    this.viewFeed = new ViewFeed(dataLoop, views, this::requestFlush);
     this.counters = counters;
     this.saturation = new SaturationMonitor(loop.getUsage());
-    this.encoder = new DeliveryEncoder(loop);
+    DeliveryEncoder encoder = new DeliveryEncoder(loop);
     this.batcher = new DeliveryBatcher(loop, encoder, settingsLoader);
     this.meter = new TaskMeter(loop);
     this.catchUpScheduler = new CatchUpScheduler(loop, meter, this::finishCatchUpTask);
     this.reader =
         new ChunkReader(
             storage, cache, counters, loop, config.maxReadBytes(), catchUpScheduler::hasBacklog);
+    FlushGroup.Context context =
+        new FlushGroup.Context(loop, reader, encoder, batcher, meter, catchUpScheduler, flushDelay);
+    this.filteredGroup =
+        new FlushGroup(
+            context, dataLoop, views, () -> getGroup(/* hasFilter= */ false).getSocketCount());
+    this.unfilteredGroup = new FlushGroup(context, dataLoop, views, filteredGroup::getSocketCount);
   }
 
   EventLoop getLoop() {
@@ -108,9 +94,9 @@ final class DeliveryWorker {
     return reader.getReadDelayNanos();
   }
 
-  /** Returns the pause after the latest flush. Any thread may call this. */
+  /** Returns the longer of the groups' current pauses. Any thread may call this. */
   long getFlushDelayNanos() {
-    return lastDelayNanos;
+    return Math.max(filteredGroup.getFlushDelayNanos(), unfilteredGroup.getFlushDelayNanos());
   }
 
   SaturationMonitor getSaturation() {
@@ -137,33 +123,18 @@ final class DeliveryWorker {
   void subscribe(
       ConsumeConnection consumer, Subscribe request, IntervalSet intervals, long position) {
     StreamSubscribers subscribers =
-        subscribersByStreamId.computeIfAbsent(request.getStreamId(), this::createSubscribers);
+        getGroup(consumer.hasFilter()).getOrCreateSubscribers(request.getStreamId());
     Subscription subscription = new Subscription(subscribers, consumer, intervals, position);
     subscription.awaitsConfirmation = request.getRequestsConfirmation();
     subscribers.add(subscription);
   }
 
-  /** Leaves out the streams whose views this loop no longer receives. */
-  Map<Long, StreamView> getViews(Set<Long> streamIds) {
-    Map<Long, StreamView> views = new LinkedHashMap<>();
-    for (long streamId : streamIds) {
-      StreamSubscribers subscribers = subscribersByStreamId.get(streamId);
-      if (subscribers != null) {
-        views.put(streamId, subscribers.useLatestView());
-      }
-    }
-    return views;
+  FlushGroup getGroup(boolean hasFilter) {
+    return hasFilter ? filteredGroup : unfilteredGroup;
   }
 
   void removeConnection(ConsumeConnection consumer) {
     connections.remove(consumer);
-  }
-
-  private StreamSubscribers createSubscribers(long streamId) {
-    StreamSubscribers subscribers =
-        new StreamSubscribers(streamId, reader, encoder, batcher, meter, this::enqueueStream);
-    viewFeed.addSubscribers(subscribers);
-    return subscribers;
   }
 
   private void finishCatchUpTask() {
@@ -171,71 +142,8 @@ final class DeliveryWorker {
     reader.startReads();
   }
 
-  private void enqueueStream(StreamSubscribers subscribers) {
-    waitingStreams.add(subscribers);
-    if (!applyingUpdates) {
-      requestFlush();
-    }
-  }
-
-  private void requestFlush() {
-    if (!flushScheduled.get() && flushScheduled.compareAndSet(false, true)) {
-      loop.execute(this::flush);
-    }
-  }
-
-  private void flush() {
-    flushScheduled.set(false);
-    meter.startTask();
-    applyingUpdates = true;
-    viewFeed.applyUpdates(loop);
-    applyingUpdates = false;
-    boolean isContinued = flushingStream != null;
-    if (!isContinued) {
-      // A stream that asks again waits for the next flush.
-      unflushedStreamCount = waitingStreams.size();
-      longestDelayNanos = 0;
-    }
-    int streamCount = unflushedStreamCount;
-    boolean isComplete = flushStreams();
-    batcher.sendBatches();
-    longestDelayNanos =
-        Math.max(
-            longestDelayNanos,
-            flushDelay.computeNanos(meter, streamCount, catchUpScheduler.hasSustainedBacklog()));
-    if (!isComplete) {
-      // Unlike a queued task, a timer runs only after the sockets of this pass are written.
-      scheduleFlush(0);
-      return;
-    }
-    long delayNanos =
-        isContinued && catchUpScheduler.hasBacklog()
-            ? Math.max(longestDelayNanos, FlushDelay.MAX_EXTENDED_NANOS)
-            : longestDelayNanos;
-    lastDelayNanos = delayNanos;
-    if (delayNanos >= MIN_FLUSH_DELAY_NANOS || !waitingStreams.isEmpty()) {
-      scheduleFlush(delayNanos);
-    }
-  }
-
-  /** Returns false if the task's time has ended first. */
-  private boolean flushStreams() {
-    while (flushingStream == null || flushingStream.continueFlush()) {
-      flushingStream = null;
-      if (unflushedStreamCount == 0) {
-        return true;
-      }
-      unflushedStreamCount--;
-      flushingStream = waitingStreams.remove();
-      flushingStream.startFlush();
-    }
-    return false;
-  }
-
-  private void scheduleFlush(long delayNanos) {
-    if (flushScheduled.compareAndSet(false, true)) {
-      loop.schedule(delayNanos, this::flush);
-    }
+  private Stream<StreamSubscribers> streamSubscribers() {
+    return Stream.concat(filteredGroup.streamSubscribers(), unfilteredGroup.streamSubscribers());
   }
 
   private void sampleLoad() {
@@ -244,25 +152,16 @@ final class DeliveryWorker {
     subscribedIntervalCount = connections.stream().mapToLong(ConsumeConnection::getStepCount).sum();
     saturation.addSample(
         loop.getUsage(),
-        subscribersByStreamId.values().stream()
-            .flatMap(StreamSubscribers::streamLaggingSubscriptions)
-            .toList(),
+        streamSubscribers().flatMap(StreamSubscribers::streamLaggingSubscriptions).toList(),
         mayRedirect);
   }
 
   private void onTick() {
     reader.onTick(config.holdTimeoutNanos());
-    for (StreamSubscribers subscribers : List.copyOf(subscribersByStreamId.values())) {
-      subscribers.onTick(config.holdTimeoutNanos());
-      if (subscribers.isUnused()) {
-        subscribersByStreamId.remove(subscribers.getStreamId());
-        viewFeed.removeSubscribers(subscribers.getStreamId());
-      }
-    }
+    filteredGroup.onTick(config.holdTimeoutNanos());
+    unfilteredGroup.onTick(config.holdTimeoutNanos());
     batcher.onTick(
-        subscribersByStreamId.values().stream()
-            .map(StreamSubscribers::getTopicId)
-            .collect(Collectors.toSet()));
+        streamSubscribers().map(StreamSubscribers::getTopicId).collect(Collectors.toSet()));
     batcher.sendBatches();
     connections.forEach(ConsumeConnection::onTick);
   }

@@ -65,8 +65,10 @@ final class FlushDelay {
 
   /**
    * Returns the pause after the flush of {@code streamCount} streams that {@code meter} counted.
+   *
+   * @param otherSocketCount the sockets that the loop's other {@link FlushGroup} writes to
    */
-  long computeNanos(TaskMeter meter, int streamCount, boolean hasBacklog) {
+  long computeNanos(TaskMeter meter, int streamCount, int otherSocketCount, boolean hasBacklog) {
     int socketCount = meter.getSocketCount();
     // Blocks pace one frame per stream. Each further one costs its client as much as a write.
     int writeCount = Math.max(socketCount, meter.getSessionCount() - streamCount);
@@ -82,12 +84,25 @@ final class FlushDelay {
         hasBacklog
             ? Math.max(usualNanos, writeNanos) * MAX_FACTOR
             : Math.max(usualNanos, (long) (writeNanos * writeCostFactor));
-    long receiverNanos = (socketCount - FEW_SOCKETS_COUNT) * RECEIVER_NANOS_PER_WRITE;
     long relayedNanos =
         Math.min(meter.getRelayedSessionCount() * NANOS_PER_RELAYED_SESSION, MAX_RELAYED_NANOS);
     return Math.max(
-        Math.min(
-            Math.max(extendedNanos, Math.max(receiverNanos, relayedNanos)), MAX_EXTENDED_NANOS),
-        policy.getIntervalNanos(Math.max(0, socketCount - UNPACED_WRITE_COUNT)));
+        Math.min(Math.max(extendedNanos, relayedNanos), MAX_EXTENDED_NANOS),
+        computePacketNanos(socketCount, socketCount + otherSocketCount));
+  }
+
+  /**
+   * Returns the pause that limits the packets of a loop with {@code totalCount} sockets. That of
+   * the smaller group is shorter, by the square root rule of the {@link FlushPolicy}.
+   */
+  private long computePacketNanos(int socketCount, int totalCount) {
+    long receiverNanos = (totalCount - FEW_SOCKETS_COUNT) * RECEIVER_NANOS_PER_WRITE;
+    long totalNanos =
+        Math.max(
+            Math.min(receiverNanos, MAX_EXTENDED_NANOS),
+            policy.getIntervalNanos(Math.max(0, totalCount - UNPACED_WRITE_COUNT)));
+    return 2 * socketCount >= totalCount
+        ? totalNanos
+        : (long) (totalNanos * Math.sqrt(2.0 * socketCount / totalCount));
   }
 }

@@ -33,12 +33,24 @@ class FlushDelayTest {
     long pauseNanos = 0;
 
     for (int second = 1; second <= 5; second++) {
-      pauseNanos = delay.computeNanos(meter, 1, /* hasBacklog= */ false);
+      pauseNanos = delay.computeNanos(meter, 1, /* otherSocketCount= */ 0, /* hasBacklog= */ false);
       busyNanos +=
           Math.min(SECOND_NANOS, SECOND_NANOS * socketCount * writeMicros * 1000 / pauseNanos);
       delay.addSample(new LoopUsage(second * SECOND_NANOS, busyNanos, 0, 0, 0));
     }
 
     assertThat(pauseNanos).isCloseTo(expectedMillis * 1_000_000, withinPercentage(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"130, 2, 25000", "66, 66, 25000", "2, 130, 4352", "0, 132, 0"})
+  void smallerGroupOfALoopPausesLess(int socketCount, int otherSocketCount, long expectedMicros) {
+    TaskMeter meter =
+        new TaskMeter(new Scheduler(1).createProcess("broker").createLoop("delivery"));
+    IntStream.range(0, socketCount).forEach(_ -> meter.countFrame(200, 0, 0));
+    FlushDelay delay = new FlushDelay(new FlushPolicy(), 6_000_000, new LoopUsage(0, 0, 0, 0, 0));
+
+    assertThat(delay.computeNanos(meter, 1, otherSocketCount, /* hasBacklog= */ false))
+        .isCloseTo(expectedMicros * 1000, withinPercentage(1));
   }
 }
