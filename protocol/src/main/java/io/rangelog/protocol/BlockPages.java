@@ -1,5 +1,8 @@
 package io.rangelog.protocol;
 
+import java.nio.ByteBuffer;
+import java.util.List;
+
 /**
  * The compressed form of a {@link Block} with records. It follows the common header:
  *
@@ -138,6 +141,14 @@ final class BlockPages {
     int offset = records.getOffset();
     skipRecords(records, toIndex - fromIndex);
     return new WireReader(plain.getArray(), offset, records.getOffset() - offset);
+  }
+
+  /** Adds a view of each page's zstd frame. */
+  static void addFrames(Block block, List<ByteBuffer> frames) {
+    for (BlockPages pages = new BlockPages(block); pages.reader.hasRemaining(); ) {
+      pages.readPageHeader();
+      frames.add(ByteBuffer.wrap(block.getArray(), pages.frameOffset, pages.frameBytes));
+    }
   }
 
   private static void skipRecords(WireReader records, int count) {

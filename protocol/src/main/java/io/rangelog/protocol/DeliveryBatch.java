@@ -8,7 +8,7 @@ import java.util.List;
  * The DELIVERY_BATCH payload: consecutive deliveries of one session and one topic, compressed
  * together. Frames do not depend on each other, so any sessions with the same deliveries share one.
  *
- * <p>Layout: the varint size of the content, then the content in {@link ZstdCodec}'s format. The
+ * <p>Layout: the varint size of the content, then the content in one or more zstd frames. The
  * content has a varint length and a {@link Delivery} payload for each delivery.
  *
  * <p>An instance builds payloads, and reuses its buffers.
@@ -62,11 +62,15 @@ public final class DeliveryBatch {
     return payload;
   }
 
+  static long computeMaxContentBytes(int payloadBytes) {
+    return Math.min(MAX_CONTENT_BYTES, (long) payloadBytes * MAX_COMPRESSION_RATIO);
+  }
+
   /** Returns the deliveries of {@code payload}, which share one array. */
   public static List<Delivery> readDeliveries(byte[] payload) {
     WireReader reader = new WireReader(payload);
     long contentBytes = reader.readVarint();
-    long maxBytes = Math.min(MAX_CONTENT_BYTES, (long) payload.length * MAX_COMPRESSION_RATIO);
+    long maxBytes = computeMaxContentBytes(payload.length);
     if (contentBytes < 1 || contentBytes > maxBytes) {
       throw new MalformedDataException(
           "delivery batch declares %d bytes, expected 1 to %d".formatted(contentBytes, maxBytes));

@@ -12,12 +12,20 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * are pooled, because one that belonged to a thread would leak when the thread ends.
  */
 public final class ZstdCodec {
+  /** The limit of one block of the format. */
+  static final int MAX_UNCOMPRESSED_FRAME_BYTES = 128 << 10;
+
   private static final int LEVEL = 1;
 
   /** Omits the Huffman coding, which takes a third of the time, and half for a small frame. */
   private static final int FAST_LEVEL = -1;
 
   private static final int MAX_SMALL_FRAME_BYTES = 4 << 10;
+  private static final int FRAME_MAGIC = 0xfd2fb528;
+
+  /** Declares a window of {@link #MAX_UNCOMPRESSED_FRAME_BYTES}. */
+  private static final int WINDOW_DESCRIPTOR = 7 << 3;
+
   private static final int SKIPPABLE_FRAME_MAGIC = 0x184d2a50;
   private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
   private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
@@ -53,6 +61,14 @@ public final class ZstdCodec {
     } finally {
       COMPRESSORS.add(context);
     }
+  }
+
+  /** Appends a frame of one raw block (RFC 8878), which costs no native call. */
+  static void writeUncompressed(WireWriter source, WireWriter target) {
+    int lastRawBlockHeader = source.getSize() << 3 | 1;
+    target.writeInt(FRAME_MAGIC).writeByte(0).writeByte(WINDOW_DESCRIPTOR);
+    target.writeByte(lastRawBlockHeader).writeByte(lastRawBlockHeader >>> 8);
+    target.writeByte(lastRawBlockHeader >>> 16).writeBytes(source.getArray(), 0, source.getSize());
   }
 
   /** Appends at least {@code length} bytes that decompression ignores. */

@@ -5,6 +5,7 @@ import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.HeaderIndex;
+import io.rangelog.protocol.PagedDelivery;
 import io.rangelog.protocol.RecordView;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.runtime.EventLoop;
@@ -46,6 +47,10 @@ final class Chunk extends ReferenceCounted {
   private final long afterPosition;
   private final long throughPosition;
   private final SharedBuffer slices;
+
+  /** The same slices as a {@link PagedDelivery}, or null if the blocks are not stored that way. */
+  private final @Nullable SharedBuffer pagedSlices;
+
   private final ChunkIndex index;
 
   /** By encoded filter, which is far smaller than a parsed one. */
@@ -65,6 +70,16 @@ final class Chunk extends ReferenceCounted {
   private volatile long weightBytes;
 
   Chunk(List<Block> blocks, long afterPosition, long throughPosition, EventLoop loop) {
+    this(blocks, blocks, afterPosition, throughPosition, loop);
+  }
+
+  /** {@code blocks} are the plain forms of {@code storedBlocks}. */
+  Chunk(
+      List<Block> storedBlocks,
+      List<Block> blocks,
+      long afterPosition,
+      long throughPosition,
+      EventLoop loop) {
     this.afterPosition = afterPosition;
     this.throughPosition = throughPosition;
     int recordCount = 0;
@@ -90,6 +105,14 @@ final class Chunk extends ReferenceCounted {
     this.index = indexBuilder.build(loop);
     addWeight(slices);
     addWeight(index.getBuffer());
+    this.pagedSlices =
+        PagedDelivery.listSlicePieces(
+                storedBlocks, blocks, afterPosition, throughPosition, sizeBytes)
+            .map(pieces -> joinPieces(pieces, loop))
+            .orElse(null);
+    if (pagedSlices != null) {
+      addWeight(pagedSlices);
+    }
   }
 
   long getAfterPosition() {
@@ -102,6 +125,10 @@ final class Chunk extends ReferenceCounted {
 
   SharedBuffer getSlices() {
     return slices;
+  }
+
+  @Nullable SharedBuffer getPagedSlices() {
+    return pagedSlices;
   }
 
   ChunkIndex getIndex() {
@@ -167,7 +194,7 @@ final class Chunk extends ReferenceCounted {
     long intervalCount = key.selection().intervals().getIntervals().size();
     long filterBytes = Selection.estimateHeapBytes(key.selection().filter());
     addWeight(0, OBJECT_HEAP_BYTES + intervalCount * INTERVAL_HEAP_BYTES + filterBytes);
-    if (!frame.body().equals(slices)) {
+    if (!frame.body().equals(slices) && !frame.body().equals(pagedSlices)) {
       addWeight(frame.body());
     }
   }
@@ -180,8 +207,18 @@ final class Chunk extends ReferenceCounted {
   @Override
   protected synchronized void deallocate() {
     slices.release();
+    if (pagedSlices != null) {
+      pagedSlices.release();
+    }
     index.getBuffer().release();
     frames.values().forEach(DeliveryFrame::release);
+  }
+
+  private static SharedBuffer joinPieces(List<ByteBuffer> pieces, EventLoop loop) {
+    SharedBuffer buffer =
+        loop.allocateBuffer(pieces.stream().mapToInt(ByteBuffer::remaining).sum());
+    pieces.forEach(buffer.createView()::put);
+    return buffer;
   }
 
   private void writeSlice(Block block, ByteBuffer target, ChunkIndex.Builder indexBuilder) {

@@ -410,7 +410,8 @@ final class ChunkReader {
         return null;
       }
     }
-    return new Chunk(plainBlocks, part.afterPosition(), part.throughPosition(), loop);
+    return new Chunk(
+        part.blocks(), plainBlocks, part.afterPosition(), part.throughPosition(), loop);
   }
 
   /** Returns one part per chunk, and stops once they have {@code maxBytes}. */

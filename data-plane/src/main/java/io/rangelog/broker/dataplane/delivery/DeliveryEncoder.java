@@ -6,6 +6,7 @@ import io.rangelog.protocol.DeliveryBatch;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HeaderFilter;
 import io.rangelog.protocol.IntervalSet;
+import io.rangelog.protocol.PagedDelivery;
 import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.SharedBuffer;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the frames of one delivery loop. The caller must release each frame. */
 final class DeliveryEncoder {
@@ -48,8 +50,11 @@ final class DeliveryEncoder {
    *
    * @param sharesCopies false spares the cache's memory a frame that only copies some records,
    *     until a second subscriber requests it
+   * @param hasManyReaders whether to compress the records again, which takes fewer bytes than their
+   *     stored pages
    */
-  OutgoingDelivery prepareDelivery(Selection selection, Part part, boolean sharesCopies) {
+  OutgoingDelivery prepareDelivery(
+      Selection selection, Part part, boolean sharesCopies, boolean hasManyReaders) {
     Chunk chunk = part.chunk();
     Chunk.FrameKey key =
         new Chunk.FrameKey(selection, part.afterPosition(), part.throughPosition());
@@ -61,7 +66,13 @@ final class DeliveryEncoder {
     if (selection.codec().compressesInBatch(records.uncompressedBytes())) {
       return records;
     }
-    frame = encodeSelected(selection, List.of(records), part.throughPosition());
+    frame =
+        selection.codec() == DeliveryCodec.ZSTD && records.isWholeChunk() && !hasManyReaders
+            ? encodeStoredPages(selection.intervals(), chunk)
+            : null;
+    if (frame == null) {
+      frame = encodeSelected(selection, List.of(records), part.throughPosition());
+    }
     if (sharesCopies
         || selection.codec().compressesAlone(frame.uncompressedBytes())
         || frame.body().equals(chunk.getSlices())
@@ -138,6 +149,23 @@ final class DeliveryEncoder {
     return selection.filter().matchesAll()
         ? index.findRecords(intervals)
         : index.findRecords(intervals, () -> findMatches(chunk, selection.filter()));
+  }
+
+  private static @Nullable DeliveryFrame encodeStoredPages(IntervalSet intervals, Chunk chunk) {
+    SharedBuffer pages = chunk.getPagedSlices();
+    if (pages == null) {
+      return null;
+    }
+    int recordCount = chunk.getIndex().getRecordCount();
+    int sliceBytes = chunk.getSlices().getSizeBytes();
+    byte[] header = Delivery.encodeHeader(intervals, chunk.getThroughPosition(), recordCount);
+    Optional<byte[]> prefix = PagedDelivery.encodePrefix(header, sliceBytes, pages.getSizeBytes());
+    if (prefix.isEmpty()) {
+      return null;
+    }
+    pages.retain();
+    return new DeliveryFrame(
+        FrameType.DELIVERY_BATCH, prefix.get(), pages, recordCount, header.length + sliceBytes);
   }
 
   private DeliveryFrame encodeSelected(

@@ -43,6 +43,9 @@ final class StreamSubscribers {
 
   private static final long MAX_SHARED_TURN_NANOS = 10_000_000;
 
+  /** For this many readers, the bytes that a second compression saves cost more than it does. */
+  private static final int MANY_READERS_COUNT = 16;
+
   private record MergeKey(ConsumeConnection consumer, long position) {}
 
   private final long streamId;
@@ -380,7 +383,11 @@ final class StreamSubscribers {
     }
     OutgoingDelivery frame =
         throughPosition == part.throughPosition()
-            ? encoder.prepareDelivery(selection, part, /* sharesCopies= */ isTail)
+            ? encoder.prepareDelivery(
+                selection,
+                part,
+                /* sharesCopies= */ isTail,
+                /* hasManyReaders= */ isTail && subscriptions.size() >= MANY_READERS_COUNT)
             : encoder.encodeFrame(selection, List.of(part), throughPosition);
     // The end of a backlog may be the end of the consumer's read.
     subscription.hasUnsentAdvance = frame.recordCount() == 0 && (isTail || subscription.isLagging);

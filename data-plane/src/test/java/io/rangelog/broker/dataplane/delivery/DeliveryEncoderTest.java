@@ -46,7 +46,7 @@ class DeliveryEncoderTest {
       long startPosition = builder.getLastPosition();
       List<Block> blocks = Stream.generate(this::drawBlock).limit(random.nextInt(1, 8)).toList();
       long endPosition = builder.getLastPosition();
-      Chunk chunk = new Chunk(blocks, startPosition, endPosition, loop);
+      Chunk chunk = new Chunk(compressBlocks(blocks), blocks, startPosition, endPosition, loop);
       for (int frameIndex = 0; frameIndex < 50; frameIndex++) {
         long after =
             random.nextBoolean() ? startPosition : random.nextLong(startPosition, endPosition);
@@ -95,6 +95,40 @@ class DeliveryEncoderTest {
         encoder.encodeFrame(selection, List.of(new DeliveryEncoder.Part(chunk, 0, 1002)), 1002);
 
     assertThat(frame.body()).isSameAs(chunk.getSlices());
+  }
+
+  @Test
+  void selectionOfAllRecordsGetsTheStoredPagesAroundSmallAndPartialBlocks() {
+    List<Block> blocks =
+        List.of(
+            buildBlock(1000, LongStream.range(0, 300).toArray()),
+            buildBlock(2000, LongStream.range(0, 900).toArray()),
+            builder.buildMarkerBlock(3000, List.of()),
+            buildBlock(4000, 1, 2),
+            buildBlock(5000, LongStream.range(0, 900).toArray()));
+    Chunk chunk = new Chunk(compressBlocks(blocks), blocks, 1295, 5899, loop);
+    Selection selection =
+        new Selection(
+            IntervalSet.ALL,
+            HeaderFilter.MATCH_ALL,
+            /* positionsOnly= */ false,
+            DeliveryCodec.ZSTD);
+    WireWriter expected = new WireWriter();
+    Delivery.write(expected, IntervalSet.ALL, 1295, 5899, blocks);
+
+    DeliveryFrame frame =
+        encodeSharedFrame(
+            selection, new DeliveryEncoder.Part(chunk, 1295, 5899), /* sharesCopies= */ false);
+
+    assertThat(frame.body()).isSameAs(chunk.getPagedSlices());
+    assertThat(frame.getSizeBytes()).isLessThan(expected.getSize() / 3);
+    Delivery delivery = decodeAndRelease(frame);
+    assertThat(delivery.getSizeBytes()).isEqualTo(frame.uncompressedBytes());
+    assertThat(listRecords(delivery, HeaderFilter.MATCH_ALL))
+        .hasSize(1806)
+        .isEqualTo(listRecords(new Delivery(expected.toByteArray()), HeaderFilter.MATCH_ALL));
+    chunk.release();
+    assertThat(process.getAllocatedBufferCount()).isZero();
   }
 
   @Test
@@ -152,7 +186,8 @@ class DeliveryEncoderTest {
 
   private DeliveryFrame encodeSharedFrame(
       Selection selection, DeliveryEncoder.Part part, boolean sharesCopies) {
-    OutgoingDelivery delivery = encoder.prepareDelivery(selection, part, sharesCopies);
+    OutgoingDelivery delivery =
+        encoder.prepareDelivery(selection, part, sharesCopies, /* hasManyReaders= */ false);
     DeliveryFrame frame = delivery.toFrame();
     assertThat(frame.uncompressedBytes()).isEqualTo(delivery.uncompressedBytes());
     return frame;
@@ -194,6 +229,16 @@ class DeliveryEncoderTest {
     }
     IntervalSet set = IntervalSet.copyOf(intervals);
     return random.nextBoolean() ? set : set.getComplement();
+  }
+
+  private static List<Block> compressBlocks(List<Block> blocks) {
+    return blocks.stream()
+        .map(
+            block ->
+                block.getRecordCount() == 0
+                    ? block
+                    : block.compress(16 << 10, /* keepsPlainBlock= */ false))
+        .toList();
   }
 
   private Block drawBlock() {
