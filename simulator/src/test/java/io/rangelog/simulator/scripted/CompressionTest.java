@@ -12,6 +12,7 @@ import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulated.Frame;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -78,6 +79,27 @@ class CompressionTest {
   }
 
   @SeededTest
+  void liveAndReplayingConsumersGetTheStoredPages(long seed) {
+    ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
+    TestConsumer live = run.startConsumer(0);
+    FrameRules.Rule batches = recordFrames(run, FrameType.DELIVERY_BATCH);
+    TestProducer producer = run.startProducer("producer");
+    producer.setValueBytes(20_000);
+    producer.enableCompressibleValues();
+    producer.startTraffic(Keys.ALL, Duration.ofMillis(20));
+    run.runFor(Duration.ofMillis(500));
+
+    TestConsumer replaying = run.startConsumer(0);
+    run.finish();
+
+    assertThat(replaying.getRecords()).containsExactlyInAnyOrderElementsOf(live.getRecords());
+    assertThat(batches.getMatches())
+        .filteredOn(CompressionTest::hasSeveralZstdFrames)
+        .extracting(Frame::getDestinationHost)
+        .contains(live.getHostName(), replaying.getHostName());
+  }
+
+  @SeededTest
   void topicSettingReachesRunningConsumers(long seed) {
     ScriptedRun run = new RunBuilder(seed).setBrokerCount(3).start();
     run.startConsumers();
@@ -93,6 +115,10 @@ class CompressionTest {
     assertThat(sampleFrameTypes(run))
         .contains(FrameType.DELIVERY_BATCH, FrameType.COMPRESSED_DELIVERY);
     run.finish();
+  }
+
+  private static boolean hasSeveralZstdFrames(Frame frame) {
+    return HexFormat.of().formatHex(frame.payload()).split("28b52ffd", -1).length > 2;
   }
 
   private static void setCompression(ScriptedRun run, TopicSettings.Compression compression) {
