@@ -31,6 +31,7 @@ public final class RangelogDriver implements SharedClusterDriver {
     ClientConfig config =
         bootstrap
             .setSendTimeout(scenario.load().sendTimeout())
+            .setSendBufferBytes(scenario.load().sendBufferBytes())
             .setForwardingMode(scenario.load().forwarding())
             .setAlwaysLinger(scenario.load().alwaysLinger())
             .setRelayMode(scenario.consumers().relay())

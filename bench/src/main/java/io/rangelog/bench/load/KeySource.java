@@ -1,6 +1,7 @@
 package io.rangelog.bench.load;
 
 import io.rangelog.bench.scenario.KeySpec;
+import java.util.Arrays;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -47,7 +48,16 @@ abstract sealed class KeySource {
   }
 
   private static final class Ranked extends KeySource {
+    /** Each key costs two cache misses, which overlap if many keys are drawn together. */
+    private static final int BATCH_KEY_COUNT = 32;
+
     private final WeightedChoice ranks;
+    private final int[] drawnRanks = new int[BATCH_KEY_COUNT];
+    private int remainingCount;
+
+    /** Keeps the compiler from removing the reads that bring the states into the CPU's cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long stateSum;
 
     Ranked(int keyCount, WeightedChoice ranks) {
       super(keyCount);
@@ -56,7 +66,14 @@ abstract sealed class KeySource {
 
     @Override
     long drawKeyNumber(RandomGenerator random) {
-      return ranks.drawIndex(random);
+      if (remainingCount == 0) {
+        remainingCount = BATCH_KEY_COUNT;
+        Arrays.setAll(drawnRanks, _ -> ranks.drawIndex(random));
+        for (int rank : drawnRanks) {
+          stateSum += getState(rank);
+        }
+      }
+      return drawnRanks[--remainingCount];
     }
   }
 

@@ -67,7 +67,8 @@ final class TopicLoadSender {
     int senderIndex = random.nextInt(senders.size());
     // Across producer IDs, order is promised only after an acknowledgement. A key therefore stays
     // with its producer while any of its records may be in flight.
-    if (predecessor >= lane.getResolvedPrefixLength()) {
+    // The lane's outcomes are in another core's cache, so they are read only if they matter.
+    if (senders.size() > 1 && predecessor >= lane.getResolvedPrefixLength()) {
       senderIndex = (int) (state % SENDER_COUNT_LIMIT);
     }
     long sequence = lane.allocateSequence();

@@ -21,6 +21,7 @@ public record LoadSpec(
     int clientCount,
     int producerIdCount,
     Duration sendTimeout,
+    int sendBufferBytes,
     boolean dropsBacklog,
     boolean alwaysLinger,
     ForwardingMode forwarding) {
@@ -88,6 +89,7 @@ public record LoadSpec(
     @Nullable Integer clients;
     @Nullable Integer producerIds;
     Duration sendTimeout = Duration.ofSeconds(60);
+    int sendBufferBytes = 64 << 20;
     boolean dropBacklog;
     boolean alwaysLinger;
     ForwardingMode forwarding = ForwardingMode.LINK_PER_RACK;
@@ -115,6 +117,7 @@ public record LoadSpec(
               : fields.requireInteger(
                   "producerIds", producerIds, minIdCount, MAX_PRODUCER_ID_COUNT),
           fields.requirePositive("sendTimeout", sendTimeout),
+          fields.requireInteger("sendBufferBytes", sendBufferBytes, 1, Integer.MAX_VALUE),
           dropBacklog,
           alwaysLinger,
           forwarding);
@@ -130,6 +133,7 @@ public record LoadSpec(
         clientCount,
         producerIdCount,
         sendTimeout,
+        sendBufferBytes,
         dropsBacklog,
         alwaysLinger,
         forwarding);

@@ -43,6 +43,7 @@ class GeneratorTest {
             2,
             2,
             Duration.ofSeconds(1),
+            /* sendBufferBytes= */ 1 << 20,
             /* dropsBacklog= */ false,
             /* alwaysLinger= */ false,
             ForwardingMode.LINK_PER_RACK);
