@@ -11,6 +11,8 @@ import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeduplicationTest extends DataPlaneFixture {
   private final TestStream source = openStream(ALL, a, b, c);
@@ -22,6 +24,25 @@ class DeduplicationTest extends DataPlaneFixture {
 
     assertThat(producer.sendAndWait(LOWER_KEY, 9)).isEqualTo(APPENDED);
     assertThat(producer.sendAndWait(LOWER_KEY, 9)).isEqualTo(DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {10, 1000})
+  void sectionOfNewRecordsEndsAtAStoredSequence(long storedSequence) {
+    producer.sendAndWait(LOWER_KEY, 1);
+    producer.sendAndWait(LOWER_KEY, storedSequence);
+    long[] sequences = {
+      2, 3, 4, 5, 6, storedSequence - 1, storedSequence, storedSequence + 1, 1, 0
+    };
+
+    long firstSerial = producer.sendSection(LOWER_KEY, Long.BYTES, sequences);
+
+    for (int index = 0; index < sequences.length; index++) {
+      boolean isStored = sequences[index] == 1 || sequences[index] == storedSequence;
+      assertThat(producer.waitForOutcome(firstSerial + index))
+          .as("sequence %d", sequences[index])
+          .isEqualTo(isStored ? DUPLICATE : APPENDED);
+    }
   }
 
   @Test

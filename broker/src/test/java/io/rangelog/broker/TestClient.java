@@ -95,18 +95,26 @@ final class TestClient implements ConnectionHandler {
 
   /** Pads the value to {@code valueBytes}. */
   long send(String key, long sequence, int valueBytes) {
-    WireWriter record = new WireWriter();
-    byte[] value = Arrays.copyOf(new WireWriter().writeLong(sequence).toByteArray(), valueBytes);
-    RecordView.write(record, key.getBytes(UTF_8), value, new byte[0]);
+    return sendSection(key, valueBytes, sequence);
+  }
+
+  /** Sends one record per sequence, and returns the serial number of the first. */
+  long sendSection(String key, int valueBytes, long... sequences) {
     WireWriter request = new WireWriter();
     ProduceRequest.writeHeader(request, DataPlaneFixture.TOPIC_ID, attempt);
     ProducerSummary summary =
         new ProducerSummary(
             ProducerId.fromName(producerName), lowestUnresolvedSequence, acknowledgedSequences);
-    ProduceRequest.writeSection(request, summary, 1);
-    ProduceRequest.writeRecord(request, sequence, record.getArray(), 0, record.getSize());
+    ProduceRequest.writeSection(request, summary, sequences.length);
+    for (long sequence : sequences) {
+      WireWriter record = new WireWriter();
+      byte[] value = Arrays.copyOf(new WireWriter().writeLong(sequence).toByteArray(), valueBytes);
+      RecordView.write(record, key.getBytes(UTF_8), value, new byte[0]);
+      ProduceRequest.writeRecord(request, sequence, record.getArray(), 0, record.getSize());
+    }
     connection.send(FrameType.PRODUCE, request);
-    return nextSerial++;
+    nextSerial += sequences.length;
+    return nextSerial - sequences.length;
   }
 
   /** Sends the acknowledged sequences in a section without records. */

@@ -28,10 +28,12 @@ public final class IncomingRecord {
   /** How many records this instance has pointed at; 0 in a copy. */
   private int recordCount;
 
-  /** The producer table lacks this sequence and all higher ones. */
-  private long firstNewSequence = Long.MAX_VALUE;
+  // The producer table lacks the sequences from the first one up to the end. It may have higher
+  // ones, which other leaders have committed while this section waited.
+  private long firstNewSequence;
+  private long endNewSequence;
 
-  /** Would refuse no record of the section from {@link #firstNewSequence} on. */
+  /** Would refuse no record of the section that {@link #isKnownNew}. */
   private @Nullable StreamLeader acceptingLeader;
 
   private long acceptedSerial;
@@ -84,7 +86,8 @@ public final class IncomingRecord {
     }
     SequenceStatus status = table.getStatus(getProducerId(), sequence);
     if (recordCount == LOOKUPS_PER_SECTION && status == SequenceStatus.NOT_STORED) {
-      firstNewSequence = Math.max(sequence, table.getSequenceEnd(getProducerId(), Long.MAX_VALUE));
+      firstNewSequence = sequence;
+      endNewSequence = table.findNextStoredSequence(getProducerId(), sequence);
     }
     return status;
   }
@@ -107,7 +110,7 @@ public final class IncomingRecord {
   }
 
   boolean isKnownNew() {
-    return sequence >= firstNewSequence;
+    return sequence >= firstNewSequence && sequence < endNewSequence;
   }
 
   /** Returns a copy that does not keep the rest of the request in memory. */

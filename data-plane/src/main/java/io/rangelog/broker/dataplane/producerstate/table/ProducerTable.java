@@ -104,6 +104,19 @@ public final class ProducerTable {
     return producerId.isAutomatic() || sequence < getSequenceEnd(producerId, position);
   }
 
+  /** Returns the lowest stored sequence from {@code sequence} on, or {@link Long#MAX_VALUE}. */
+  public long findNextStoredSequence(ProducerId producerId, long sequence) {
+    int row = rows.findRow(producerId);
+    if (row == NO_ROW) {
+      return Long.MAX_VALUE;
+    }
+    SpanSet spans = sequenceSets.loadSequences(row).spans;
+    int index = spans.findSpan(sequence);
+    return index == spans.getSpanCount()
+        ? Long.MAX_VALUE
+        : Math.max(sequence, spans.getFirst(index));
+  }
+
   /** Bounds the sequences that the table has for a named producer through {@code position}. */
   public long getSequenceEnd(ProducerId producerId, long position) {
     int row = rows.findRow(producerId);
