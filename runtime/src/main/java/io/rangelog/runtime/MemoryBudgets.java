@@ -171,6 +171,11 @@ public record MemoryBudgets(
     return Math.min(64 << 20, directBytes / 4);
   }
 
+  /** ZGC rounds a block up to 2 MiB in a heap below 1 GiB, so the tail cache copies all there. */
+  public long getTailCacheHeapBytes() {
+    return heapBytes < 1 << 30 ? 0 : Math.min(getTailCacheBytes(), heapBytes / 64);
+  }
+
   /** Returns the default limit on the incomplete requests and unsent responses of one client. */
   public long computeClientBufferBytes(long tailCacheBytes) {
     return Math.min(getBaseBytes() / 4, computeMaxClientBufferBytes(tailCacheBytes));
@@ -237,7 +242,10 @@ public record MemoryBudgets(
             0),
         new Row("spans", computeSpanBytes(getMaxSpanCount()), 0),
         // The admission queue has six quarters, a leader and a follower four, and held records one.
-        new Row("records", getRecordBufferBytes() / 4 * 15, getTailCacheBytes()),
+        new Row(
+            "records",
+            getRecordBufferBytes() / 4 * 15 + getTailCacheHeapBytes(),
+            getTailCacheBytes()),
         new Row("compression of blocks", COMPRESSION_BYTES, 0),
         new Row("chunk cache", chunkBytes / CHUNK_HEAP_WEIGHT, chunkBytes),
         // ZGC rounds a request of 4 MiB up to 6 MiB.

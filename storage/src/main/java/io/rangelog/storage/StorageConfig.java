@@ -12,6 +12,7 @@ package io.rangelog.storage;
  * @param checkpointBytes the growth of the write-ahead log that starts a checkpoint
  * @param maxLogBytes the size of the write-ahead log at which commits wait for a checkpoint
  * @param tailCacheBytes the off-heap memory for the latest records of all streams
+ * @param tailCacheHeapBytes the heap in which the tail cache keeps large blocks without a copy
  * @param indexIntervalBytes the distance between index entries in a stream's data file
  * @param checkpointIntervalNanos the longest time between a write and the start of its checkpoint
  * @param readThreadCount the number of concurrent disk reads
@@ -26,6 +27,7 @@ public record StorageConfig(
     long checkpointBytes,
     long maxLogBytes,
     long tailCacheBytes,
+    long tailCacheHeapBytes,
     int indexIntervalBytes,
     long checkpointIntervalNanos,
     int readThreadCount,
@@ -41,6 +43,7 @@ public record StorageConfig(
     requireAtLeast("checkpointBytes", checkpointBytes, logSegmentBytes);
     requireAtLeast("maxLogBytes", maxLogBytes, 2 * checkpointBytes);
     requireAtLeast("tailCacheBytes", tailCacheBytes, 2L * writeBufferBytes);
+    requireAtLeast("tailCacheHeapBytes", tailCacheHeapBytes, 0);
     requireAtLeast("indexIntervalBytes", indexIntervalBytes, 1);
     requireAtLeast("checkpointIntervalNanos", checkpointIntervalNanos, 1_000_000);
     requireAtLeast("readThreadCount", readThreadCount, 1);
@@ -57,6 +60,7 @@ public record StorageConfig(
         /* checkpointBytes= */ 64L << 20,
         /* maxLogBytes= */ 1L << 30,
         /* tailCacheBytes= */ 64L << 20,
+        /* tailCacheHeapBytes= */ 64L << 20,
         /* indexIntervalBytes= */ 64 << 10,
         /* checkpointIntervalNanos= */ 30_000_000_000L,
         /* readThreadCount= */ 4,
@@ -78,6 +82,7 @@ public record StorageConfig(
         /* checkpointBytes= */ 8192L * scale,
         /* maxLogBytes= */ 131_072L * scale,
         /* tailCacheBytes= */ 16_384L * scale,
+        /* tailCacheHeapBytes= */ 8192L * scale,
         /* indexIntervalBytes= */ 512 * scale,
         /* checkpointIntervalNanos= */ 30_000_000_000L,
         /* readThreadCount= */ 2,
@@ -94,6 +99,7 @@ public record StorageConfig(
         checkpointBytes,
         maxLogBytes,
         newTailCacheBytes,
+        tailCacheHeapBytes,
         indexIntervalBytes,
         checkpointIntervalNanos,
         readThreadCount,
@@ -110,6 +116,7 @@ public record StorageConfig(
         checkpointBytes,
         maxLogBytes,
         tailCacheBytes,
+        tailCacheHeapBytes,
         indexIntervalBytes,
         checkpointIntervalNanos,
         readThreadCount,

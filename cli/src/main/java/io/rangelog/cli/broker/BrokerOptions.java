@@ -236,6 +236,8 @@ final class BrokerOptions {
     BrokerConfig defaults = BrokerConfig.createDefault(cluster);
     tuningValues.putIfAbsent("storage.tailCacheBytes", Long.toString(memory.getTailCacheBytes()));
     tuningValues.putIfAbsent(
+        "storage.tailCacheHeapBytes", Long.toString(memory.getTailCacheHeapBytes()));
+    tuningValues.putIfAbsent(
         "dataPlane.maxBufferedBytes", Long.toString(memory.getRecordBufferBytes()));
     tuningValues.putIfAbsent(
         "dataPlane.maxProducerCount", Integer.toString(memory.getMaxProducerCount()));

@@ -27,7 +27,13 @@ final class TuningBounds {
 
   private static final Set<String> ZERO_ALLOWING_SUFFIXES =
       Set.of(
-          "DelayNanos", "HoldNanos", "PenaltyNanos", "Percent", "Tolerance", "followerChoiceCount");
+          "DelayNanos",
+          "HoldNanos",
+          "PenaltyNanos",
+          "Percent",
+          "Tolerance",
+          "HeapBytes",
+          "followerChoiceCount");
 
   private static final Map<String, Long> MINIMUMS =
       Map.of(
@@ -51,6 +57,7 @@ final class TuningBounds {
         Map.of(
             "storage.tailCacheBytes",
                 limits.getSharedDirectBytes() - 2L * ClientLimits.MAX_REQUEST_BYTES,
+            "storage.tailCacheHeapBytes", limits.heapBytes() / 16,
             "storage.writeBufferBytes", limits.directBytes() / 32,
             "dataPlane.maxBufferedBytes", limits.heapBytes() / 4,
             "dataPlane.maxProducerCount", limits.heapBytes() / 256,

@@ -48,6 +48,7 @@ final class ScaleCluster {
           /* checkpointBytes= */ 1 << 20,
           /* maxLogBytes= */ 64 << 20,
           /* tailCacheBytes= */ 256 << 10,
+          /* tailCacheHeapBytes= */ 0,
           /* indexIntervalBytes= */ 64 << 10,
           StorageConfig.createDefault().checkpointIntervalNanos(),
           /* readThreadCount= */ 2,

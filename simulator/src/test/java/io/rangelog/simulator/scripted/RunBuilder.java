@@ -114,6 +114,7 @@ final class RunBuilder {
             storage.checkpointBytes(),
             storage.maxLogBytes(),
             storage.tailCacheBytes(),
+            storage.tailCacheHeapBytes(),
             storage.indexIntervalBytes(),
             storage.checkpointIntervalNanos(),
             storage.readThreadCount(),

@@ -290,14 +290,16 @@ public final class StreamTable {
     if (selection == null || blocks.getAddress(selection.start()) < cache.getStartAddress()) {
       return null;
     }
-    byte[] array = new byte[selection.sizeBytes()];
-    ByteBuffer target = ByteBuffer.wrap(array);
     List<Block> result = new ArrayList<>(selection.end() - selection.start());
     for (int i = selection.start(); i < selection.end(); i++) {
-      result.add(Block.wrap(array, target.position()));
-      if (!cache.copy(blocks.getAddress(i), blocks.getSizeBytes(i), target)) {
-        return null;
+      byte[] array = cache.findRetainedArray(blocks.getAddress(i));
+      if (array == null) {
+        array = new byte[blocks.getSizeBytes(i)];
+        if (!cache.copy(blocks.getAddress(i), array.length, ByteBuffer.wrap(array))) {
+          return null;
+        }
       }
+      result.add(Block.wrap(array, 0));
     }
     return result;
   }

@@ -5,7 +5,11 @@ import io.rangelog.storage.StorageConfig;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The most recent bytes of the blocks of all streams, in append order, so a quiet stream costs only
@@ -13,11 +17,24 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>One thread adds. Readers take no lock: they copy, and then check that the bytes were not
  * evicted meanwhile. While unwritten blocks exceed the budget, the excess is held on the heap.
+ *
+ * <p>A large block that fills its array is <i>retained</i> instead of copied. It has addresses like
+ * any other, but the chunks do not hold its bytes.
  */
 final class TailCache {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
+  /** A block below this fraction of a write buffer costs less to copy than to retain. */
+  private static final int MIN_RETAINED_DIVISOR = 32;
+
   private final Disk disk;
+  private final int minRetainedBytes;
+  private final long maxRetainedBytes;
+
+  /** An entry stays until all of its bytes are evicted. */
+  private final NavigableMap<Long, byte[]> retainedArraysByAddress = new ConcurrentSkipListMap<>();
+
+  private long retainedBytes;
   private final int chunkBytes;
   private final int chunkShift;
   private final long budgetChunkCount;
@@ -33,6 +50,8 @@ final class TailCache {
 
   TailCache(StorageConfig config, Disk disk) {
     this.disk = disk;
+    this.minRetainedBytes = config.writeBufferBytes() / MIN_RETAINED_DIVISOR;
+    this.maxRetainedBytes = config.tailCacheHeapBytes();
     this.chunkBytes = Math.min(config.writeBufferBytes(), MAX_CHUNK_BYTES);
     this.chunkShift = Integer.numberOfTrailingZeros(chunkBytes);
     this.budgetChunkCount = config.tailCacheBytes() / chunkBytes;
@@ -56,9 +75,17 @@ final class TailCache {
     writtenAddress = address;
   }
 
-  /** Adds bytes and returns the address of the first. */
+  /** Adds a block, whose bytes must never change, and returns its address. */
   long add(byte[] array, int offset, int length) {
     long address = endAddress;
+    boolean isRetained =
+        length == array.length
+            && length >= minRetainedBytes
+            && retainedBytes + length <= maxRetainedBytes;
+    if (isRetained) {
+      retainedArraysByAddress.put(address, array);
+      retainedBytes += length;
+    }
     while (length > 0) {
       int chunkOffset = (int) endAddress & (chunkBytes - 1);
       long number = endAddress >>> chunkShift;
@@ -66,8 +93,10 @@ final class TailCache {
         addChunk(number);
       }
       int count = Math.min(length, chunkBytes - chunkOffset);
-      Chunk[] ring = chunkRing;
-      ring[getRingIndex(ring, number)].buffer().put(chunkOffset, array, offset, count);
+      if (!isRetained) {
+        Chunk[] ring = chunkRing;
+        ring[getRingIndex(ring, number)].buffer().put(chunkOffset, array, offset, count);
+      }
       offset += count;
       length -= count;
       endAddress += count;
@@ -76,8 +105,21 @@ final class TailCache {
     return address;
   }
 
-  /** Appends cached bytes to {@code target}. Returns false if they are evicted, and so invalid. */
+  /** Returns the array of the block at {@code address}, or null unless that is retained. */
+  byte @Nullable [] findRetainedArray(long address) {
+    return retainedArraysByAddress.get(address);
+  }
+
+  /**
+   * Appends bytes of one block to {@code target}. Returns false if they are evicted, and so
+   * invalid.
+   */
   boolean copy(long address, int length, ByteBuffer target) {
+    Map.Entry<Long, byte[]> retained = retainedArraysByAddress.floorEntry(address);
+    if (retained != null && address - retained.getKey() < retained.getValue().length) {
+      target.put(retained.getValue(), (int) (address - retained.getKey()), length);
+      return true;
+    }
     Chunk[] ring = chunkRing;
     for (long next = address; next < address + length; ) {
       long number = next >>> chunkShift;
@@ -130,6 +172,13 @@ final class TailCache {
     startAddress = number << chunkShift;
     // A reader that sees a recycled buffer's new bytes must also see the new start address.
     VarHandle.storeStoreFence();
+    // So must a reader that no longer finds a retained array.
+    Map.Entry<Long, byte[]> oldest;
+    while ((oldest = retainedArraysByAddress.firstEntry()) != null
+        && oldest.getKey() + oldest.getValue().length <= startAddress) {
+      retainedArraysByAddress.remove(oldest.getKey());
+      retainedBytes -= oldest.getValue().length;
+    }
   }
 
   private static int getRingIndex(Chunk[] ring, long chunkNumber) {
