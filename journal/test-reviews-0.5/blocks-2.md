@@ -5,6 +5,7 @@ No test was deleted, and no assertion, limit or seed changed. Many tests filled 
 | Test | Change |
 |---|---|
 | All scripted simulations, through `SentRecord` | A value is random after its first 32 bytes. Before, it repeated every 256 bytes. Its deliveries and archive objects are therefore larger too. |
+| Tests on `DataPlaneFixture` | Their assignments forbid compression, except in `CompressedStreamTest`. |
 | `CompressionTest` | It asks for the former repetitive values. |
 | `RestoreCheckTest`, `ScopeReplayTest`, `FullDiskIT`, and the scale simulation's `TopicLoad` | Random bytes replace zeros in values of the same size. |
 | `SingleBrokerIT` (two retention tests), `cases/reads/lowered-size-limit-not-reached` | Their topics have `--compression none`, because they compare stored sizes with the sizes of repetitive values. |

@@ -166,7 +166,7 @@ abstract class DataPlaneFixture {
       command
           .getAssignBuilder()
           .setVersion(++version)
-          .setAllowsCompression(allowsCompression)
+          .setForbidsCompression(!allowsCompression)
           .addAllOperations(List.of(operations));
       replicas.getFirst().sendCommand(command);
     }

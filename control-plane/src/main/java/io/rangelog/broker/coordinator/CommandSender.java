@@ -78,7 +78,7 @@ public final class CommandSender {
         StreamCommand.Assign.newBuilder()
             .setVersion(stream.getAssignmentVersion())
             .setAcknowledgedOperationId(stream.getTopic().getAcknowledgedOperationId())
-            .setAllowsCompression(TopicDefaults.isCompressed(stream.getTopic().getSettings()))
+            .setForbidsCompression(!TopicDefaults.isCompressed(stream.getTopic().getSettings()))
             .setRetentionMillis(stream.getTopic().getSettings().getRetentionMillis());
     List<PendingOperation> operations = new ArrayList<>(stream.getOperations());
     operations.addAll(stream.getReplays());

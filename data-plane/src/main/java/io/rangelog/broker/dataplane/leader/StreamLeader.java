@@ -139,7 +139,7 @@ public final class StreamLeader implements ReplicaRole {
     }
     if (assign.getVersion() >= operations.getVersion()) {
       scopeRebuilder.setOperations(assign.getOperationsList());
-      allowsCompression = assign.getAllowsCompression();
+      allowsCompression = !assign.getForbidsCompression();
     }
     operations.onAssignment(assign.getVersion(), assign.getOperationsList());
     requestReport();
