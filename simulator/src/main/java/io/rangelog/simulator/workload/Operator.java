@@ -6,6 +6,7 @@ import io.rangelog.protocol.Hashes;
 import io.rangelog.protocol.proto.ForceOperations;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.simulator.scenario.Draws;
+import io.rangelog.simulator.scenario.SimulationScenario;
 import io.rangelog.simulator.scenario.TopicPlan;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -36,10 +37,14 @@ final class Operator implements Application {
   private boolean calling;
   private boolean stopped;
 
-  Operator(RandomGenerator random, TopicPlan plan, long seed, Runnable onCreated) {
+  Operator(
+      RandomGenerator random, TopicPlan plan, SimulationScenario scenario, Runnable onCreated) {
+    long seed = scenario.seed();
     this.settings = plan.createSettings(seed);
     this.compressionRandom = new SplittableRandom(seed + plan.topic().name().hashCode());
-    this.compressionChangeProbability = Draws.drawChance(compressionRandom, 0.3) ? 0.3 : 0;
+    // The setting is refused until an upgrade is finalized.
+    this.compressionChangeProbability =
+        !scenario.mixesReleases() && Draws.drawChance(compressionRandom, 0.3) ? 0.3 : 0;
     this.random = random;
     this.plan = plan;
     this.onCreated = onCreated;

@@ -70,7 +70,7 @@ public final class Workload {
           createHost(scheduler, network, "client" + index, drawConfig(random, scenario)));
     }
     for (TopicPlan plan : scenario.topics()) {
-      operators.add(new Operator(random, plan, scenario.seed(), () -> startApplications(plan)));
+      operators.add(new Operator(random, plan, scenario, () -> startApplications(plan)));
       probeHost.addApplication(operators.getLast());
     }
     if (Draws.drawChance(random, 0.3)) {
