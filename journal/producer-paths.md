@@ -30,3 +30,18 @@ One broker's return ends the backoff of all, so that a cluster's restart is not 
 | cc5502be | 8 to 11 | 1.5 to 1.9 |
 | The backoff, and control links that are kept during an outage | 0.77 | 1.11 |
 | Also forwarding links that are kept for 5 s after a refused channel | 0.76 | 0.77 |
+
+## Kafka and HTTP clients after a restart
+
+**Problem.** These clients stayed with a broker for as long as it worked. A restarted or added broker thus got none of them, and a rolling restart left the last broker without any.
+
+| Option for Kafka | Outcome, by reasoning |
+|---|---|
+| Name a random leader in each Metadata response | Every refresh would move the producer. |
+| Hash the client ID and address | Default client IDs are equal, and so are the addresses behind one NAT. |
+| **Rendezvous hashing of the producer ID** | Chosen. All listeners agree without state, and a change of the brokers moves only their share. |
+
+A listener cannot tell whether the producer reaches its preferred broker. It therefore names itself if the same connection asks again within 35 s. A producer that refreshes more often alternates between its connections, as it did before.
+Producers without exact retries are not moved, because a batch at the old broker could be overtaken.
+
+The Python and TypeScript clients have a random order of URLs. After a failover, they ask `/readyz` of the first one every 30 s in the background, and return. Their URLs are fixed, so they do not find added brokers.

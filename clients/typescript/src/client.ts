@@ -2,7 +2,13 @@ import type { CheckpointStore } from "./checkpoints.js";
 import { Consumer } from "./consumer.js";
 import { CursorError, DataLostError, RangelogError } from "./errors.js";
 import { encodeBase64, Producer } from "./producer.js";
-import { type ConsumerRecord, createRecord, formatStart, type RecordRow, type Start } from "./records.js";
+import {
+  type ConsumerRecord,
+  createRecord,
+  formatStart,
+  type RecordRow,
+  type Start,
+} from "./records.js";
 import { type ClientOptions, type Request, Transport } from "./transport.js";
 import { type GroupOptions, TransactionalWorker, Worker } from "./worker.js";
 

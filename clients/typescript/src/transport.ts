@@ -7,6 +7,7 @@ import { gunzip } from "node:zlib";
 import { AgentSource } from "./agents.js";
 import { AccessError, RangelogError, UnavailableError } from "./errors.js";
 import { decodeResponse, MESSAGE_PACK_TYPE, requireFields } from "./responses.js";
+import { ReturnSchedule } from "./returns.js";
 
 export interface ClientOptions {
   /** The bearer token. It requires HTTPS. */
@@ -62,6 +63,7 @@ export class Transport {
   readonly #origins: string[];
   readonly #agents: AgentSource;
   readonly #headers: Record<string, string>;
+  readonly #returnSchedule = new ReturnSchedule();
   #originIndex = 0;
   #clusterId: string | undefined;
 
@@ -136,6 +138,21 @@ export class Transport {
       : new UnavailableError({ code: "NO_RESPONSE", message }, { cause });
   }
 
+  /** Returns to the first origin if its broker is ready. No request waits for that. */
+  async #returnToFirstBroker(): Promise<void> {
+    const { statusCode, body } = await this.#agents.getAgent().request({
+      origin: this.#origins[0] as string,
+      path: "/readyz",
+      method: "GET",
+      signal: AbortSignal.timeout(FIRST_PROBE_TIMEOUT_MILLIS),
+    });
+    await body.dump();
+    if (statusCode === 200) {
+      this.#originIndex = 0;
+      this.#returnSchedule.recordReturn(performance.now());
+    }
+  }
+
   /** Throws unless the broker sends any response. */
   async #probeBroker(origin: string, failedProbeCount: number, maxTimeoutMillis: number) {
     const probeCountPerTimeout = Math.min(this.#origins.length, MAX_PROBE_COUNT_PER_TIMEOUT);
@@ -166,6 +183,9 @@ export class Transport {
     const errorsByIndex = new Map<number, RangelogError>();
     let timeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
     let failedProbeCount = 0;
+    if (this.#returnSchedule.isProbeDue(this.#originIndex !== 0, performance.now())) {
+      this.#returnToFirstBroker().catch(() => {});
+    }
     for (let attemptIndex = 0; ; attemptIndex++) {
       const originIndex = this.#originIndex;
       const backoffMillis = Math.min(20 * 2 ** attemptIndex, MAX_BACKOFF_MILLIS);

@@ -353,3 +353,40 @@ test("a reset is applied once among 50,000 markers", async (context) => {
   const markers = "SELECT FROM rangelog_checkpoints WHERE topic = $1 AND generation < 0";
   assert.equal((await pool.query(markers, [topic])).rowCount, 50_001);
 });
+
+test("a client returns to its first broker once that is ready", async (context) => {
+  let firstIndex: number | undefined;
+  let isFirstReady = false;
+  let probeCount = 0;
+  const servers = [0, 1].map((index) =>
+    createServer((request, response) => {
+      firstIndex ??= index;
+      probeCount += request.url === "/readyz" ? 1 : 0;
+      const isFirst = index === firstIndex;
+      response.writeHead(isFirst && !isFirstReady ? 503 : 200, {
+        "content-type": "application/json",
+      });
+      response.end(JSON.stringify({ isFirst, code: "UNAVAILABLE", message: "stopped" }));
+    }).listen(0, "127.0.0.1"),
+  );
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const urls = servers.map((each) => `http://127.0.0.1:${(each.address() as AddressInfo).port}`);
+  const transport = new Transport(urls, {});
+  context.after(() => Promise.all([transport.close(), ...servers.map((each) => each.close())]));
+  let nowMillis = performance.now();
+  context.mock.method(performance, "now", () => nowMillis);
+  const usesFirstBroker = async () => {
+    nowMillis += 10_000;
+    const request: Request = { method: "GET", path: ["topics"] };
+    return (await transport.sendToAnyBroker<{ isFirst: boolean }>(request)).isFirst;
+  };
+
+  for (let count = 0; count < 100 && probeCount < 3; count++) {
+    assert.equal(await usesFirstBroker(), false);
+  }
+  isFirstReady = true;
+
+  for (let count = 0; !(await usesFirstBroker()); count++) {
+    assert.ok(count < 100, "the client has not returned");
+  }
+});

@@ -4,8 +4,10 @@ import logging
 import random
 import re
 import ssl
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from os import PathLike
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
@@ -16,6 +18,7 @@ import httpx
 from rangelog._pools import ConnectionPools
 from rangelog._process import ProcessLocal
 from rangelog._responses import CLUSTER_ID_HEADER, MESSAGE_PACK_TYPE, decode_response
+from rangelog._returns import ReturnSchedule
 from rangelog._trust import TrustStore
 from rangelog.errors import AccessError, RangelogError, UnavailableError
 
@@ -87,6 +90,7 @@ class Transport:
         self._cluster_ids = [cluster_id.lower()] if cluster_id else []
         self._urls = [url.rstrip("/") for url in random.sample(urls, len(urls))]
         self._url_index = 0
+        self._return_schedule = ReturnSchedule()
         trust_store = TrustStore(ca_file)
 
         def create_pool(tls_context: ssl.SSLContext) -> httpx.Client:
@@ -141,6 +145,8 @@ class Transport:
         timeout, backoff = FIRST_RESPONSE_TIMEOUT, 0.02
         errors_by_index: dict[int, RangelogError] = {}
         failed_probe_count = 0
+        if self._return_schedule.is_probe_due(self._url_index != 0, time.monotonic()):
+            self._start_return()
         while True:
             url_index = self._url_index
             start_time = None
@@ -189,6 +195,20 @@ class Transport:
 
     def close(self) -> None:
         self._pools.get_value().close()
+
+    def _start_return(self) -> None:
+        """Returns to the first URL if its broker is ready. No request waits for that."""
+
+        def probe_first_broker() -> None:
+            with suppress(RangelogError):
+                url = f"{self._urls[0]}/readyz"
+                if self._fetch_response("GET", url, timeout=_FIRST_PROBE_TIMEOUT).is_success:
+                    self._url_index = 0
+                    self._return_schedule.record_return(time.monotonic())
+
+        # No thread can start during the interpreter's shutdown.
+        with suppress(RuntimeError):
+            threading.Thread(target=probe_first_broker, name="rangelog-return", daemon=True).start()
 
     def _probe_broker(self, url_index: int, failed_probe_count: int, max_timeout: float) -> None:
         """Raises an error unless the broker sends any response."""

@@ -313,11 +313,13 @@ final class KafkaConnection {
             "the broker requires SASL/PLAIN, with a token as the password");
       }
       TokenClients.TokenClient client = clients.acquireClient(sasl.getToken());
+      ProduceHandler produce =
+          new ProduceHandler(context, (GatewayClient) client.client(), sasl.getToken());
       session =
           new Session(
               client,
-              new ProduceHandler(context, (GatewayClient) client.client(), sasl.getToken()),
-              new MetadataHandler(context, client.metadata()),
+              produce,
+              new MetadataHandler(context, client.metadata(), produce.getReferral()),
               new TopicHandler(client.client().getAdmin()));
     }
     return session;

@@ -24,8 +24,8 @@ import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
  * Answers Metadata requests. This listener names itself as the leader of every partition, unless it
- * has recently failed to store a batch of a requested topic. It cannot tell whether its own broker
- * is cut off, so it then names another.
+ * makes a {@link ProducerReferral}, or has recently failed to store a batch of a requested topic.
+ * It cannot tell whether its own broker is cut off, so it then names another.
  *
  * <p>All topics of a response have the same leader. KafkaJS remembers across retries which brokers,
  * not which partitions, have succeeded. If two topics swapped leaders, it would skip one's batch.
@@ -33,7 +33,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
  * {@link #LEADER_NODE_ID}, and only its address changes. Each of its requests then has either all
  * batches of a send, or none, which {@link ProduceHandler} refuses.
  */
-record MetadataHandler(ListenerContext context, MetadataCache cache) {
+record MetadataHandler(ListenerContext context, MetadataCache cache, ProducerReferral referral) {
   /** Keeps a response below 32 MiB. */
   static final int MAX_PARTITION_COUNT = 900_000;
 
@@ -78,7 +78,7 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
     Deadline refreshDeadline = Deadline.createAfter(MetadataCache.REFRESH_TIMEOUT);
     List<String> names =
         request.isAllTopics() ? cache.readTopicNames(refreshDeadline) : request.topics();
-    int leaderBrokerId = selectLeader(names, peers);
+    int leaderBrokerId = selectLeader(names, status, peers);
     int leaderId = software.mayBeKafkaJs(request.version()) ? LEADER_NODE_ID : leaderBrokerId;
     IntUnaryOperator toNodeId = brokerId -> brokerId == leaderBrokerId ? leaderId : brokerId;
     MetadataResponseData response =
@@ -158,12 +158,19 @@ record MetadataHandler(ListenerContext context, MetadataCache cache) {
   }
 
   /** A broker that is cut off sees none of its peers alive. */
-  private int selectLeader(List<String> topics, List<ClusterStatus.Broker> peers) {
+  private int selectLeader(
+      List<String> topics, ClusterStatus status, List<ClusterStatus.Broker> peers) {
     if (peers.isEmpty()
         || topics.stream()
             .noneMatch(
                 topic -> context.unavailableBatches().hasEventWithin(topic, REDIRECT_PERIOD))) {
-      return context.config().brokerId();
+      int localId = context.config().brokerId();
+      List<Integer> activeIds =
+          status.getBrokersList().stream()
+              .filter(broker -> broker.getAlive() && broker.getMode() == BrokerMode.ACTIVE)
+              .map(broker -> broker.getEndpoint().getBrokerId())
+              .toList();
+      return referral.referProducer(activeIds, localId, System.nanoTime()).orElse(localId);
     }
     List<ClusterStatus.Broker> livePeers =
         peers.stream().filter(ClusterStatus.Broker::getAlive).toList();

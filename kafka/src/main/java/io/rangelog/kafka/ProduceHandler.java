@@ -90,6 +90,7 @@ final class ProduceHandler implements AutoCloseable {
   private final MemoryPool payloads;
   private final BatchDecoder decoder;
   private final QuotaAdmission quota;
+  private final ProducerReferral referral = new ProducerReferral();
 
   ProduceHandler(ListenerContext context, GatewayClient client, String token) {
     this.context = context;
@@ -126,6 +127,7 @@ final class ProduceHandler implements AutoCloseable {
     CompletableFuture<Void> sendEnd = new CompletableFuture<>();
     try {
       validateBatches(request, batches, outcomes);
+      batches.forEach(valid -> referral.setProducerId(valid.batch.producerId()));
       findProducers(batches, requestEnd);
       applyQuota(batches, sendEnd, deadline);
       startRuns(batches, deadline);
@@ -138,6 +140,10 @@ final class ProduceHandler implements AutoCloseable {
       sendEnd.complete(null);
     }
     return outcomes.createResponse().whenComplete((_, _) -> requestEnd.complete(null));
+  }
+
+  ProducerReferral getReferral() {
+    return referral;
   }
 
   /** Releases the connection's memory. Records that were sent still complete. */

@@ -56,7 +56,8 @@ class MetadataHandlerTest {
                           answerCall.apply(
                               method.getName().equals("describeTopicAsync")
                                   ? TOPIC_STATE
-                                  : STATUS))));
+                                  : STATUS))),
+          new ProducerReferral());
 
   @Test
   void previousAnswerReplacesOneThatDoesNotArrive() {
