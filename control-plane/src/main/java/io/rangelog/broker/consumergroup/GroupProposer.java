@@ -3,6 +3,7 @@ package io.rangelog.broker.consumergroup;
 import io.rangelog.broker.cluster.ShardContext;
 import io.rangelog.broker.consumergroup.proto.GroupChange;
 import io.rangelog.broker.consumergroup.proto.GroupCommand;
+import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.runtime.MemoryBudgets;
 import java.util.ArrayList;
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class GroupProposer {
   private static final long FLUSH_INTERVAL_NANOS = 20_000_000;
 
+  /**
+   * Readers wait for a commit with outputs, so it has a shorter interval. That applies only while no
+   * round is pending, so a slow shard gets fewer rounds. See journal/pipeline-speed.md.
+   */
+  private static final long OUTPUT_FLUSH_INTERVAL_NANOS = 4_000_000;
+
   /** Keeps a command, and the unapplied log, far below Raft's limits for the shard's topics. */
   private static final long MAX_UNAPPLIED_BYTES = MemoryBudgets.UNAPPLIED_GROUP_BYTES_PER_SHARD;
 
@@ -30,7 +37,11 @@ final class GroupProposer {
   private List<Consumer<Outcome>> changeCallbacks = new ArrayList<>();
   private List<Runnable> readCallbacks = new ArrayList<>();
   private EventLoop.@Nullable Timer flushTimer;
-  private long nextFlushNanos;
+  private long timerIntervalNanos;
+  private long lastFlushNanos;
+  private long lastFlushWallClockNanos;
+  private boolean hasOutputCommit;
+  private int pendingRoundCount;
   private long unappliedBytes;
 
   GroupProposer(
@@ -41,7 +52,7 @@ final class GroupProposer {
     this.onKeysMoved = onKeysMoved;
     this.context = context;
     this.loop = context.getLoop();
-    this.nextFlushNanos = loop.getMonotonicNanos();
+    this.lastFlushNanos = loop.getMonotonicNanos() - FLUSH_INTERVAL_NANOS;
   }
 
   boolean isFull() {
@@ -54,6 +65,8 @@ final class GroupProposer {
     int sizeBytes = change.getSerializedSize();
     unappliedBytes += sizeBytes;
     command.addChanges(change);
+    OutboxProgress outbox = change.getHeartbeat().getOutbox();
+    hasOutputCommit |= outbox.getCommittedCount() > outbox.getPublishedCount();
     changeCallbacks.add(
         outcome -> {
           unappliedBytes -= sizeBytes;
@@ -79,22 +92,35 @@ final class GroupProposer {
   }
 
   void stop() {
+    hasOutputCommit = false;
+    cancelFlush();
+  }
+
+  private void cancelFlush() {
     if (flushTimer != null) {
       flushTimer.cancel();
     }
   }
 
   private void scheduleFlush() {
-    if (flushTimer == null) {
-      flushTimer =
-          loop.schedule(Math.max(0, nextFlushNanos - loop.getMonotonicNanos()), this::flush);
+    long intervalNanos =
+        hasOutputCommit && pendingRoundCount == 0
+            ? OUTPUT_FLUSH_INTERVAL_NANOS
+            : FLUSH_INTERVAL_NANOS;
+    if (flushTimer == null || intervalNanos < timerIntervalNanos) {
+      cancelFlush();
+      timerIntervalNanos = intervalNanos;
+      long dueNanos =
+          lastFlushNanos + intervalNanos - Math.floorMod(lastFlushWallClockNanos, intervalNanos);
+      flushTimer = loop.schedule(Math.max(0, dueNanos - loop.getMonotonicNanos()), this::flush);
     }
   }
 
   private void flush() {
     flushTimer = null;
-    long phaseNanos = Math.floorMod(loop.getWallClockNanos(), FLUSH_INTERVAL_NANOS);
-    nextFlushNanos = loop.getMonotonicNanos() + FLUSH_INTERVAL_NANOS - phaseNanos;
+    hasOutputCommit = false;
+    lastFlushWallClockNanos = loop.getWallClockNanos();
+    lastFlushNanos = loop.getMonotonicNanos();
     List<Runnable> reads = readCallbacks;
     readCallbacks = new ArrayList<>();
     if (changeCallbacks.isEmpty()) {
@@ -103,9 +129,14 @@ final class GroupProposer {
     }
     List<Consumer<Outcome>> callbacks = changeCallbacks;
     changeCallbacks = new ArrayList<>();
+    pendingRoundCount++;
     context.propose(
         encodeCommand(command),
         outcomes -> {
+          pendingRoundCount--;
+          if (hasOutputCommit) {
+            scheduleFlush();
+          }
           for (int i = 0; i < callbacks.size(); i++) {
             callbacks.get(i).accept(outcomes.get(i));
           }
