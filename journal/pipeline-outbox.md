@@ -24,7 +24,7 @@ Scaling a group also left 2,183 of 5,000 keys with stale state, because no worke
 - **Topic IDs and sequences are in the staged blocks,** and not in Raft. A drain then needs no state but two counts and a position.
 - **Retention asks the group.** The first plan had the group raise a limit in the staging topic's settings. An outbox that opens on a stream with a slower clock could then stage below that limit.
   The topic's coordinator now asks about streams that are already closed, and an outbox is in Raft before it stages. No new topic metadata is needed.
-- **Only the group deletes its staging topic.** A topic that deleted itself when its group is missing would do so during a restore, which imports groups after topics. If a coordinator fails right after a group's deletion, the topic stays until an operator deletes it.
+- **Only the group deletes its staging topic.** A topic that deleted itself when its group is missing would do so during a restore, which imports groups after topics. The shard [keeps the name](bugs/staging-topic-outlives-its-group.md) until the deletion is confirmed.
 - **The drain acts as the worker's token name.** With a broker's full rights, any worker could write to any topic by staging a block and leaving. The producer namespace must match too.
   Brokers hold only the hashes of tokens, and accepting a hash would turn the tokens file into a list of passwords. Each broker process therefore draws a secret and gossips its hash. That also works through forwarders, which a client certificate would not.
 - **Staged records carry an HMAC,** under a secret that the worker stores in Raft with its outbox. Without it, a drain published what any other token of the group had staged under that outbox's key, with the worker's rights.
@@ -40,6 +40,7 @@ A batch has the records of one topic, so a prefix of it is still one cursor per 
 ## Not done
 
 - Staged records are not encrypted, so a token that may join a group can read its outputs.
-- A group that had no outputs at a restore keeps the report until its first ones, however much later they come.
+- A group that had no outputs at a restore keeps the report until its first ones, however much later they come. That stays so on purpose: nothing tells a group that never had outputs from one whose first outputs the restore has forgotten, and a needless report is better than a missing one.
+- A restore point does not hold the names of staging topics that await deletion, so a restore can leave such a topic for an operator to delete.
 - The cost in throughput and latency is not measured, nor compared with Kafka's transactions. `bin/measure-pipelines` compares a commit with outputs to a flush and a plain commit, and has not yet run on an idle machine.
-- No random seed runs a pipeline during an upgrade, or while producer IDs expire.
+- No random seed runs a pipeline while producer IDs expire.

@@ -100,7 +100,8 @@ public final class Simulation {
         scenario.mixesReleases()
             ? new UpgradeOperator(
                 workload.getProbeSession(),
-                workload.getClientHosts(),
+                // Only clients of this release can run a pipeline.
+                scenario.runsPipeline() ? List.of() : workload.getClientHosts(),
                 cluster,
                 faults,
                 history,
@@ -169,6 +170,9 @@ public final class Simulation {
                     workload.getProbeHost(),
                     workload.getClientHosts()))
             : Optional.empty();
+    if (upgradeOperator != null) {
+      pipeline.ifPresent(Pipeline::expectUpgrade);
+    }
     pipeline.ifPresent(Pipeline::start);
     runFaults(scenario.durationNanos());
     // The recoveries that a declaration starts must tolerate faults too.

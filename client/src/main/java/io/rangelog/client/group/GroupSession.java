@@ -189,6 +189,10 @@ final class GroupSession implements Ticker.Listener {
     worker.stop(reason);
     stopReason = stopReason == null ? reason : stopReason;
     stopFuture.complete(null);
+    if (hasSentOutputs()) {
+      // They may have been applied, and the next poll throws the reason.
+      takeCommits(sentCommits).forEach(commit -> commit.future().complete(false));
+    }
     failCommits(sentCommits, reason);
     failCommits(queuedCommits, reason);
   }
@@ -368,7 +372,28 @@ final class GroupSession implements Ticker.Listener {
           }
           takeCommits(sentCommits).forEach(commit -> commit.future().complete(isAccepted));
         },
-        this::stopUnlessTimeout);
+        error -> {
+          if (error.getCode() == ErrorCode.PERMISSION_DENIED && heartbeat.hasOutbox()) {
+            leaveWithoutProgress(heartbeat, error);
+          } else {
+            stopUnlessTimeout(error);
+          }
+        });
+  }
+
+  /** The token has lost a right on an output topic, so the group keeps its last commit. */
+  private void leaveWithoutProgress(
+      GroupRequest.HeartbeatOrBuilder refused, RangelogException error) {
+    LOG.warn("A worker leaves {}, because its commit was refused: {}", group, error.getMessage());
+    GroupRequest.Builder leave = GroupRequest.newBuilder();
+    leave
+        .getHeartbeatBuilder()
+        .setWorkerId(refused.getWorkerId())
+        .setJoinKey(refused.getJoinKey())
+        .setSupportsSkips(refused.getSupportsSkips())
+        .setLeave(true);
+    sendRequest(leave, /* guard= */ null, response -> {}, this::stopUnlessTimeout);
+    abandonSentCommits();
   }
 
   private void renewSession(
@@ -440,15 +465,25 @@ final class GroupSession implements Ticker.Listener {
   private void stopUnlessTimeout(RangelogException error) {
     if (error.getCode() != ErrorCode.TIMEOUT) {
       stop(error);
-    } else if (outbox == null
-        && sentCommits.stream().allMatch(commit -> commit.outputCount() == 0)) {
+    } else if (outbox == null && !hasSentOutputs()) {
       failCommits(sentCommits, error);
       failCommits(queuedCommits, error);
     } else {
-      // An application that repeats a commit after an exception would store its outputs twice.
-      endSession();
-      takeCommits(sentCommits).forEach(commit -> commit.future().complete(false));
+      abandonSentCommits();
     }
+  }
+
+  private boolean hasSentOutputs() {
+    return sentCommits.stream().anyMatch(commit -> commit.outputCount() > 0);
+  }
+
+  /**
+   * An earlier copy of a failed heartbeat may have been applied. Its commits return false, because
+   * an exception would tell the application that their outputs are not committed.
+   */
+  private void abandonSentCommits() {
+    endSession();
+    takeCommits(sentCommits).forEach(commit -> commit.future().complete(false));
   }
 
   private static void failCommits(List<Commit> commits, RangelogException error) {

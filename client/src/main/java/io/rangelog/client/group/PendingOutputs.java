@@ -2,9 +2,12 @@ package io.rangelog.client.group;
 
 import io.rangelog.client.outbox.OutputBlock;
 import io.rangelog.protocol.IntervalMap;
+import io.rangelog.protocol.proto.OutboxProgress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,11 @@ final class PendingOutputs {
 
   /** {@code previousCursors} are what the worker had committed before. */
   record Commit(
-      long firstIndex, long endIndex, long sizeBytes, List<InputPositions> previousCursors) {}
+      long firstIndex,
+      long endIndex,
+      long sizeBytes,
+      Set<String> topics,
+      List<InputPositions> previousCursors) {}
 
   private final ArrayDeque<Commit> unstagedCommits = new ArrayDeque<>();
   private final ArrayDeque<Commit> stagedCommits = new ArrayDeque<>();
@@ -31,7 +38,9 @@ final class PendingOutputs {
     long sizeBytes = blocks.stream().mapToLong(block -> block.outputs().size()).sum();
     acceptedCount += blocks.stream().mapToLong(OutputBlock::getOutputCount).sum();
     unpublishedBytes += sizeBytes;
-    unstagedCommits.add(new Commit(firstIndex, acceptedCount, sizeBytes, previousCursors));
+    Set<String> topics = new HashSet<>();
+    blocks.forEach(block -> topics.addAll(block.countsByTopic().keySet()));
+    unstagedCommits.add(new Commit(firstIndex, acceptedCount, sizeBytes, topics, previousCursors));
     newBlocks.addAll(blocks);
   }
 
@@ -55,9 +64,20 @@ final class PendingOutputs {
     return acceptedCount;
   }
 
-  /** Counts the outputs of the commits that are staged in full. */
-  long getStagedCount() {
-    return unstagedCommits.isEmpty() ? acceptedCount : unstagedCommits.getFirst().firstIndex();
+  /** Describes the commits that are staged in full. */
+  OutboxProgress describeProgress() {
+    return OutboxProgress.newBuilder()
+        .setCommittedCount(
+            unstagedCommits.isEmpty() ? acceptedCount : unstagedCommits.getFirst().firstIndex())
+        .setPublishedCount(publishedCount)
+        .setInputPosition(findInputPosition())
+        .addAllOutputTopics(
+            stagedCommits.stream()
+                .flatMap(commit -> commit.topics().stream())
+                .distinct()
+                .sorted()
+                .toList())
+        .build();
   }
 
   long getPublishedCount() {
@@ -68,13 +88,15 @@ final class PendingOutputs {
     return unpublishedBytes > MAX_UNPUBLISHED_BYTES;
   }
 
-  /** Returns the cursors that belong to {@link #getStagedCount}, or null if they are the latest. */
+  /**
+   * Returns the cursors that belong to {@link #describeProgress}, or null if they are the latest.
+   */
   @Nullable List<InputPositions> findStagedCursors() {
     return unstagedCommits.isEmpty() ? null : unstagedCommits.getFirst().previousCursors();
   }
 
   /** Returns a position below the input of each staged, unpublished output, or 0 without one. */
-  long findInputPosition() {
+  private long findInputPosition() {
     return stagedCommits.stream()
         .flatMap(commit -> commit.previousCursors().stream())
         .flatMap(cursor -> cursor.positions().getEntries().stream())

@@ -366,11 +366,7 @@ final class Worker {
         storeId,
         readers.isAtEnd(),
         correctionCount,
-        OutboxProgress.newBuilder()
-            .setCommittedCount(outputs.getStagedCount())
-            .setPublishedCount(outputs.getPublishedCount())
-            .setInputPosition(outputs.findInputPosition())
-            .build(),
+        outputs.describeProgress(),
         lossReport.findAcknowledgedNumber());
   }
 

@@ -20,6 +20,7 @@ import io.rangelog.protocol.proto.StagedBlock;
 import io.rangelog.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,13 @@ public final class OutboxDrain {
     this.authenticator = new FragmentAuthenticator(task.getStagingSecret());
     this.publisher =
         new OutputPublisher(
-            client, loop, task.getStagingTopic(), task.getProgress(), this::readBlocks, this::fail);
+            client,
+            loop,
+            task.getStagingTopic(),
+            task.getProgress(),
+            Set.copyOf(task.getProgress().getOutputTopicsList())::contains,
+            this::readBlocks,
+            this::fail);
     this.options =
         ConsumerOptions.createDefault()
             .withKey(StagedBlocks.encodeKey(task.getProgress().getOutboxId()))

@@ -96,6 +96,7 @@ public final class OutboxWriter {
             loop,
             stagingTopic,
             OutboxProgress.newBuilder().setOutboxId(outboxId).build(),
+            topic -> true,
             onProgress,
             this::fail);
     this.stagingSends = new SendQueue(loop, this::countStagedBlocks, this::fail);

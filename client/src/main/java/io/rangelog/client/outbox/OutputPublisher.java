@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** Sends the committed outputs of one outbox to their topics, in order. Used on the loop. */
@@ -29,6 +30,7 @@ final class OutputPublisher {
   private final RangelogClient client;
   private final EventLoop loop;
   private final String producerId;
+  private final Predicate<String> isTopicAllowed;
   private final long firstIndex;
   private final SendQueue sends;
   private final Map<String, CompletableFuture<SequencedProducer>> producersByTopic =
@@ -45,10 +47,12 @@ final class OutputPublisher {
       EventLoop loop,
       String stagingTopic,
       OutboxProgress progress,
+      Predicate<String> isTopicAllowed,
       Runnable onProgress,
       Consumer<RangelogException> onFailure) {
     this.client = client;
     this.loop = loop;
+    this.isTopicAllowed = isTopicAllowed;
     this.producerId = stagingTopic + "/" + HexFormat.of().toHexDigits(progress.getOutboxId());
     this.firstIndex = progress.getPublishedCount();
     this.nextIndex = firstIndex;
@@ -105,6 +109,12 @@ final class OutputPublisher {
   }
 
   private CompletableFuture<SequencedProducer> createProducer(String topic) {
+    if (!isTopicAllowed.test(topic)) {
+      return CompletableFuture.failedFuture(
+          new RangelogException(
+              ErrorCode.PERMISSION_DENIED,
+              "the worker's commit has not proven a produce right on topic '" + topic + "'"));
+    }
     return client.createProducerAsync(topic, producerId, PRODUCER_OPTIONS);
   }
 

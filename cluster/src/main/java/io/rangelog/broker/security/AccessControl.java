@@ -239,7 +239,7 @@ public final class AccessControl {
   }
 
   private boolean allowsTopic(Grant grant, Right right, long topicId) {
-    if (grant.allowsAllTopics(right)) {
+    if (grant.allowsWithoutName(right, topicId)) {
       return true;
     }
     String topicName = names.findOrFetchName(topicId);

@@ -1,7 +1,6 @@
 package io.rangelog.broker.security;
 
 import io.rangelog.protocol.FrameType;
-import io.rangelog.protocol.GroupLimits;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.GroupInput;
@@ -59,7 +58,8 @@ final class AccessRules {
             case JOIN, HEARTBEAT, WATCH, OPEN_OUTBOX ->
                 new Requirement.InGroup(
                     request.getGroupRequest().getGroupName(),
-                    requireOnInputs(request, Right.CONSUME));
+                    new Requirement.Both(
+                        requireOnInputs(request, Right.CONSUME), requireOnOutputs(request)));
             case DESCRIBE, LIST_GROUPS -> requireOnTarget(request, Right.CONSUME, Right.ADMIN);
             case DELETE, DISCARD_OUTPUT -> requireOnTarget(request, Right.ADMIN);
             case RESET, SKIP ->
@@ -215,17 +215,24 @@ final class AccessRules {
     return Stream.of(Right.values()).anyMatch(right -> grant.allowsTopic(right, topicName));
   }
 
-  /** Covers each topic that a group request names. The coordinator refuses a longer list. */
+  /** Covers each topic that a group request names. */
   private static Requirement requireOnInputs(ControlRequest request, Right right) {
     GroupRequest body = request.getGroupRequest();
-    return Stream.of(
-            body.getJoin().getFurtherInputsList().stream().map(GroupInput::getTopicName),
-            body.getReset().getFurtherInputsList().stream().map(GroupInput::getTopicName),
-            body.getHeartbeat().getFurtherInputsList().stream()
-                .map(GroupRequest.Heartbeat.Input::getTopicName))
-        .flatMap(names -> names.limit(GroupLimits.MAX_TOPICS_PER_GROUP))
-        .<Requirement>map(name -> new Requirement.OnTopic(name, List.of(right)))
-        .reduce(requireOnTarget(request, right), Requirement.Both::new);
+    List<String> furtherNames =
+        Stream.of(
+                body.getJoin().getFurtherInputsList().stream().map(GroupInput::getTopicName),
+                body.getReset().getFurtherInputsList().stream().map(GroupInput::getTopicName),
+                body.getHeartbeat().getFurtherInputsList().stream()
+                    .map(GroupRequest.Heartbeat.Input::getTopicName))
+            .flatMap(names -> names)
+            .toList();
+    return new Requirement.Both(
+        requireOnTarget(request, right), new Requirement.OnEachTopic(furtherNames, right));
+  }
+
+  private static Requirement requireOnOutputs(ControlRequest request) {
+    return new Requirement.OnEachTopic(
+        request.getGroupRequest().getHeartbeat().getOutbox().getOutputTopicsList(), Right.PRODUCE);
   }
 
   static Requirement requireOnTarget(ControlRequest request, Right... rights) {

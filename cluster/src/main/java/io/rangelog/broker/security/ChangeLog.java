@@ -64,7 +64,11 @@ final class ChangeLog {
       case Requirement.OnTopic onTopic -> onTopic.rights().equals(ADMIN_ONLY);
       case Requirement.OnTopicId onTopicId -> onTopicId.rights().equals(ADMIN_ONLY);
       case Requirement.Both both -> isAdministrative(both.first());
-      case Requirement.AnyToken _, Requirement.InGroup _, Requirement.NoRule _ -> false;
+      case Requirement.AnyToken _,
+          Requirement.OnEachTopic _,
+          Requirement.InGroup _,
+          Requirement.NoRule _ ->
+          false;
     };
   }
 }

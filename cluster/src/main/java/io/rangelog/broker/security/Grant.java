@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The name and rights of a token.
@@ -122,6 +123,19 @@ public record Grant(
 
   boolean allowsAllTopics(Right right) {
     return getPatterns(right).contains("*");
+  }
+
+  /**
+   * Returns whether the topic is allowed whatever its name is, so that no metadata is needed.
+   *
+   * @param topicId null if it is not known either
+   */
+  boolean allowsWithoutName(Right right, @Nullable Long topicId) {
+    boolean allowsStagingTopics =
+        right == Right.ADMIN
+            || (allowsAllTopics(Right.CONSUME) && isolation.groupPatterns().contains("*"));
+    return allowsAllTopics(right)
+        && (allowsStagingTopics || (topicId != null && !StagingTopic.hasIdTag(topicId)));
   }
 
   boolean allowsTopic(Right right, String topicName) {

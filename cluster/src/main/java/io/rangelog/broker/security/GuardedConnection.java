@@ -167,12 +167,13 @@ final class GuardedConnection implements Connection, ConnectionHandler {
   private void checkSubscription(byte[] payload, long recheckDelayNanos) {
     Subscribe request =
         Messages.parseRequest(Subscribe.parser(), Subscribe.getDescriptor(), payload);
-    String topicName = control.getNames().findNameOfStream(request.getStreamId());
+    Long topicId = control.getNames().findTopicId(request.getStreamId());
+    String topicName = topicId == null ? null : control.getNames().findOrFetchName(topicId);
     if (AccessRules.getTopicRights(request).stream()
         .anyMatch(
             right ->
                 topicName == null
-                    ? grant.allowsAllTopics(right)
+                    ? grant.allowsWithoutName(right, topicId)
                     : grant.allowsTopic(right, topicName))) {
       selectMeter(Right.CONSUME, topicName);
       Objects.requireNonNull(handler).onFrame(FrameType.SUBSCRIBE, payload);

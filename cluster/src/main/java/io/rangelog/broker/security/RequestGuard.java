@@ -111,7 +111,7 @@ record RequestGuard(
         }
       }
       case Requirement.OnTopicId(long topicId, List<Right> rights) -> {
-        if (rights.stream().anyMatch(grant::allowsAllTopics)) {
+        if (rights.stream().anyMatch(right -> grant.allowsWithoutName(right, topicId))) {
           onAllowed.run();
         } else {
           names.resolveName(
@@ -122,6 +122,12 @@ record RequestGuard(
               responder);
         }
       }
+      case Requirement.OnEachTopic(List<String> topicNames, Right right) ->
+          topicNames.stream()
+              .filter(name -> !grant.allowsTopic(right, name))
+              .findFirst()
+              .ifPresentOrElse(
+                  name -> responder.accept(createTopicDenial(name, List.of(right))), onAllowed);
       case Requirement.InGroup(String groupName, Requirement onTopic) -> {
         if (grant.isolation().allowsGroup(groupName)) {
           checkRequirement(onTopic, request, onAllowed, responder);

@@ -15,6 +15,8 @@ sealed interface Requirement {
   /** One of {@code rights} on the topic, whose name has to be looked up. */
   record OnTopicId(long topicId, List<Right> rights) implements Requirement {}
 
+  record OnEachTopic(List<String> topicNames, Right right) implements Requirement {}
+
   /** {@code onTopic}, and a group that matches the token's patterns. */
   record InGroup(String groupName, Requirement onTopic) implements Requirement {}
 

@@ -43,10 +43,9 @@ final class TopicNames {
     topicIdsByStreamId.remove(streamId);
   }
 
-  /** Returns null if the stream has no copy on this broker, or while the name is being fetched. */
-  @Nullable String findNameOfStream(long streamId) {
-    Long topicId = topicIdsByStreamId.get(streamId);
-    return topicId == null ? null : findOrFetchName(topicId);
+  /** Returns null if the stream has no copy on this broker. */
+  @Nullable Long findTopicId(long streamId) {
+    return topicIdsByStreamId.get(streamId);
   }
 
   @Nullable String findCachedName(long topicId) {

@@ -5,15 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.rangelog.broker.cluster.routing.Failures;
+import io.rangelog.protocol.FrameType;
+import io.rangelog.protocol.Tokens;
+import io.rangelog.protocol.outbox.StagingTopic;
+import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlRequest.BodyCase;
 import io.rangelog.protocol.proto.ControlResponse;
+import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.GetHealth;
 import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.GroupSummary;
 import io.rangelog.protocol.proto.Health;
+import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.StatusCode;
 import io.rangelog.protocol.proto.TopicState;
+import io.rangelog.runtime.Network;
 import io.rangelog.simulated.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +34,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RequestGuardTest {
   private static final long PARCELS_ID = 7;
   private static final long ORDERS_ID = 8;
+  private static final String STAGING_NAME =
+      new StagingTopic(List.of("parcels"), "fraud", 1).formatName();
+  private static final long STAGING_ID = StagingTopic.tagTopicId(STAGING_NAME, 9);
 
   private final Scheduler scheduler = new Scheduler(1);
   private final TopicNames names =
@@ -133,6 +144,60 @@ class RequestGuardTest {
     assertThat(received.getFailingKeysCount()).isEqualTo(canConsume ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"CONSUME, fraud, true", "CONSUME, other, false", "PRODUCE, *, false"})
+  void wildcardReachesAStagingTopicByItsIdOnlyFromItsGroup(
+      Right right, String groupPattern, boolean isAllowed) {
+    Isolation isolation = new Isolation(List.of(groupPattern), null);
+    Grant grant = new Grant("app", Map.of(right, List.of("*")), false, isolation);
+    ControlRequest.Builder request = createRequest(BodyCase.GET_ROUTES);
+
+    assertThat(isForwarded(grant, request.setTopicId(STAGING_ID))).isEqualTo(isAllowed);
+    metadataAvailable = false;
+    assertThat(isForwarded(grant, request.setTopicId(ORDERS_ID))).isTrue();
+  }
+
+  @Test
+  void wildcardProducesToNoStagingTopicByItsId() {
+    AccessControl control =
+        new AccessControl(
+            TokenTable.parse("version 1\napp " + Tokens.hashToken("app") + " produce=*"),
+            scheduler.createProcess("leader").createLoop("control"),
+            this::describeTopic);
+    List<TopicAccess> accesses = new ArrayList<>();
+    var _ =
+        control.admit(
+            Hello.newBuilder().setKind(ConnectionKind.CLIENT_PRODUCE).setToken("app").build(),
+            (_, access) -> {
+              accesses.add(access);
+              return new Network.Refuse(Failure.getDefaultInstance());
+            });
+
+    assertThat(accesses.getFirst().allowsFrame(FrameType.PRODUCE, ORDERS_ID)).isTrue();
+    assertThat(accesses.getFirst().allowsFrame(FrameType.PRODUCE, STAGING_ID)).isFalse();
+    scheduler.runFor(1_000_000_000);
+    assertThat(accesses.getFirst().allowsFrame(FrameType.PRODUCE, STAGING_ID)).isFalse();
+  }
+
+  @Test
+  void commitNeedsTheProduceRightOnEachOutputTopic() {
+    Grant grant =
+        new Grant(
+            "app",
+            Map.of(Right.CONSUME, List.of("parcels"), Right.PRODUCE, List.of("alerts")),
+            false);
+    ControlRequest.Builder request = ControlRequest.newBuilder().setTopicName("parcels");
+    OutboxProgress.Builder outbox =
+        request.getGroupRequestBuilder().getHeartbeatBuilder().getOutboxBuilder();
+
+    outbox.addOutputTopics("alerts");
+    assertThat(isForwarded(grant, request)).isTrue();
+    outbox.addOutputTopics("secret");
+    assertThat(isForwarded(grant, request)).isFalse();
+    assertThat(responses.getLast().getFailure().getMessage())
+        .contains("produce right on topic 'secret'");
+  }
+
   @Test
   void modesAndStopChecksNeedTheClusterAdminRight() {
     ControlRequest.Builder stopCheck =
@@ -197,8 +262,8 @@ class RequestGuardTest {
 
     names.addStream(101, PARCELS_ID);
     names.removeStream(100);
-    assertThat(names.findNameOfStream(101)).isEqualTo("parcels");
-    assertThat(names.findNameOfStream(100)).isNull();
+    assertThat(names.findOrFetchName(names.findTopicId(101))).isEqualTo("parcels");
+    assertThat(names.findTopicId(100)).isNull();
   }
 
   @Test
@@ -234,7 +299,9 @@ class RequestGuardTest {
   }
 
   private void describeTopic(ControlRequest request, Consumer<ControlResponse> responder) {
-    String name = request.getTopicId() == PARCELS_ID ? "parcels" : "orders";
+    String name =
+        Map.of(PARCELS_ID, "parcels", STAGING_ID, STAGING_NAME)
+            .getOrDefault(request.getTopicId(), "orders");
     responder.accept(
         metadataAvailable
             ? ControlResponse.newBuilder()

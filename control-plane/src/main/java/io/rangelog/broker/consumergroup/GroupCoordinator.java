@@ -36,10 +36,11 @@ final class GroupCoordinator {
   private final TopicWatcher topics;
   private final SlicePlanner planner;
   private final OutboxCoordinator outboxes;
+  private final StagingTopicDeleter stagingTopics;
   private final FailureTracker failures = new FailureTracker();
   private final TimedOutBatches timedOutBatches = new TimedOutBatches();
 
-  /** Null while the shard has no groups. */
+  /** Null while the shard has no groups and no obsolete staging topic. */
   private EventLoop.@Nullable Timer tickTimer;
 
   GroupCoordinator(
@@ -56,6 +57,7 @@ final class GroupCoordinator {
     this.topics = new TopicWatcher(loop, sender);
     this.planner = new SlicePlanner(loop, table, proposer, topics);
     this.outboxes = new OutboxCoordinator(loop, table, proposer, sender, drainer);
+    this.stagingTopics = new StagingTopicDeleter(loop, table, proposer, sender);
   }
 
   void start() {
@@ -71,6 +73,7 @@ final class GroupCoordinator {
   void stop() {
     proposer.stop();
     outboxes.stop();
+    stagingTopics.stop();
     if (tickTimer != null) {
       tickTimer.cancel();
     }
@@ -373,7 +376,8 @@ final class GroupCoordinator {
   }
 
   private void scheduleTick() {
-    if (tickTimer == null && !table.getGroups().isEmpty()) {
+    if (tickTimer == null
+        && !(table.getGroups().isEmpty() && table.getObsoleteStagingTopics().isEmpty())) {
       tickTimer = loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
     }
   }
@@ -383,6 +387,7 @@ final class GroupCoordinator {
     sessions.expireSessions(this::recordExpiry);
     planner.planGroups();
     outboxes.onTick();
+    stagingTopics.onTick();
     scheduleTick();
   }
 }

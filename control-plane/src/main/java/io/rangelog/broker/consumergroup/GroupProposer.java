@@ -21,8 +21,8 @@ final class GroupProposer {
   private static final long FLUSH_INTERVAL_NANOS = 20_000_000;
 
   /**
-   * Readers wait for a commit with outputs, so it has a shorter interval. That applies only while no
-   * round is pending, so a slow shard gets fewer rounds. See journal/pipeline-speed.md.
+   * Readers wait for a commit with outputs, so it has a shorter interval. That applies only while
+   * no round is pending, so a slow shard gets fewer rounds. See journal/pipeline-speed.md.
    */
   private static final long OUTPUT_FLUSH_INTERVAL_NANOS = 4_000_000;
 

@@ -158,7 +158,9 @@ final class GroupRequestValidator {
   private static Optional<String> findOutboxError(OutboxProgress progress) {
     return progress.getPublishedCount() >= 0
             && progress.getPublishedCount() <= progress.getCommittedCount()
-        ? Optional.empty()
+        ? progress.getOutputTopicsList().stream()
+            .flatMap(name -> findNameError("output topic", name).stream())
+            .findFirst()
         : Optional.of(
             "published_count must be from 0 to committed_count %d, but is %d"
                 .formatted(progress.getCommittedCount(), progress.getPublishedCount()));

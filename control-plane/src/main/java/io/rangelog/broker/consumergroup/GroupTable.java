@@ -25,7 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of all groups of one shard. Changes are validated before they get here. */
@@ -39,6 +42,9 @@ final class GroupTable {
 
   /** From feature version 0.4, joins are kept apart, so that they evict no key of an operator. */
   private final SequencedSet<Long> appliedJoinKeys = new LinkedHashSet<>();
+
+  /** The names of the staging topics of deleted groups, until their deletion is confirmed. */
+  private final SortedSet<String> obsoleteStagingTopics = new TreeSet<>();
 
   private final GenerationCounter generations;
   private final GroupLoss loss;
@@ -58,6 +64,7 @@ final class GroupTable {
     cursors = new GroupCursors(generations, usage);
     appliedKeys.addAll(snapshot.getAppliedIdempotencyKeysList());
     appliedJoinKeys.addAll(snapshot.getAppliedJoinKeysList());
+    snapshot.getObsoleteStagingTopicsList().forEach(this::addObsoleteStagingTopic);
     snapshot
         .getGroupsList()
         .forEach(group -> addGroup(Group.fromSnapshot(group, generations::createGeneration)));
@@ -69,6 +76,7 @@ final class GroupTable {
         .setLossWallClockMillis(loss.getLossMillis())
         .addAllAppliedIdempotencyKeys(appliedKeys)
         .addAllAppliedJoinKeys(appliedJoinKeys)
+        .addAllObsoleteStagingTopics(obsoleteStagingTopics)
         .addAllGroups(groups.values().stream().map(Group::toSnapshot).toList())
         .build();
   }
@@ -79,6 +87,10 @@ final class GroupTable {
 
   @Nullable Group findGroup(GroupKey key) {
     return groups.get(key);
+  }
+
+  Set<String> getObsoleteStagingTopics() {
+    return Collections.unmodifiableSet(obsoleteStagingTopics);
   }
 
   GenerationCounter getGenerations() {
@@ -144,6 +156,7 @@ final class GroupTable {
           case TARGETS -> setTargets(group, change.getTargets());
           case OPEN_OUTBOX, DISCARD_OUTPUT, DRAIN ->
               OutboxChanges.applyChange(group, change, usage);
+          case FORGET_STAGING_TOPIC -> forgetStagingTopic(change.getForgetStagingTopic());
           // Skipping it would let this member diverge from those that know the change.
           case KIND_NOT_SET -> throw new MalformedDataException("unknown group change: " + change);
         };
@@ -277,6 +290,10 @@ final class GroupTable {
     if (group == null || worker == null) {
       return Outcome.FENCED;
     }
+    Outcome capacity = usage.checkOutboxProgress(group, heartbeat.getOutbox());
+    if (!capacity.isOk()) {
+      return capacity;
+    }
     Outcome historyOutcome = cursors.matchHistories(group, heartbeat);
     if (!historyOutcome.isOk()) {
       return historyOutcome;
@@ -291,7 +308,7 @@ final class GroupTable {
       return cursorOutcome;
     }
     if (heartbeat.hasOutbox()) {
-      group.outboxes.advanceOutbox(heartbeat.getOutbox());
+      usage.changeSessions(group, () -> group.outboxes.advanceOutbox(heartbeat.getOutbox()));
     }
     if (heartbeat.getReportedLossNumber() != 0
         && heartbeat.getEpochId() == generations.getEpochId()) {
@@ -391,6 +408,22 @@ final class GroupTable {
     if (group != null && group.outboxes.getOrphanCount() == 0) {
       groups.remove(group.getKey());
       usage.removeGroup(group);
+      if (group.outboxes.hasOutputs()) {
+        addObsoleteStagingTopic(group.getStagingTopic().formatName());
+      }
+    }
+    return Outcome.OK;
+  }
+
+  private void addObsoleteStagingTopic(String name) {
+    if (obsoleteStagingTopics.add(name)) {
+      usage.addOutboxBytes(Outboxes.estimateHeapBytes(name));
+    }
+  }
+
+  private Outcome forgetStagingTopic(String name) {
+    if (obsoleteStagingTopics.remove(name)) {
+      usage.addOutboxBytes(-Outboxes.estimateHeapBytes(name));
     }
     return Outcome.OK;
   }

@@ -1,6 +1,7 @@
 package io.rangelog.broker.consumergroup;
 
 import io.rangelog.protocol.GroupLimits;
+import io.rangelog.protocol.proto.OutboxProgress;
 import io.rangelog.protocol.proto.RecordSkip;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +29,7 @@ final class GroupUsage {
   private int rememberedWorkerCount;
   private int stepCount;
   private long skipBytes;
+  private long outboxBytes;
   private long maxStateBytes;
   private boolean admitsCommitsAboveLimit = true;
 
@@ -51,6 +53,7 @@ final class GroupUsage {
 
   void addGroup(Group group) {
     groupCount++;
+    outboxBytes += group.outboxes.getHeapBytes();
     skipBytes += group.skips.estimateHeapBytes();
     workerCount += group.getSessionCount();
     rememberedWorkerCount += group.workersBeforeLeave.size();
@@ -59,6 +62,7 @@ final class GroupUsage {
 
   void removeGroup(Group group) {
     groupCount--;
+    outboxBytes -= group.outboxes.getHeapBytes();
     skipBytes -= group.skips.estimateHeapBytes();
     workerCount -= group.getSessionCount();
     rememberedWorkerCount -= group.workersBeforeLeave.size();
@@ -69,11 +73,17 @@ final class GroupUsage {
     workerCount += count;
   }
 
-  /** Runs {@code change}, which ends a session of {@code group} or drains its outbox. */
+  /** Runs {@code change}, which ends a session of {@code group} or advances its outbox. */
   void changeSessions(Group group, Runnable change) {
     workerCount -= group.getSessionCount();
+    outboxBytes -= group.outboxes.getHeapBytes();
     change.run();
+    outboxBytes += group.outboxes.getHeapBytes();
     workerCount += group.getSessionCount();
+  }
+
+  void addOutboxBytes(long sizeBytes) {
+    outboxBytes += sizeBytes;
   }
 
   void addSteps(int count) {
@@ -115,6 +125,13 @@ final class GroupUsage {
         ? Outcome.createLimitExceeded(
             GroupLimits.MAX_SKIPS_PER_GROUP, "skips that the group's cursor has not passed")
         : checkHeap(group.ownerId, PendingSkips.estimateHeapBytes(skip), /* isAdmission= */ false);
+  }
+
+  Outcome checkOutboxProgress(Group group, OutboxProgress progress) {
+    long addedBytes = group.outboxes.computeAddedBytes(progress);
+    return addedBytes > 0
+        ? checkHeap(group.ownerId, addedBytes, /* isAdmission= */ false)
+        : Outcome.OK;
   }
 
   Outcome checkNewGroup(Group group) {
@@ -172,7 +189,9 @@ final class GroupUsage {
   }
 
   private long estimateHeapBytes() {
-    return GroupLimits.estimateHeapBytes(groupCount, workerCount, stepCount) + skipBytes;
+    return GroupLimits.estimateHeapBytes(groupCount, workerCount, stepCount)
+        + skipBytes
+        + outboxBytes;
   }
 
   private Outcome checkHeap(long ownerId, long addedBytes, boolean isAdmission) {

@@ -7,7 +7,6 @@ import io.rangelog.protocol.outbox.OutputId;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.CreateTopic;
-import io.rangelog.protocol.proto.DeleteTopic;
 import io.rangelog.protocol.proto.DrainResult;
 import io.rangelog.protocol.proto.DrainTask;
 import io.rangelog.protocol.proto.GroupRequest;
@@ -29,7 +28,7 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Manages the staging topics of one shard's groups, and has their orphaned outboxes drained. */
+/** Creates the staging topics of one shard's groups, and has their orphaned outboxes drained. */
 final class OutboxCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(OutboxCoordinator.class);
   private static final long RETRY_DELAY_NANOS = 2_000_000_000L;
@@ -113,12 +112,7 @@ final class OutboxCoordinator {
   }
 
   void onTick() {
-    for (Group group : List.copyOf(drainsByGroup.keySet())) {
-      if (!group.equals(table.findGroup(group.getKey()))) {
-        drainsByGroup.remove(group);
-        deleteStagingTopic(group);
-      }
-    }
+    drainsByGroup.keySet().removeIf(group -> !group.equals(table.findGroup(group.getKey())));
     for (Group group : table.getGroups()) {
       if (group.outboxes.hasOutputs()) {
         drainOrphans(group);
@@ -134,7 +128,7 @@ final class OutboxCoordinator {
       if (drain != null && isBlocked(orphan, drain)) {
         blocked.add(
             GroupSummary.BlockedOutbox.newBuilder()
-                .setProgress(orphan.getProgress())
+                .setProgress(orphan.getProgress().toBuilder().clearOutputTopics())
                 .setError(drain.result.getError())
                 .build());
       }
@@ -222,7 +216,6 @@ final class OutboxCoordinator {
 
   private void createStagingTopic(
       Group group, ControlResponse success, Consumer<ControlResponse> responder) {
-    drainsByGroup.computeIfAbsent(group, _ -> new HashMap<>());
     sender.sendRequest(
         ControlRequest.newBuilder()
             .setTopicName(group.getStagingTopic().formatName())
@@ -237,16 +230,6 @@ final class OutboxCoordinator {
                         || response.getFailure().getCode() == StatusCode.TOPIC_ALREADY_EXISTS
                     ? success
                     : ControlResponse.newBuilder().setFailure(response.getFailure()).build()));
-  }
-
-  /** The group's deletion is committed. If this request is lost, an operator deletes the topic. */
-  private void deleteStagingTopic(Group group) {
-    sender.sendRequest(
-        ControlRequest.newBuilder()
-            .setTopicName(group.getStagingTopic().formatName())
-            .setDeleteTopic(DeleteTopic.getDefaultInstance())
-            .build(),
-        _ -> {});
   }
 
   private Optional<Group> findGroup(GroupKey names, Predicate<Group> filter) {

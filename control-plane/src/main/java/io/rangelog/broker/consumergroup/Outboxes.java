@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
  * session as an <i>orphan</i> while it has committed outputs that are not published.
  */
 final class Outboxes {
+  /** An upper estimate of the heap per name of a topic, without its characters. */
+  private static final int BYTES_PER_NAME = 96;
+
   private final Map<Long, GroupSnapshot.Outbox> outboxesById = new TreeMap<>();
   private final Map<Long, Long> outboxIdsByWorkerId = new HashMap<>();
   private boolean hasOutputs;
   private @Nullable OutputLoss unreportedLoss;
   private long lossCount;
+  private long heapBytes;
 
   void loadSnapshot(GroupSnapshot.Outboxes snapshot) {
     snapshot.getOutboxesList().forEach(this::putOutbox);
@@ -47,6 +51,17 @@ final class Outboxes {
 
   boolean hasOutputs() {
     return hasOutputs;
+  }
+
+  /** Covers the names of the output topics, because the rest of an outbox has a fixed size. */
+  long getHeapBytes() {
+    return heapBytes;
+  }
+
+  long computeAddedBytes(OutboxProgress progress) {
+    GroupSnapshot.Outbox outbox = outboxesById.get(progress.getOutboxId());
+    return estimateHeapBytes(progress)
+        - (outbox == null ? 0 : estimateHeapBytes(outbox.getProgress()));
   }
 
   int getOrphanCount() {
@@ -172,15 +187,25 @@ final class Outboxes {
     if (hasUnpublishedOutputs(orphan)) {
       putOutbox(orphan);
     } else {
+      heapBytes -= estimateHeapBytes(orphan.getProgress());
       outboxesById.remove(orphan.getProgress().getOutboxId());
     }
   }
 
   private void putOutbox(GroupSnapshot.Outbox outbox) {
+    heapBytes += computeAddedBytes(outbox.getProgress());
     outboxesById.put(outbox.getProgress().getOutboxId(), outbox);
     if (outbox.getWorkerId() != 0) {
       outboxIdsByWorkerId.put(outbox.getWorkerId(), outbox.getProgress().getOutboxId());
     }
+  }
+
+  static long estimateHeapBytes(String topicName) {
+    return BYTES_PER_NAME + (long) topicName.length();
+  }
+
+  private static long estimateHeapBytes(OutboxProgress progress) {
+    return progress.getOutputTopicsList().stream().mapToLong(Outboxes::estimateHeapBytes).sum();
   }
 
   private static boolean hasUnpublishedOutputs(GroupSnapshot.Outbox outbox) {

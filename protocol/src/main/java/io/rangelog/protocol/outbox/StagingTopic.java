@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record StagingTopic(List<String> inputTopics, String group, long instanceId) {
   private static final String PREFIX = "outbox~";
+
+  /** Bits 40 to 55 of each staging topic's ID have this value. */
+  private static final long ID_TAG = 0x0b0fL << 40;
+
+  private static final long ID_TAG_MASK = 0xffffL << 40;
   private static final String NAME = "[A-Za-z0-9_][A-Za-z0-9._-]*";
   private static final String NAMES =
       NAME + "(?:~" + NAME + "){0," + (GroupLimits.MAX_TOPICS_PER_GROUP - 1) + "}";
@@ -31,6 +36,16 @@ public record StagingTopic(List<String> inputTopics, String group, long instance
             matcher.group(2),
             HexFormat.fromHexDigitsToLong(matcher.group(3)))
         : null;
+  }
+
+  /** Returns {@code randomId}, with the tag of a staging topic if {@code topicName} is one. */
+  public static long tagTopicId(String topicName, long randomId) {
+    return parseName(topicName) == null ? randomId : (randomId & ~ID_TAG_MASK) | ID_TAG;
+  }
+
+  /** Is true for each staging topic, and by chance for 1 in 65,536 other topics. */
+  public static boolean hasIdTag(long topicId) {
+    return (topicId & ID_TAG_MASK) == ID_TAG;
   }
 
   public String formatName() {

@@ -55,6 +55,7 @@ public final class Pipeline {
   private final double irregularityProbability;
   private int createdTopicCount;
   private boolean stopped;
+  private boolean spansUpgrade;
   private @Nullable List<Runnable> deferredStarts;
 
   /** An explicit error after a loss, with which the application gives up. */
@@ -91,6 +92,11 @@ public final class Pipeline {
   /** Creates the topics, and then starts the applications. */
   public void start() {
     topics.forEach(this::createTopic);
+  }
+
+  /** The cluster starts on a release without outputs and joins, which it refuses at first. */
+  public void expectUpgrade() {
+    spansUpgrade = true;
   }
 
   public boolean isStarted() {
@@ -169,6 +175,11 @@ public final class Pipeline {
 
   boolean isLossAccepted() {
     return history.isLossAccepted();
+  }
+
+  /** A refusal that outlasts the upgrade leaves outputs missing, which the checker reports. */
+  boolean isRefusedDuringUpgrade(Throwable error) {
+    return spansUpgrade && ClientSession.hasCode(error, ErrorCode.UNSUPPORTED_VERSION);
   }
 
   boolean hasFailed() {

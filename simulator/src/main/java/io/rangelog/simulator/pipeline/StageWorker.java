@@ -106,6 +106,7 @@ final class StageWorker implements AssignmentListener {
 
   private void handleFailure(Throwable failure) {
     if (ClientSession.hasCode(failure, ErrorCode.TIMEOUT)
+        || pipeline.isRefusedDuringUpgrade(failure)
         || (ClientSession.hasCode(failure, ErrorCode.GROUP_NOT_FOUND)
             && pipeline.isLossAccepted())) {
       joinAgain();
@@ -249,7 +250,7 @@ final class StageWorker implements AssignmentListener {
         },
         failure -> {
           // If a loss has ended the worker, its next poll gets the same error.
-          if (!pipeline.isLossAccepted()) {
+          if (!pipeline.isLossAccepted() && !pipeline.isRefusedDuringUpgrade(failure)) {
             ClientSession.requireCode(
                 failure,
                 attempts.isEmpty() ? ErrorCode.TIMEOUT : ErrorCode.RESOURCE_EXHAUSTED,

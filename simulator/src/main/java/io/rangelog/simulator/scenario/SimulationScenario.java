@@ -167,10 +167,7 @@ public record SimulationScenario(
 
   /** In the last tenth of each million seeds, a pipeline runs beside the other workloads. */
   public boolean runsPipeline() {
-    return seed % 1_000_000 >= 900_000
-        && !mixesReleases()
-        && !expiresProducerIds()
-        && !expiresNamedProducers();
+    return seed % 1_000_000 >= 900_000 && !expiresProducerIds() && !expiresNamedProducers();
   }
 
   /** Returns whether applications look up keys during the faults. */

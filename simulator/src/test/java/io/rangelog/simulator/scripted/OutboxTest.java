@@ -26,6 +26,7 @@ import io.rangelog.protocol.proto.GroupRequest;
 import io.rangelog.protocol.proto.StagedBlock;
 import io.rangelog.protocol.proto.TopicSettings;
 import io.rangelog.protocol.version.FeatureVersion;
+import io.rangelog.simulator.cluster.BrokerHost;
 import io.rangelog.simulator.loss.ReportedLosses;
 import io.rangelog.simulator.workload.ClientHost;
 import java.time.Duration;
@@ -44,6 +45,7 @@ class OutboxTest {
   private static final String INPUT = UncheckedCluster.TOPIC;
   private static final String OUTPUT = "output";
   private static final String GROUP = "group";
+  private static final int SIZE_LIMIT = 1 << 20;
 
   private UncheckedCluster cluster = createCluster(new RunBuilder(1));
   private int inputCount;
@@ -329,6 +331,32 @@ class OutboxTest {
   }
 
   @Test
+  void sizeLimitOfTheStagingTopicDropsNoUnpublishedOutput() {
+    Worker worker =
+        new Worker(GroupOptions.createDefault().withSessionTimeout(Duration.ofSeconds(60)));
+    worker.commitAndCrash(createOutputs(OUTPUT, "a"));
+    String stagingTopic = listStagingTopics().getFirst();
+    cluster.await(
+        cluster
+            .getAdmin()
+            .alterTopicAsync(
+                stagingTopic, TopicSettings.newBuilder().setRetentionBytes(SIZE_LIMIT).build()));
+    Producer producer = cluster.await(cluster.createClient().createProducerAsync(stagingTopic));
+    byte[] value = new byte[SIZE_LIMIT / 8];
+    new SplittableRandom(1).nextBytes(value);
+    for (int count = 0; count < 24; count++) {
+      cluster.await(producer.trySend(new byte[1], value));
+      cluster.runForSeconds(2);
+    }
+
+    assertThat(readRecords(stagingTopic)).hasSize(25);
+    cluster.runForSeconds(40);
+
+    assertThat(readValues(OUTPUT)).containsExactly("a");
+    assertThat(readRecords(stagingTopic)).hasSizeLessThan(24);
+  }
+
+  @Test
   void stagedOutputsExpireOnlyOnceTheyArePublished() {
     new Worker(GroupOptions.createDefault().withSessionTimeout(Duration.ofSeconds(60)))
         .commitAndCrash(createOutputs(OUTPUT, "a"));
@@ -377,6 +405,51 @@ class OutboxTest {
 
     assertThat(readValues(OUTPUT)).containsExactly("a");
     assertThat(listStagingTopics()).isEmpty();
+  }
+
+  @Test
+  void stagingTopicIsDeletedAlthoughTheCoordinatorFailsRightAfterItsGroupsDeletion() {
+    Worker worker = new Worker();
+    assertThat(cluster.await(worker.startCommit(OUTPUT, "a"))).isTrue();
+    cluster.await(worker.consumer.closeAsync());
+
+    cluster.await(cluster.createClient().getGroupAdmin().deleteGroupAsync(INPUT, GROUP));
+    cluster.getBrokers().forEach(broker -> broker.getProcess().crash());
+    cluster.getBrokers().forEach(BrokerHost::start);
+    cluster.runForSeconds(30);
+
+    assertThat(listStagingTopics()).isEmpty();
+  }
+
+  @Test
+  void stagingTopicIsDeletedIfItsCreationArrivesAfterItsGroupsDeletion() {
+    Worker worker = new Worker();
+    assertThat(cluster.await(worker.startCommit(OUTPUT, "a"))).isTrue();
+    String stagingTopic = listStagingTopics().getFirst();
+    cluster.await(worker.consumer.closeAsync());
+    cluster.await(cluster.createClient().getGroupAdmin().deleteGroupAsync(INPUT, GROUP));
+    cluster.runForSeconds(15);
+
+    createTopic(stagingTopic);
+    cluster.runForSeconds(15);
+
+    assertThat(listStagingTopics()).isEmpty();
+  }
+
+  @Test
+  void commitsWithOutputsDoNotWaitForTheIntervalOfOtherCommits() {
+    Worker worker = new Worker();
+    assertThat(cluster.await(worker.startCommit(OUTPUT, "first"))).isTrue();
+    long startNanos = cluster.getWallClockNanos();
+
+    for (int count = 0; count < 20; count++) {
+      Outputs outputs = createOutputs(OUTPUT, "next");
+      assertThat(cluster.await(worker.consumer.commitAsync(worker.consumer.pollNow(), outputs)))
+          .isTrue();
+    }
+
+    assertThat(Duration.ofNanos(cluster.getWallClockNanos() - startNanos).dividedBy(20))
+        .isLessThan(Duration.ofMillis(15));
   }
 
   @Test

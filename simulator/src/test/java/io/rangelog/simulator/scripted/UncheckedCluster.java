@@ -3,8 +3,10 @@ package io.rangelog.simulator.scripted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.broker.security.TokenTable;
 import io.rangelog.client.Admin;
 import io.rangelog.client.ClientConfig;
+import io.rangelog.client.ClientSecurity;
 import io.rangelog.client.Cursor;
 import io.rangelog.client.RangelogClient;
 import io.rangelog.client.SendResult;
@@ -48,6 +50,7 @@ final class UncheckedCluster {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final SimulatedCluster cluster;
+  private final boolean usesTokens;
   private int clientCount;
 
   UncheckedCluster(RunBuilder builder, TopicSettings settings) {
@@ -56,6 +59,13 @@ final class UncheckedCluster {
 
   /** The brokers support no later feature version than {@code version}. */
   UncheckedCluster(RunBuilder builder, TopicSettings settings, FeatureVersion version) {
+    this(builder, settings, version, /* tokens= */ null);
+  }
+
+  /** With {@code tokens}, clients use the token "admin" unless they name another. */
+  UncheckedCluster(
+      RunBuilder builder, TopicSettings settings, FeatureVersion version, TokenTable tokens) {
+    usesTokens = tokens != null;
     scenario = builder.createScenario();
     scheduler = new Scheduler(scenario.seed());
     network = new SimulatedNetwork(scheduler, scenario.network());
@@ -63,6 +73,9 @@ final class UncheckedCluster {
         new SimulatedCluster(
             scheduler, network, new ClusterModel(new History(), scheduler::getNowNanos), scenario);
     cluster.disableObservation();
+    if (usesTokens) {
+      cluster.requireTokens(tokens);
+    }
     cluster.setReleasePolicy(
         new ReleasePolicy() {
           @Override
@@ -220,8 +233,19 @@ final class UncheckedCluster {
   }
 
   ClientHost createHost(List<String> seedAddresses) {
-    return new ClientHost(
-        scheduler, network, "client" + clientCount++, ClientConfig.createBuilder(seedAddresses));
+    return createHost(seedAddresses, "admin");
+  }
+
+  ClientHost createHostWithToken(String token) {
+    return createHost(scenario.getSeedAddresses(), token);
+  }
+
+  private ClientHost createHost(List<String> seedAddresses, String token) {
+    ClientConfig.Builder config = ClientConfig.createBuilder(seedAddresses);
+    if (usesTokens) {
+      config.setSecurity(ClientSecurity.createTls(null).withToken(token));
+    }
+    return new ClientHost(scheduler, network, "client" + clientCount++, config);
   }
 
   void runForSeconds(int seconds) {

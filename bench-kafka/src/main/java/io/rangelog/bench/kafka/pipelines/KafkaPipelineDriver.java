@@ -24,7 +24,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Runs Kafka's transactional loop of consuming and producing, with one transaction per interval. */
+/**
+ * Runs Kafka's transactional loop of consuming and producing, with one transaction per interval.
+ */
 final class KafkaPipelineDriver implements PipelineDriver {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 

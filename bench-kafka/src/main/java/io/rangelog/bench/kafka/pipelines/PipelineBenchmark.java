@@ -48,7 +48,9 @@ public final class PipelineBenchmark {
     }
   }
 
-  /** The first run only warms the processes up. Each rate excludes the joins and the first tenth. */
+  /**
+   * The first run only warms the processes up. Each rate excludes the joins and the first tenth.
+   */
   private static void measureBacklog(LocalCluster cluster) throws Exception {
     var _ = measureBacklogRate(cluster, Mode.OUTPUTS_ASYNC);
     for (Mode mode : Mode.values()) {

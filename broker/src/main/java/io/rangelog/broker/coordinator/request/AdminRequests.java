@@ -15,6 +15,7 @@ import io.rangelog.broker.metadata.proto.ForcedRequest;
 import io.rangelog.broker.metadata.proto.PendingDeletion;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.ShardIds;
+import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.ControlResponse;
 import io.rangelog.protocol.proto.ForceOperations;
@@ -165,7 +166,9 @@ public final class AdminRequests {
       Consumer<ControlResponse> responder) {
     long topicId =
         ShardIds.createId(
-            services.metadata().getShard(), services.loop().getRandom().nextLong(1, 1L << 56));
+            services.metadata().getShard(),
+            StagingTopic.tagTopicId(
+                request.getTopicName(), services.loop().getRandom().nextLong(1, 1L << 56)));
     Optional<ControlResponse> earlierOutcome = findCreateOutcome(request, topicId);
     if (earlierOutcome.isPresent()) {
       responder.accept(earlierOutcome.get());
