@@ -181,6 +181,9 @@ public final class Simulation {
       runFaults(Draws.drawNanos(random, 5_000, 40_000));
     }
     printTrace("CONVERGENCE");
+    if (upgradeOperator != null && pipeline.isPresent()) {
+      upgradeOperator.completeUpgrade();
+    }
     pipeline.ifPresent(Pipeline::stop);
     convergence.awaitAllStages();
     pipeline.ifPresent(present -> present.checkStages(/* mayLoseData= */ false, this::addCount));

@@ -78,11 +78,11 @@ class SimulationTest {
         .forEach(seed -> runCleanSeeds(seed, 1));
   }
 
-  /** One seed each without losses, with tokens, and with losses. */
+  /** One seed each without losses, with an upgrade, with tokens, and with losses. */
   @Test
   void seedsWithAPipelineAreClean() {
     List<RunResult> results =
-        LongStream.of(900_002, 26_900_001, 31_900_004)
+        LongStream.of(900_002, 25_900_021, 26_900_001, 31_900_004)
             .parallel()
             .mapToObj(Simulation::runSeed)
             .toList();

@@ -180,6 +180,17 @@ class RequestGuardTest {
   }
 
   @Test
+  void wildcardOfAnotherGroupWaitsForTheNameOfAStagingTopicOrAnUnknownStream() {
+    Grant grant =
+        new Grant(
+            "app", Map.of(Right.CONSUME, List.of("*")), false, new Isolation(List.of("app"), null));
+
+    assertThat(grant.allowsWithoutName(Right.CONSUME, ORDERS_ID)).isTrue();
+    assertThat(grant.allowsWithoutName(Right.CONSUME, STAGING_ID)).isFalse();
+    assertThat(grant.allowsWithoutName(Right.CONSUME, /* topicId= */ null)).isFalse();
+  }
+
+  @Test
   void commitNeedsTheProduceRightOnEachOutputTopic() {
     Grant grant =
         new Grant(

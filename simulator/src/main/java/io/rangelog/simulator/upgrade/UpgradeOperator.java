@@ -56,6 +56,7 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
 
   private long rollbackEndNanos = Long.MAX_VALUE;
   private boolean finalized;
+  private boolean isCompleting;
 
   /** Must precede the start of the brokers and of the {@code clients}' connections. */
   public UpgradeOperator(
@@ -97,6 +98,14 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
         random.nextLong(durationNanos), () -> session.loop().execute(this::finalizeUpgrade));
   }
 
+  /** Upgrades the remaining brokers, so that the finalization succeeds. */
+  public void completeUpgrade() {
+    isCompleting = true;
+    cluster.getBrokers().stream()
+        .filter(broker -> isOld(broker.getBrokerId()))
+        .forEach(faults::restartBroker);
+  }
+
   @Override
   public int selectWireVersion(int brokerId) {
     double oldProbability = session.scheduler().getNowNanos() < rollbackEndNanos ? 0.4 : 0.05;
@@ -105,6 +114,7 @@ public final class UpgradeOperator implements ReleasePolicy, StorageObserver {
             && !wireVersionsByBrokerId.containsKey(brokerId);
     boolean old =
         !finalized
+            && !isCompleting
             && !preparedIds.contains(brokerId)
             && (isFounder || Draws.drawChance(random, oldProbability));
     int version = old ? FeatureVersion.PREVIOUS.getWireVersion() : WireVersion.CURRENT;

@@ -13,7 +13,6 @@ import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.FrameType;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.Tokens;
-import io.rangelog.protocol.outbox.StagingTopic;
 import io.rangelog.protocol.proto.ConnectionKind;
 import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.Failure;
@@ -52,7 +51,6 @@ class RelayAccessTest {
   private final SimulatedNetwork network = new SimulatedNetwork(scheduler, scenario.network());
   private final String address = scenario.getSeedAddresses().getFirst();
   private SimulatedCluster cluster;
-  private RangelogClient admin;
   private TopicState.Range range;
   private int clientCount;
 
@@ -124,15 +122,12 @@ class RelayAccessTest {
     cluster.requireTokens(createTokens("consume=parcels"));
     cluster.addBroker();
     runFor(Duration.ofSeconds(2));
-    admin =
+    RangelogClient admin =
         new ClientHost(scheduler, network, "admin", createConfig("admin")).getSession().client();
-    createTopic("parcels");
-  }
-
-  private void createTopic(String topic) {
-    waitForResult(admin.getAdmin().createTopicAsync(topic, 1, TopicSettings.getDefaultInstance()));
-    range = waitForResult(admin.getAdmin().describeTopicAsync(topic, true)).getRanges(0);
-    Producer producer = waitForResult(admin.createProducerAsync(topic));
+    waitForResult(
+        admin.getAdmin().createTopicAsync("parcels", 1, TopicSettings.getDefaultInstance()));
+    range = waitForResult(admin.getAdmin().describeTopicAsync("parcels", true)).getRanges(0);
+    Producer producer = waitForResult(admin.createProducerAsync("parcels"));
     for (int count = 0; count < RECORD_COUNT; count++) {
       waitForResult(producer.trySend(new byte[1], new byte[VALUE_BYTES]));
     }
@@ -149,21 +144,6 @@ class RelayAccessTest {
     Channel unknown = new Channel("unknown", address).subscribe(0, 1);
     assertThat(unknown.frameTypes).isEmpty();
     assertThat(unknown.closeReason).contains("not in the broker's tokens file");
-  }
-
-  @Test
-  void wildcardSubscribesToNoStagingStreamOfAnotherGroup() {
-    cluster
-        .getBroker(0)
-        .getRunningBroker()
-        .broker()
-        .replaceTokens(createTokens("consume=* groups=other"));
-    runFor(Duration.ofSeconds(1));
-    assertThat(new Channel("reader", address).subscribe(0, 1).recordCount).isEqualTo(RECORD_COUNT);
-    createTopic(new StagingTopic(List.of("parcels"), "fraud", 1).formatName());
-
-    assertThat(new Channel("reader", address).subscribe(0, 1).recordCount).isZero();
-    assertThat(new Channel("admin", address).subscribe(0, 1).recordCount).isEqualTo(RECORD_COUNT);
   }
 
   @Test

@@ -27,7 +27,8 @@ public final class PipelineBenchmark {
   private static final int BACKLOG_RECORD_COUNT = 3_000_000;
   private static final int RECORDS_PER_SECOND = 50_000;
   private static final int MEASUREMENT_SECONDS = 5;
-  private static final int WARM_UP_SECONDS = 2;
+  private static final int WARM_UP_SECONDS = 3;
+  private static final int FIRST_WARM_UP_SECONDS = 15;
 
   private PipelineBenchmark() {}
 
@@ -71,10 +72,12 @@ public final class PipelineBenchmark {
   }
 
   private static void measureLatency(LocalCluster cluster) throws Exception {
+    int warmUpSeconds = FIRST_WARM_UP_SECONDS;
     for (Mode mode : List.of(Mode.OUTPUTS_ASYNC, Mode.OUTPUTS)) {
       try (PipelineLoad load = createLoad(cluster, mode)) {
-        printLatency("Rangelog, " + mode, load, WARM_UP_SECONDS);
+        printLatency("Rangelog, " + mode, load, warmUpSeconds);
       }
+      warmUpSeconds = WARM_UP_SECONDS;
     }
   }
 
@@ -121,7 +124,7 @@ public final class PipelineBenchmark {
     KafkaCluster cluster = new KafkaCluster(spec, settings);
     try (Cleanup _ = Cleanup.register(cluster)) {
       String bootstrap = cluster.startBrokers();
-      int warmUpSeconds = 20;
+      int warmUpSeconds = FIRST_WARM_UP_SECONDS;
       for (int intervalMillis : List.of(0, 5, 20)) {
         PipelineDriver driver =
             new KafkaPipelineDriver(
