@@ -105,6 +105,12 @@ public final class Broker {
     this.memory = memory;
     features =
         new FeatureGate(FeatureVersion.fromWireVersion(runtime.network().getMaxWireVersion()));
+    features.addListener(
+        () -> {
+          if (features.isEnabled(FeatureVersion.V0_5)) {
+            storage.enableKeyIndexes(memory.getOwnBudgets().getKeyIndexBytes());
+          }
+        });
     MachineWatermarks.includeStoredPositions(storage);
     delivery =
         new DeliveryService(

@@ -219,6 +219,13 @@ public final class Block {
     return getLastPosition() - (getRecordCount() - 1 - recordIndex);
   }
 
+  /** Returns how many of the block's first bytes {@link #getKeyHash} needs. */
+  public int getKeyHashesEndBytes() {
+    return isCompressed()
+        ? BlockPages.INDEX_OFFSET + getRecordCount() * Long.BYTES
+        : HEADER_BYTES + getRecordCount() * INDEX_ENTRY_BYTES;
+  }
+
   public long getKeyHash(int recordIndex) {
     return getLong(
         isCompressed()

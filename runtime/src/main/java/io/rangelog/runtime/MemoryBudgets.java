@@ -167,6 +167,11 @@ public record MemoryBudgets(
     return getBaseBytes() / 4;
   }
 
+  /** Returns the limit on the unwritten tables of the key indexes, and on the others' headers. */
+  public long getKeyIndexBytes() {
+    return scaleToHeap(getBaseBytes() / 16);
+  }
+
   public long getTailCacheBytes() {
     return Math.min(64 << 20, directBytes / 4);
   }
@@ -247,6 +252,7 @@ public record MemoryBudgets(
             getRecordBufferBytes() / 4 * 15 + getTailCacheHeapBytes(),
             getTailCacheBytes()),
         new Row("compression of blocks", COMPRESSION_BYTES, 0),
+        new Row("key indexes", getKeyIndexBytes(), 0),
         new Row("chunk cache", chunkBytes / CHUNK_HEAP_WEIGHT, chunkBytes),
         // ZGC rounds a request of 4 MiB up to 6 MiB.
         new Row("client buffers", clientBytes / 2 * 3, clientBytes),

@@ -12,6 +12,12 @@ public interface Storage
   /** Returns the random ID that the data directory received when it was initialized. */
   long getDiskId();
 
+  /**
+   * Starts to index the streams by key, within {@code maxHeapBytes}. Release 0.4 would never delete
+   * those files. Any thread may call this, and later calls have no effect.
+   */
+  void enableKeyIndexes(long maxHeapBytes);
+
   /** Returns which earlier processes' durable writes the disk provably holds. */
   DiskGeneration getDiskGeneration();
 

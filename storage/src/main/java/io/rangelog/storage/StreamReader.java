@@ -57,6 +57,19 @@ public interface StreamReader {
       Consumer<T> callback);
 
   /**
+   * Reads the first or the last blocks that have a key hash, as {@link #readConverted} does. It
+   * stops soon after {@code maxBytes} are read, or are returned in their plain size. Where the key
+   * index is missing or damaged, it reads all blocks, so a backward query may get an earlier part.
+   */
+  <T> void readKeyBlocks(
+      long streamId,
+      KeyQuery query,
+      int maxBytes,
+      Function<KeyBlocks, T> converter,
+      EventLoop loop,
+      Consumer<T> callback);
+
+  /**
    * Tells that the block after {@code previousPosition} did not decompress, although its checksum
    * was right. The local copy, if there is one, is then verified and repaired.
    */

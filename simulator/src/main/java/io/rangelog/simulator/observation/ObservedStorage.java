@@ -1,5 +1,7 @@
 package io.rangelog.simulator.observation;
 
+import io.rangelog.storage.KeyBlocks;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.DiskSpace;
@@ -158,6 +160,22 @@ public final class ObservedStorage implements Storage {
   @Override
   public void reportDamage(long streamId, long previousPosition, MalformedDataException cause) {
     delegate.reportDamage(streamId, previousPosition, cause);
+  }
+
+  @Override
+  public <T> void readKeyBlocks(
+      long streamId,
+      KeyQuery query,
+      int maxBytes,
+      Function<KeyBlocks, T> converter,
+      EventLoop loop,
+      Consumer<T> callback) {
+    delegate.readKeyBlocks(streamId, query, maxBytes, converter, loop, callback);
+  }
+
+  @Override
+  public void enableKeyIndexes(long maxHeapBytes) {
+    delegate.enableKeyIndexes(maxHeapBytes);
   }
 
   @Override

@@ -12,13 +12,13 @@ final class FileNames {
   static final Pattern CATALOG = Pattern.compile("catalog-(\\d{1,18})");
   static final Pattern STREAM_DATA = Pattern.compile("stream-([0-9a-f]{16})-(\\d{1,18})\\.data");
   static final Pattern STREAM_FILE =
-      Pattern.compile("stream-([0-9a-f]{16})-(\\d{1,18})\\.(?:data|index|gap)");
+      Pattern.compile("stream-([0-9a-f]{16})-(\\d{1,18})\\.(?:data|index|keys|gap)");
   static final Pattern STREAM_GAP = Pattern.compile("stream-([0-9a-f]{16})-(\\d{1,18})\\.gap");
 
   /** Matches the catalog, state and stream files, and captures the file number. */
   private static final Pattern NUMBERED =
       Pattern.compile(
-          "(?:catalog|state-[a-z0-9-]+|stream-[0-9a-f]{16})-(\\d{1,18})(?:\\.data|\\.index|\\.gap|\\.copy)?");
+          "(?:catalog|state-[a-z0-9-]+|stream-[0-9a-f]{16})-(\\d{1,18})(?:\\.data|\\.index|\\.keys|\\.gap|\\.copy)?");
 
   private final AtomicLong nextNumber = new AtomicLong(1);
 

@@ -1,5 +1,7 @@
 package io.rangelog.storage.engine;
 
+import io.rangelog.storage.KeyBlocks;
+import io.rangelog.storage.KeyQuery;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
@@ -271,6 +273,25 @@ public final class LogStorage implements Storage {
   @Override
   public void reportDamage(long streamId, long previousPosition, MalformedDataException cause) {
     streams.reportDamage(streamId, previousPosition, cause);
+  }
+
+  @Override
+  public <T> void readKeyBlocks(
+      long streamId,
+      KeyQuery query,
+      int maxBytes,
+      Function<KeyBlocks, T> converter,
+      EventLoop loop,
+      Consumer<T> callback) {
+    streams.readKeyBlocks(
+        streamId, query, maxBytes, converter, result -> loop.execute(() -> callback.accept(result)));
+  }
+
+  @Override
+  public void enableKeyIndexes(long maxHeapBytes) {
+    streams
+        .getKeyIndexer()
+        .enable(maxHeapBytes, () -> getDiskSpace().getNumber() <= DiskSpace.LOW.getNumber());
   }
 
   @Override

@@ -107,6 +107,10 @@ public final class StoredStream {
     return getFileName(streamId, fileNumber, ".index");
   }
 
+  String getKeyIndexFileName() {
+    return getFileName(streamId, fileNumber, ".keys");
+  }
+
   /** Returns the last position of the last appended block, or 0. */
   public long getLastPosition() {
     CachedBlocks blocks = cachedBlocks;
@@ -211,6 +215,7 @@ public final class StoredStream {
     try {
       disk.delete(getDataFileName());
       disk.delete(getIndexFileName());
+      disk.delete(getKeyIndexFileName());
     } finally {
       fileLock.unlock();
     }

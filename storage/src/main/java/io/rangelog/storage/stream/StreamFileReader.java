@@ -1,5 +1,6 @@
 package io.rangelog.storage.stream;
 
+import io.rangelog.storage.keyindex.BlockSpan;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
@@ -93,6 +94,34 @@ final class StreamFileReader {
     LOGGER.warn("Cannot read {}: {}", stream.getDataFileName(), cause.toString());
     return StreamIndex.findScanStart(
         disk, stream, position, stream.writtenBytes, config.indexIntervalBytes());
+  }
+
+  /**
+   * Reads like {@link #read}, up to the size of an indexed span. Its offset spares a search of the
+   * sparse index, but is only a hint.
+   */
+  List<Block> readSpan(StoredStream stream, BlockSpan span, Consumer<BlockBoundary> onDamage) {
+    List<Block> blocks = new ArrayList<>();
+    try (DiskFile file = disk.open(stream.getDataFileName(), Disk.OpenMode.EXISTING_DIRECT)) {
+      BlockScanner scanner =
+          new BlockScanner(
+              directReader,
+              file,
+              stream.getStreamId(),
+              Math.min(span.offsetBytes(), stream.writtenBytes),
+              stream.writtenBytes,
+              Math.min(span.sizeBytes(), DirectReader.MAX_WINDOW_BYTES));
+      long position = span.afterPosition();
+      do {
+        blocks.add(scanner.readBlockAfter(position));
+        position = blocks.getLast().getLastPosition();
+      } while (position < span.throughPosition() && scanner.isNextBlockLoaded());
+    } catch (IOException | MalformedDataException e) {
+      LOGGER.debug("No block of {} is at its hint: {}", stream.getDataFileName(), e.toString());
+    }
+    return blocks.isEmpty()
+        ? read(stream, span.afterPosition(), span.throughPosition(), span.sizeBytes(), onDamage)
+        : blocks;
   }
 
   byte[] readUnverifiedBlock(StoredStream stream, long offset) {

@@ -27,6 +27,7 @@ public final class StreamFlusher {
   private final TailCache cache;
   private final StreamFileWriter writer;
   private final BlockOverwriter overwriter;
+  private final KeyIndexer keyIndexer;
   private final DiskQueue flushQueue;
 
   // Separate, because a flush that waits for space must not block the deletion that frees it.
@@ -39,7 +40,8 @@ public final class StreamFlusher {
 
   private record Batch(List<StoredStream> streams, long endAddress) {}
 
-  StreamFlusher(StorageConfig config, Disk disk, TailCache cache) {
+  StreamFlusher(StorageConfig config, Disk disk, TailCache cache, KeyIndexer keyIndexer) {
+    this.keyIndexer = keyIndexer;
     this.config = config;
     this.disk = disk;
     this.cache = cache;
@@ -194,6 +196,7 @@ public final class StreamFlusher {
   private void writeBatch(Batch batch) throws IOException {
     for (StoredStream stream : batch.streams()) {
       writeDataFile(stream, () -> writer.writeDurableBlocks(stream, getMinDirectBytes()));
+      keyIndexer.requestUpdate(stream);
     }
   }
 

@@ -100,6 +100,10 @@ public final class StreamScrubber {
           if (verification.next() == Verification.Next.DAMAGED_BLOCK) {
             streams.reportDamage(stream, end);
           }
+          if (verification.next() == Verification.Next.NOTHING) {
+            // Builds the index of an earlier release's stream, and one that a crash has cut.
+            streams.getKeyIndexer().requestUpdate(stream);
+          }
           // The minimum charges a small file for its seek.
           long costBytes =
               Math.max(end.offsetBytes() - start.offsetBytes(), config.indexIntervalBytes());

@@ -1,5 +1,8 @@
 package io.rangelog.storage.stream;
 
+import io.rangelog.storage.keyindex.BlockSpan;
+import io.rangelog.storage.KeyBlocks;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Disk;
@@ -45,6 +48,7 @@ public final class StreamTable {
   private final Long2ObjectHashMap<CompactStream> unloadedStreams = new Long2ObjectHashMap<>();
 
   private final TailCache cache;
+  private final KeyIndexer keyIndexer;
   private final StreamFlusher flusher;
   private final List<StreamFileWriter> commitWriters;
   private final StreamFileReader recoveryReader;
@@ -55,13 +59,18 @@ public final class StreamTable {
 
   public StreamTable(StorageConfig config, Disk disk) {
     this.cache = new TailCache(config, disk);
-    this.flusher = new StreamFlusher(config, disk, cache);
+    this.keyIndexer = new KeyIndexer(config, disk, cache, this::findReadableStream);
+    this.flusher = new StreamFlusher(config, disk, cache, keyIndexer);
     this.commitWriters =
         Stream.generate(() -> new StreamFileWriter(config, disk, cache))
             .limit(disk.getWriteConcurrency())
             .toList();
     this.recoveryReader = new StreamFileReader(config, disk, ReadErrorPolicy.THROW);
     this.readThreads = new ReadThreads(config, disk);
+  }
+
+  public KeyIndexer getKeyIndexer() {
+    return keyIndexer;
   }
 
   public StreamFlusher getFlusher() {
@@ -209,6 +218,7 @@ public final class StreamTable {
     if (stream != null) {
       trimCacheIndex(stream);
       releasedStreams.add(stream);
+      keyIndexer.finishStream(stream);
     }
   }
 
@@ -260,6 +270,41 @@ public final class StreamTable {
                     maxBytes,
                     boundary -> reportDamage(stream, boundary))),
         result -> loop.execute(() -> callback.accept(result)));
+  }
+
+  /** Implements {@code StreamReader.readKeyBlocks}, with both functions on a disk thread. */
+  public <T> void readKeyBlocks(
+      long streamId,
+      KeyQuery query,
+      int maxBytes,
+      Function<KeyBlocks, T> converter,
+      Consumer<T> callback) {
+    readThreads.submitRead(
+        reader -> {
+          StoredStream stream = findReadableStream(streamId);
+          if (stream == null || query.throughPosition() > stream.getLastPosition()) {
+            return converter.apply(KeyBlocks.UNAVAILABLE);
+          }
+          KeyReader keyReader =
+              new KeyReader(
+                  rest -> keyIndexer.findSpan(stream, rest),
+                  span -> readSpan(reader, stream, span, maxBytes));
+          return converter.apply(keyReader.readBlocks(query, maxBytes));
+        },
+        callback);
+  }
+
+  private List<Block> readSpan(
+      StreamFileReader reader, StoredStream stream, BlockSpan span, int maxUnindexedBytes) {
+    int maxBytes = span.isIndexed() ? span.sizeBytes() : maxUnindexedBytes;
+    List<Block> cached = readCached(stream, span.afterPosition(), span.throughPosition(), maxBytes);
+    if (cached != null) {
+      return cached;
+    }
+    Consumer<BlockBoundary> onDamage = boundary -> reportDamage(stream, boundary);
+    return span.isIndexed()
+        ? reader.readSpan(stream, span, onDamage)
+        : reader.read(stream, span.afterPosition(), span.throughPosition(), maxBytes, onDamage);
   }
 
   /** Implements {@code StreamRepair.readUnverifiedBlock}, with the callback on a disk thread. */

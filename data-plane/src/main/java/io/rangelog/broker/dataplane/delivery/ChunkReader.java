@@ -43,7 +43,8 @@ final class ChunkReader {
     }
 
     ChunkCache.Key createKey() {
-      return new ChunkCache.Key(streamId, isRemote() ? intervals : IntervalSet.ALL);
+      boolean isSelective = isRemote() || intervals.isSingleHash();
+      return new ChunkCache.Key(streamId, isSelective ? intervals : IntervalSet.ALL);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.rangelog.broker.dataplane.delivery;
 
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.StreamReader;
@@ -34,12 +35,40 @@ final class LocalBlockSource implements BlockSource {
   @Override
   public <T> void readBlocks(
       Request request, Function<Result, T> converter, EventLoop loop, Consumer<T> callback) {
+    if (request.intervals().isSingleHash()) {
+      readKeyBlocks(request, /* isBackward= */ false, converter, loop, callback);
+      return;
+    }
     storage.readConverted(
         request.streamId(),
         request.afterPosition(),
         request.throughPosition(),
         estimateStoredBytes(request),
         blocks -> converter.apply(createResult(request, blocks)),
+        loop,
+        callback);
+  }
+
+  @Override
+  public <T> void readLastBlocks(
+      Request request, Function<Result, T> converter, EventLoop loop, Consumer<T> callback) {
+    readKeyBlocks(request, /* isBackward= */ true, converter, loop, callback);
+  }
+
+  private <T> void readKeyBlocks(
+      Request request,
+      boolean isBackward,
+      Function<Result, T> converter,
+      EventLoop loop,
+      Consumer<T> callback) {
+    long keyHash = request.intervals().getIntervals().getFirst().first();
+    storage.readKeyBlocks(
+        request.streamId(),
+        new KeyQuery(keyHash, request.afterPosition(), request.throughPosition(), isBackward),
+        request.maxBytes(),
+        found ->
+            converter.apply(
+                new Result(found.blocks(), found.afterPosition(), found.throughPosition())),
         loop,
         callback);
   }

@@ -2,6 +2,7 @@ package io.rangelog.broker.dataplane.delivery;
 
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
+import io.rangelog.protocol.Delivery;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
@@ -357,7 +358,15 @@ final class StreamSubscribers {
   }
 
   private ChunkReader.Request createRequest(Subscription subscription) {
-    return new ChunkReader.Request(streamId, view, subscription.intervals, subscription.position);
+    // A source that selects records would otherwise reveal which hashes of a prefix have any.
+    IntervalSet intervals =
+        subscription.consumer.isPositionsOnly()
+            ? IntervalSet.copyOf(
+                subscription.intervals.getIntervals().stream()
+                    .map(Delivery::widenToPrefix)
+                    .toList())
+            : subscription.intervals;
+    return new ChunkReader.Request(streamId, view, intervals, subscription.position);
   }
 
   private long getMaxPosition(Subscription subscription) {

@@ -23,7 +23,7 @@ public final class LookupService {
     LookupBarriers barriers = new LookupBarriers(context.loop(), produce::findLeader);
     this.workers =
         delivery.listLoops().stream()
-            .map(loop -> new LookupWorker(loop, context.loop(), delivery, barriers))
+            .map(loop -> new LookupWorker(loop, context, delivery, barriers))
             .toList();
   }
 

@@ -1,5 +1,7 @@
 package io.rangelog.broker.dataplane.lookup;
 
+import io.rangelog.broker.dataplane.common.DataContext;
+import io.rangelog.storage.StreamReader;
 import io.rangelog.broker.dataplane.delivery.BlockSource;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.delivery.StreamView;
@@ -45,6 +47,7 @@ final class LookupWorker {
 
   private final EventLoop loop;
   private final EventLoop dataLoop;
+  private final StreamReader storage;
   private final DeliveryService delivery;
   private final Map<Long, WatchedView> viewsByStreamId = new LinkedHashMap<>();
   private final CoalescedTask barrierTask;
@@ -52,9 +55,10 @@ final class LookupWorker {
   private boolean isSweeping;
 
   LookupWorker(
-      EventLoop loop, EventLoop dataLoop, DeliveryService delivery, LookupBarriers barriers) {
+      EventLoop loop, DataContext context, DeliveryService delivery, LookupBarriers barriers) {
     this.loop = loop;
-    this.dataLoop = dataLoop;
+    this.dataLoop = context.loop();
+    this.storage = context.storage();
     this.delivery = delivery;
     this.barrierTask =
         new CoalescedTask(
@@ -68,6 +72,10 @@ final class LookupWorker {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  StreamReader getStorage() {
+    return storage;
   }
 
   /** Prefers the local copy, whose index answers sooner than that of the archive. */

@@ -158,6 +158,7 @@ final class RunSearch {
           return new ReadResult(searched, record);
         }
       } catch (MalformedDataException e) {
+        worker.getStorage().reportDamage(run.getStreamId(), block.getPreviousPosition(), e);
         return new ReadResult(new Span(0, 0), Optional.empty());
       }
     }

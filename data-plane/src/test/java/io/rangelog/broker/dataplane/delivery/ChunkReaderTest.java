@@ -2,6 +2,8 @@ package io.rangelog.broker.dataplane.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.rangelog.storage.KeyBlocks;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.IntervalSet;
@@ -188,6 +190,17 @@ class ChunkReaderTest {
   }
 
   private static class EmptyStorage implements StreamReader {
+  @Override
+  public <T> void readKeyBlocks(
+      long streamId,
+      KeyQuery query,
+      int maxBytes,
+      Function<KeyBlocks, T> converter,
+      EventLoop loop,
+      Consumer<T> callback) {
+      throw new AssertionError("only a read of a single hash uses the key index");
+    }
+
     @Override
     public @Nullable List<Block> readCached(
         long streamId, long afterPosition, long throughPosition, int maxBytes) {
