@@ -37,6 +37,16 @@ class BrokerFuzzTest {
 
   @FuzzTest
   void sendFrames(FuzzedDataProvider data) {
+    checkFrames(data, CLIENT_FRAME_TYPES);
+  }
+
+  @FuzzTest
+  void sendLookups(FuzzedDataProvider data) {
+    checkFrames(
+        data, List.of(FrameType.LOOKUP_REQUEST, FrameType.PRODUCE, FrameType.CONTROL_REQUEST));
+  }
+
+  private static void checkFrames(FuzzedDataProvider data, List<FrameType> types) {
     FuzzedCluster cluster = new FuzzedCluster(data.consumeBoolean() ? 3 : 1);
     TestTopic topic = cluster.createTopic("fuzzed");
     // It decodes every record that the fuzzed producers get stored.
@@ -46,7 +56,7 @@ class BrokerFuzzTest {
     ClientConnection control =
         cluster.connect(topic.leaderAddress(), ConnectionKind.CLIENT_CONTROL);
 
-    runSteps(cluster, topic, data);
+    runSteps(cluster, topic, data, types);
 
     cluster.scheduler.runFor(MAX_STEP_MILLIS * FuzzedCluster.MILLISECOND_NANOS);
     assertThat(List.of(consumer, producer, control)).noneMatch(connection -> connection.closed);
@@ -78,11 +88,12 @@ class BrokerFuzzTest {
     checkService(cluster);
   }
 
-  private static void runSteps(FuzzedCluster cluster, TestTopic topic, FuzzedDataProvider data) {
+  private static void runSteps(
+      FuzzedCluster cluster, TestTopic topic, FuzzedDataProvider data, List<FrameType> types) {
     FrameGenerator generator = new FrameGenerator(data, topic);
     Map<ConnectionKey, ClientConnection> connections = new LinkedHashMap<>();
     for (int step = 0; step < MAX_STEP_COUNT && data.remainingBytes() > 0; step++) {
-      FrameType type = data.pickValue(CLIENT_FRAME_TYPES);
+      FrameType type = data.pickValue(types);
       String address =
           data.consumeBoolean() ? data.pickValue(cluster.addresses) : topic.leaderAddress();
       ConnectionKey key = new ConnectionKey(address, getConnectionKind(type));
@@ -143,6 +154,7 @@ class BrokerFuzzTest {
     return switch (type) {
       case PRODUCE, BARRIER_REQUEST -> ConnectionKind.CLIENT_PRODUCE;
       case SUBSCRIBE, CREDIT -> ConnectionKind.CLIENT_CONSUME;
+      case LOOKUP_REQUEST -> ConnectionKind.CLIENT_LOOKUP;
       default -> ConnectionKind.CLIENT_CONTROL;
     };
   }

@@ -15,6 +15,7 @@ import io.rangelog.protocol.proto.Credit;
 import io.rangelog.protocol.proto.DeliveryStatus;
 import io.rangelog.protocol.proto.Failure;
 import io.rangelog.protocol.proto.Hello;
+import io.rangelog.protocol.proto.LookupResponse;
 import io.rangelog.protocol.proto.ProduceRejection;
 import io.rangelog.protocol.proto.Redirect;
 import io.rangelog.protocol.proto.RouteHint;
@@ -98,6 +99,7 @@ final class ClientConnection implements ConnectionHandler {
       case PRODUCE_REJECTION -> Messages.parse(ProduceRejection.parser(), payload);
       case BARRIER_RESPONSE -> Messages.parse(BarrierResponse.parser(), payload);
       case DELIVERY_STATUS -> Messages.parse(DeliveryStatus.parser(), payload);
+      case LOOKUP_RESPONSE -> Messages.parse(LookupResponse.parser(), payload);
       case REDIRECT -> Messages.parse(Redirect.parser(), payload);
       case CHANNEL_BATCH -> {
         ChannelBatch batch = new ChannelBatch(payload);

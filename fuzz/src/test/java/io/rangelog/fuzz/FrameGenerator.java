@@ -14,6 +14,7 @@ import io.rangelog.protocol.WireWriter;
 import io.rangelog.protocol.proto.BarrierRequest;
 import io.rangelog.protocol.proto.ControlRequest;
 import io.rangelog.protocol.proto.Credit;
+import io.rangelog.protocol.proto.LookupRequest;
 import io.rangelog.protocol.proto.Subscribe;
 import io.rangelog.simulated.SimulatedProcess;
 
@@ -69,6 +70,8 @@ final class FrameGenerator {
           fillMessage(BarrierRequest.newBuilder().setTopicId(topic.topicId())).toByteArray();
       case SUBSCRIBE ->
           fillMessage(Subscribe.newBuilder().setStreamId(topic.streamId())).toByteArray();
+      case LOOKUP_REQUEST ->
+          fillMessage(LookupRequest.newBuilder().setTopicId(topic.topicId())).toByteArray();
       case CREDIT -> fillMessage(Credit.newBuilder().setSizeBytes(1 << 20)).toByteArray();
       default -> generateBytes();
     };

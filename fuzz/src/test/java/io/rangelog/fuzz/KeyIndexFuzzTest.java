@@ -2,22 +2,22 @@ package io.rangelog.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
+import com.code_intelligence.jazzer.api.FuzzedDataProvider;
+import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.storage.keyindex.BlockSpan;
+import io.rangelog.storage.keyindex.StreamKeyIndex;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
-import com.code_intelligence.jazzer.junit.FuzzTest;
-import com.code_intelligence.jazzer.api.FuzzedDataProvider;
-import java.io.IOException;
-import io.rangelog.storage.KeyQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import io.rangelog.storage.keyindex.StreamKeyIndex;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.BeforeAll;
 
 /**
@@ -71,7 +71,10 @@ class KeyIndexFuzzTest {
       boolean isBackward = block.getLastPosition() % 2 == 0;
       KeyQuery query =
           new KeyQuery(
-              block.getKeyHash(0), block.getPreviousPosition(), block.getLastPosition(), isBackward);
+              block.getKeyHash(0),
+              block.getPreviousPosition(),
+              block.getLastPosition(),
+              isBackward);
       BlockSpan span = index.findSpan(query);
       assertThat(correctsChecksums || span != null).isTrue();
       assertThat(span == null || query.overlaps(span.afterPosition(), span.throughPosition()))
@@ -88,10 +91,12 @@ class KeyIndexFuzzTest {
     int headerChecksum = computeChecksum(bytes, 0, HEADER_BYTES);
     table.putInt(HEADER_BYTES - Integer.BYTES, headerChecksum);
     int pageOffset = HEADER_BYTES + (int) SIZES.tableSpanCount() * SPAN_BYTES;
-    int pageEnd = Math.clamp(table.getInt(PAGE_END_OFFSET), pageOffset + Integer.BYTES, bytes.length);
+    int pageEnd =
+        Math.clamp(table.getInt(PAGE_END_OFFSET), pageOffset + Integer.BYTES, bytes.length);
     for (int offset = HEADER_BYTES; offset <= pageOffset; offset += SPAN_BYTES) {
       int end = offset < pageOffset ? offset + SPAN_BYTES : pageEnd;
-      table.putInt(end - Integer.BYTES, computeChecksum(bytes, offset, end) ^ headerChecksum ^ offset);
+      table.putInt(
+          end - Integer.BYTES, computeChecksum(bytes, offset, end) ^ headerChecksum ^ offset);
     }
   }
 

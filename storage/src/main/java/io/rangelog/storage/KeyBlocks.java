@@ -1,4 +1,5 @@
 package io.rangelog.storage;
+
 import io.rangelog.protocol.Block;
 import java.util.List;
 

@@ -1,7 +1,5 @@
 package io.rangelog.simulator.observation;
 
-import io.rangelog.storage.KeyBlocks;
-import io.rangelog.storage.KeyQuery;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.protocol.proto.DiskSpace;
@@ -10,6 +8,8 @@ import io.rangelog.runtime.MachineMemory;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
 import io.rangelog.storage.DiskGeneration;
+import io.rangelog.storage.KeyBlocks;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StateLog;
 import io.rangelog.storage.Storage;

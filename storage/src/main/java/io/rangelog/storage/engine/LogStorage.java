@@ -1,7 +1,5 @@
 package io.rangelog.storage.engine;
 
-import io.rangelog.storage.KeyBlocks;
-import io.rangelog.storage.KeyQuery;
 import com.google.protobuf.ByteString;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
@@ -14,6 +12,8 @@ import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
 import io.rangelog.storage.DiskGeneration;
 import io.rangelog.storage.DiskGenerationHistory;
+import io.rangelog.storage.KeyBlocks;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StateLog;
 import io.rangelog.storage.Storage;
@@ -284,7 +284,11 @@ public final class LogStorage implements Storage {
       EventLoop loop,
       Consumer<T> callback) {
     streams.readKeyBlocks(
-        streamId, query, maxBytes, converter, result -> loop.execute(() -> callback.accept(result)));
+        streamId,
+        query,
+        maxBytes,
+        converter,
+        result -> loop.execute(() -> callback.accept(result)));
   }
 
   @Override

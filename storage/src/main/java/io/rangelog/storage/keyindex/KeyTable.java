@@ -1,19 +1,20 @@
 package io.rangelog.storage.keyindex;
-import io.rangelog.protocol.SpanSet;
-import org.agrona.collections.IntArrayList;
-import java.util.Arrays;
-import io.rangelog.storage.BlockBoundary;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
-import io.rangelog.runtime.DiskFile;
-import java.io.IOException;
-import io.rangelog.storage.KeyQuery;
-import java.util.List;
+
 import io.rangelog.protocol.MalformedDataException;
-import org.jspecify.annotations.Nullable;
+import io.rangelog.protocol.SpanSet;
 import io.rangelog.protocol.WireReader;
 import io.rangelog.protocol.WireWriter;
+import io.rangelog.runtime.DiskFile;
+import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.KeyQuery;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The header of one stored table. A search reads one page, and then the spans that it names. The
@@ -81,7 +82,8 @@ final class KeyTable {
 
   /** Throws {@link MalformedDataException} unless an intact header is at {@code fileOffset}. */
   static KeyTable readHeader(DiskFile file, long fileOffset) throws IOException {
-    return new KeyTable(readBytes(file, fileOffset, computeHeaderBytes(MAX_BUCKET_BITS)), fileOffset);
+    return new KeyTable(
+        readBytes(file, fileOffset, computeHeaderBytes(MAX_BUCKET_BITS)), fileOffset);
   }
 
   static int computeBucketBits(int entryCount) {
@@ -202,7 +204,9 @@ final class KeyTable {
     int offset = reader.getOffset() + (int) skippedCount * ENTRY_BYTES;
     for (int index = 0; index < entryCount; index++, offset += ENTRY_BYTES) {
       int entry =
-          (bytes[offset] & 0xff) | (bytes[offset + 1] & 0xff) << 8 | (bytes[offset + 2] & 0xff) << 16;
+          (bytes[offset] & 0xff)
+              | (bytes[offset + 1] & 0xff) << 8
+              | (bytes[offset + 2] & 0xff) << 16;
       if ((entry ^ firstEntry) < spanCount) {
         spanIndexes.addInt(entry ^ firstEntry);
       }

@@ -1,13 +1,14 @@
 package io.rangelog.storage.keyindex;
-import org.agrona.collections.IntArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
+
 import io.rangelog.protocol.Block;
+import io.rangelog.protocol.SortedLists;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.KeyQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
-import io.rangelog.protocol.SortedLists;
 
 /**
  * The next table of a stream, which can be searched while it grows. An <i>entry</i> is the lower

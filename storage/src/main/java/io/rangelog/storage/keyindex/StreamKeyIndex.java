@@ -1,24 +1,25 @@
 package io.rangelog.storage.keyindex;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+
 import io.rangelog.protocol.Block;
-import io.rangelog.storage.BlockBoundary;
-import java.nio.ByteBuffer;
+import io.rangelog.protocol.MalformedDataException;
+import io.rangelog.protocol.SortedLists;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.DiskFile;
 import io.rangelog.runtime.DiskFullException;
-import java.io.IOException;
+import io.rangelog.runtime.UnreadableFileException;
+import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.KeyQuery;
+import io.rangelog.storage.Sectors;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.rangelog.protocol.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.rangelog.storage.Sectors;
-import io.rangelog.protocol.SortedLists;
-import java.util.stream.Stream;
-import io.rangelog.runtime.UnreadableFileException;
 
 /**
  * The stored tables of one stream, and the next one. Any disk thread may search it and add blocks,
@@ -166,7 +167,7 @@ public final class StreamKeyIndex {
     boolean isWritten = tryWriteBytes(bytes, fileOffset);
     synchronized (this) {
       // Otherwise a search has found an earlier table damaged.
-      if (sealed.equals(builder)) {
+      if (sealed == builder) {
         dropBuilder();
         if (isWritten) {
           setTables(

@@ -1,27 +1,28 @@
 package io.rangelog.storage.stream;
-import java.util.concurrent.atomic.AtomicLong;
+
 import io.rangelog.protocol.Block;
+import io.rangelog.runtime.Disk;
+import io.rangelog.runtime.DiskQueue;
 import io.rangelog.storage.BlockBoundary;
+import io.rangelog.storage.KeyQuery;
+import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.keyindex.BlockSpan;
-import java.util.function.BooleanSupplier;
+import io.rangelog.storage.keyindex.StreamKeyIndex;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Comparator;
-import io.rangelog.runtime.Disk;
-import io.rangelog.runtime.DiskQueue;
-import java.io.IOException;
-import io.rangelog.storage.KeyQuery;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
-import io.rangelog.storage.StorageConfig;
-import io.rangelog.storage.keyindex.StreamKeyIndex;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the key indexes of all streams up to date and within their memory, on a disk thread of its

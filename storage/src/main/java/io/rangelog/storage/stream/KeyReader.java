@@ -1,11 +1,12 @@
 package io.rangelog.storage.stream;
-import java.util.ArrayList;
+
 import io.rangelog.protocol.Block;
-import io.rangelog.storage.keyindex.BlockSpan;
-import java.util.function.Function;
 import io.rangelog.storage.KeyBlocks;
 import io.rangelog.storage.KeyQuery;
+import io.rangelog.storage.keyindex.BlockSpan;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One read of the blocks that have a key hash, on a disk thread. */

@@ -1,6 +1,5 @@
 package io.rangelog.storage.stream;
 
-import io.rangelog.storage.keyindex.BlockSpan;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.Limits;
 import io.rangelog.protocol.MalformedDataException;
@@ -9,6 +8,7 @@ import io.rangelog.runtime.DiskFile;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.StorageConfig;
 import io.rangelog.storage.Verification;
+import io.rangelog.storage.keyindex.BlockSpan;
 import io.rangelog.storage.proto.CatalogEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

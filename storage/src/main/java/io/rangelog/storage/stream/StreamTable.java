@@ -1,16 +1,16 @@
 package io.rangelog.storage.stream;
 
-import io.rangelog.storage.keyindex.BlockSpan;
-import io.rangelog.storage.KeyBlocks;
-import io.rangelog.storage.KeyQuery;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.MalformedDataException;
 import io.rangelog.runtime.Disk;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.storage.BlockBoundary;
 import io.rangelog.storage.DamageListener;
+import io.rangelog.storage.KeyBlocks;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.storage.RecoveredStream;
 import io.rangelog.storage.StorageConfig;
+import io.rangelog.storage.keyindex.BlockSpan;
 import io.rangelog.storage.proto.CatalogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;

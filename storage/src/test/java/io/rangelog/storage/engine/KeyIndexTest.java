@@ -3,21 +3,21 @@ package io.rangelog.storage.engine;
 import static io.rangelog.storage.engine.StorageFixture.SECOND_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicReference;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
-import java.util.Deque;
-import java.util.stream.IntStream;
 import io.rangelog.storage.KeyBlocks;
 import io.rangelog.storage.KeyQuery;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.SortedSet;
 import io.rangelog.storage.Storage;
 import io.rangelog.storage.StorageConfig;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -91,7 +91,10 @@ class KeyIndexTest {
     }
 
     switch ((int) (seed % 3)) {
-      case 0 -> fixture.disk.truncateFile(getIndexFile(), (int) sizeBytes / 2);
+      case 0 -> {
+        fixture.disk.truncateFile(getIndexFile(), (int) sizeBytes / 2);
+        fixture.restart().enableKeyIndexes(HEAP_BYTES);
+      }
       case 1 -> fixture.disk.makeSectorUnreadable(getIndexFile(), sizeBytes / 2);
       default ->
           fixture
@@ -168,7 +171,9 @@ class KeyIndexTest {
       long endPosition = builder.getLastPosition();
       long after = fixture.random.nextBoolean() ? 0 : fixture.random.nextLong(endPosition);
       long through =
-          fixture.random.nextBoolean() ? endPosition : fixture.random.nextLong(after, endPosition) + 1;
+          fixture.random.nextBoolean()
+              ? endPosition
+              : fixture.random.nextLong(after, endPosition) + 1;
       assertQuery(new KeyQuery(hash, after, through, count % 2 == 0));
     }
   }
@@ -218,7 +223,8 @@ class KeyIndexTest {
                 found.throughPosition()),
         fixture.controlLoop,
         result::set);
-    fixture.waitUntil(() -> result.get() != null);
+    fixture.waitUntil(() -> result.get() != null || !fixture.fatalErrors.isEmpty());
+    assertThat(fixture.fatalErrors).isEmpty();
     return result.get();
   }
 

@@ -1,8 +1,8 @@
 package io.rangelog.broker.dataplane.delivery;
 
-import io.rangelog.storage.KeyQuery;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.storage.StreamReader;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;

@@ -2,8 +2,8 @@ package io.rangelog.broker.dataplane.delivery;
 
 import static io.rangelog.protocol.Invariants.checkInvariant;
 
-import io.rangelog.protocol.Delivery;
 import io.rangelog.broker.dataplane.common.DataPlaneConfig;
+import io.rangelog.protocol.Delivery;
 import io.rangelog.protocol.HashInterval;
 import io.rangelog.protocol.IntervalSet;
 import io.rangelog.protocol.proto.Redirect;

@@ -1,13 +1,13 @@
 package io.rangelog.broker.dataplane.lookup;
 
 import io.rangelog.broker.dataplane.common.DataContext;
-import io.rangelog.storage.StreamReader;
 import io.rangelog.broker.dataplane.delivery.BlockSource;
 import io.rangelog.broker.dataplane.delivery.DeliveryService;
 import io.rangelog.broker.dataplane.delivery.StreamView;
 import io.rangelog.protocol.Block;
 import io.rangelog.runtime.CoalescedTask;
 import io.rangelog.runtime.EventLoop;
+import io.rangelog.storage.StreamReader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,8 +2,6 @@ package io.rangelog.broker.dataplane.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.rangelog.storage.KeyBlocks;
-import io.rangelog.storage.KeyQuery;
 import io.rangelog.protocol.Block;
 import io.rangelog.protocol.BlockBuilder;
 import io.rangelog.protocol.IntervalSet;
@@ -13,6 +11,8 @@ import io.rangelog.protocol.WireWriter;
 import io.rangelog.runtime.EventLoop;
 import io.rangelog.simulated.Scheduler;
 import io.rangelog.simulated.SimulatedProcess;
+import io.rangelog.storage.KeyBlocks;
+import io.rangelog.storage.KeyQuery;
 import io.rangelog.storage.StreamReader;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,14 +190,14 @@ class ChunkReaderTest {
   }
 
   private static class EmptyStorage implements StreamReader {
-  @Override
-  public <T> void readKeyBlocks(
-      long streamId,
-      KeyQuery query,
-      int maxBytes,
-      Function<KeyBlocks, T> converter,
-      EventLoop loop,
-      Consumer<T> callback) {
+    @Override
+    public <T> void readKeyBlocks(
+        long streamId,
+        KeyQuery query,
+        int maxBytes,
+        Function<KeyBlocks, T> converter,
+        EventLoop loop,
+        Consumer<T> callback) {
       throw new AssertionError("only a read of a single hash uses the key index");
     }
 
