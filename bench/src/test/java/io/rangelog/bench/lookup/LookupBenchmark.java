@@ -2,30 +2,30 @@ package io.rangelog.bench.lookup;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import io.rangelog.client.ConsumerOptions;
-import java.time.Duration;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import java.util.Optional;
-import io.rangelog.client.RangelogClient;
-import java.util.SplittableRandom;
-import io.rangelog.client.StartPosition;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import io.rangelog.client.Consumer;
+import io.rangelog.client.ConsumerOptions;
 import io.rangelog.client.ConsumerRecord;
 import io.rangelog.client.Producer;
+import io.rangelog.client.RangelogClient;
+import io.rangelog.client.StartPosition;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
@@ -123,7 +123,8 @@ public final class LookupBenchmark {
       }
       AtomicBoolean isEvicting = new AtomicBoolean(true);
       CompletableFuture<Void> evictor = startThread(() -> evictPageCache(isEvicting));
-      System.out.println("cold, 100/s: " + formatLatencies(runLookups(clients, 100, parcel -> parcel)));
+      System.out.println(
+          "cold, 100/s: " + formatLatencies(runLookups(clients, 100, parcel -> parcel)));
       Histogram absent = runLookups(clients, 50, parcel -> parcel + parcelCount);
       System.out.println("cold and absent, 50/s: " + formatLatencies(absent));
       isEvicting.set(false);
@@ -183,7 +184,11 @@ public final class LookupBenchmark {
       addedNanos.replaceAll((_, nanos) -> nanos / 1000);
       System.out.printf(
           "%d/s beside %d records/s: %s; %.0f lookups per core-second; us by thread %s%n",
-          rate, LIVE_RECORDS_PER_SECOND, formatLatencies(latencies), 1e9 / nanosPerLookup, addedNanos);
+          rate,
+          LIVE_RECORDS_PER_SECOND,
+          formatLatencies(latencies),
+          1e9 / nanosPerLookup,
+          addedNanos);
     }
     isLive.set(false);
     writer.join();
@@ -270,7 +275,8 @@ public final class LookupBenchmark {
 
   /** An {@code expectedEvent} of -1 stands for an absent key. */
   private static void checkEvent(Optional<ConsumerRecord> record, int expectedEvent) {
-    String value = record.map(each -> new String(each.getValue(), US_ASCII)).orElse("{\"event\":-1,");
+    String value =
+        record.map(each -> new String(each.getValue(), US_ASCII)).orElse("{\"event\":-1,");
     if (!value.startsWith("{\"event\":" + expectedEvent + ",")) {
       throw new IllegalStateException("expected event " + expectedEvent + ", but got " + value);
     }

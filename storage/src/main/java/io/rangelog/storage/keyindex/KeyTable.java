@@ -28,7 +28,7 @@ final class KeyTable {
 
   private static final int VERSION = 1;
   private static final int ENTRY_BYTES = 3;
-  private static final int ENTRY_MASK = (1 << ENTRY_BYTES * Byte.SIZE) - 1;
+  private static final int ENTRY_MASK = 0xffffff;
   private static final int ENTRIES_PER_BUCKET = 64;
   private static final int PAGE_BITS = 4;
   private static final int BUCKETS_PER_PAGE = 1 << PAGE_BITS;
@@ -131,11 +131,11 @@ final class KeyTable {
     int headerChecksum = computeChecksum(table.array(), 0, table.position());
     table.putInt(headerChecksum);
     for (int offset = headerBytes; offset < pageOffsets[0]; offset += SPAN_BYTES) {
-      sealPart(table, offset, offset + SPAN_BYTES, headerChecksum);
+      sealPart(table.array(), offset, offset + SPAN_BYTES, headerChecksum);
     }
     for (int page = 0; page < pageHeaders.length; page++) {
       table.put(pageOffsets[page], pageHeaders[page]);
-      sealPart(table, pageOffsets[page], pageOffsets[page + 1], headerChecksum);
+      sealPart(table.array(), pageOffsets[page], pageOffsets[page + 1], headerChecksum);
     }
     return table.array();
   }
@@ -233,10 +233,10 @@ final class KeyTable {
     return new WireReader(bytes, 0, length);
   }
 
-  private static void sealPart(ByteBuffer table, int offset, int endOffset, int headerChecksum) {
+  private static void sealPart(byte[] table, int offset, int endOffset, int headerChecksum) {
     int length = endOffset - offset - Integer.BYTES;
-    table.putInt(
-        offset + length, computeChecksum(table.array(), offset, length) ^ headerChecksum ^ offset);
+    int checksum = computeChecksum(table, offset, length) ^ headerChecksum ^ offset;
+    ByteBuffer.wrap(table).order(ByteOrder.LITTLE_ENDIAN).putInt(offset + length, checksum);
   }
 
   private static byte[] encodeCounts(int[] countsByBucket, int page) {
