@@ -86,12 +86,10 @@ public final class LookupBenchmark {
     // Each of the three brokers stores every record.
     double copyCount = 3.0 * recordCount;
     System.out.printf(
-        "load: %.0f records/s; per record and copy %.0f ns, index %.1f ns; %.1f B, index %.2f B%n",
+        "load: %.0f records/s; per record and copy %.0f ns, index %.1f ns%n",
         recordCount / seconds,
         sumValues(cpuNanos) / copyCount,
-        cpuNanos.getOrDefault("disk-key-index", 0L) / copyCount,
-        sumFileBytes(".data") / copyCount,
-        sumFileBytes(".keys") / copyCount);
+        cpuNanos.getOrDefault("disk-key-index", 0L) / copyCount);
   }
 
   private void loadParcels(AtomicLong nextParcel) {
@@ -129,6 +127,10 @@ public final class LookupBenchmark {
       System.out.println("cold and absent, 50/s: " + formatLatencies(absent));
       isEvicting.set(false);
       evictor.join();
+      double copyCount = 3.0 * parcelCount * EVENTS_PER_PARCEL;
+      System.out.printf(
+          "per record and copy: %.1f B of blocks, %.2f B of index%n",
+          sumFileBytes(".data") / copyCount, sumFileBytes(".keys") / copyCount);
       measureHistory(clients.getFirst());
       measureThroughput(clients);
     } finally {
@@ -160,7 +162,7 @@ public final class LookupBenchmark {
     System.out.printf(
         "one key's history: %.0f ms, %d KiB read%n",
         (System.nanoTime() - startNanos) / 1e6 / keyCount,
-        (readDiskBytes() - startBytes) / keyCount >> 10);
+        (readDiskBytes() - startBytes) / keyCount / 1024);
   }
 
   /** The cost of a lookup is what it adds to the brokers' CPU time under the live load. */
@@ -261,9 +263,10 @@ public final class LookupBenchmark {
   }
 
   private static byte[] formatEvent(long parcel, int event, SplittableRandom random) {
+    byte[] trace = new byte[32];
+    random.nextBytes(trace);
     String json =
-        ("{\"event\":" + event + ",\"trace\":\"" + HexFormat.of().toHexDigits(random.nextLong()))
-            + (HexFormat.of().toHexDigits(random.nextLong()))
+        ("{\"event\":" + event + ",\"trace\":\"" + HexFormat.of().formatHex(trace))
             + ("\",\"parcelId\":\"PA" + (10_000_000_000_000L + parcel))
             + ("\",\"status\":\"" + STATUSES.get(random.nextInt(STATUSES.size())))
             + ("\",\"facility\":\"HUB-" + random.nextInt(100))
