@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * order, so a broker's identity is the one from whichever source changed last.
  */
 public final class BrokerTracker {
+  /** This many machines rarely fail together unless their rack does. */
+  private static final int MIN_FAILED_MACHINE_COUNT = 3;
+
   /** A topic with this many streams per broker uses the whole cluster through its leaders. */
   private static final double SPREAD_FRACTION = 0.75;
 
@@ -199,6 +202,27 @@ public final class BrokerTracker {
     return entry != null
         && !entry.gossip.alive()
         && loop.getMonotonicNanos() - entry.deadSinceNanos >= durationNanos;
+  }
+
+  /**
+   * Returns the brokers of the rack of {@code brokerId} if several of its machines have just failed
+   * and another rack is usable, and otherwise none. The gossip takes seconds to find a whole rack.
+   */
+  public List<Integer> listBrokersOfFailingRack(int brokerId) {
+    PlacementView cluster = getView();
+    String rack = cluster.getRack(brokerId);
+    List<Integer> rackIds =
+        entries.keySet().stream().filter(id -> cluster.getRack(id).equals(rack)).toList();
+    long failedMachineCount =
+        rackIds.stream()
+            .filter(id -> cluster.isSuspected(id) || isDownFor(id, 0))
+            .filter(id -> !isDownFor(id, config.maintenance().replacementDelayNanos()))
+            .map(id -> cluster.getLocation(id).machineId())
+            .distinct()
+            .limit(MIN_FAILED_MACHINE_COUNT)
+            .count();
+    boolean hasOtherRack = cluster.getUsableRacks().stream().anyMatch(each -> !each.equals(rack));
+    return failedMachineCount == MIN_FAILED_MACHINE_COUNT && hasOtherRack ? rackIds : List.of();
   }
 
   private long getDownNanos(Entry entry) {

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 /**
  * Chooses the followers of one topic's streams: the other members of the leader's replica set. A
  * member that is not usable gets a temporary follower as its substitute, which is the least used of
- * a few random brokers. Replicas are in different racks where usable racks allow it, and on
- * different machines even if that takes a broker which is down.
+ * a few random brokers, relative to its leader weight. Replicas are in different racks where usable
+ * racks allow it, and on different machines even if that takes a broker which is down.
  */
 public final class ReplicaSelector {
   private final PlacementView cluster;
@@ -146,7 +146,10 @@ public final class ReplicaSelector {
       Collections.swap(candidateIds, random.nextInt(candidateIds.size()), candidateIds.size() - 1);
       Optional.of(candidateIds.removeLast()).filter(isAvailable).ifPresent(sampleIds::add);
     }
-    return sampleIds.stream().min(Comparator.comparingInt(this::countMemberships));
+    return sampleIds.stream()
+        .min(
+            Comparator.comparingDouble(
+                id -> (countMemberships(id) + 1) / cluster.getLeaderWeight(id)));
   }
 
   private int countMemberships(int brokerId) {

@@ -3,6 +3,7 @@ package io.rangelog.broker.policy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.rangelog.broker.cluster.BrokerLoad;
+import io.rangelog.broker.cluster.BrokerUtilization;
 import io.rangelog.broker.cluster.replicaset.BrokerLocation;
 import io.rangelog.protocol.proto.BrokerMode;
 import java.util.HashSet;
@@ -121,6 +122,26 @@ class ReplicaSelectorTest {
             new BrokerState(3, "rack-2", alive, false, BrokerLoad.NONE));
     return new ReplicaSelector(new PlacementView(brokers, config), config, new SplittableRandom(1))
         .selectReplicas(List.of(0, 1), List.of(0, 1, 2), List.of(3));
+  }
+
+  @Test
+  void slowBrokerBecomesNoTemporaryFollowerWhileOthersHaveFewStreams() {
+    PlacementConfig config = PlacementConfig.createDefault();
+    BrokerLoad slowLoad =
+        BrokerLoad.NONE.withUtilization(new BrokerUtilization(0, /* leaderWeightPercent= */ 20));
+    List<BrokerState> brokers =
+        IntStream.range(0, 9)
+            .mapToObj(
+                id ->
+                    new BrokerState(
+                        id, "rack-" + id % 3, id != 0, false, id == 3 ? slowLoad : BrokerLoad.NONE))
+            .toList();
+    ReplicaSelector selector =
+        new ReplicaSelector(new PlacementView(brokers, config), config, new SplittableRandom(1));
+
+    for (int i = 0; i < 3; i++) {
+      assertThat(selectAndCount(selector, 1)).containsExactly(1, 2, 6);
+    }
   }
 
   private static List<Integer> selectAndCount(ReplicaSelector selector, int leaderId) {

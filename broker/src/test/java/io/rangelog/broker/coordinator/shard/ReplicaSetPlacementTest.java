@@ -56,6 +56,35 @@ class ReplicaSetPlacementTest {
   }
 
   @Test
+  void recoveriesTakeNoFollowerFromARackThatIsFailing() {
+    cluster.createTopic(30 * 16);
+    cluster.runForSeconds(10);
+
+    // The gossip has not found the last four brokers of the rack yet.
+    IntStream.range(6, 10).forEach(set -> cluster.brokers.get(3 * set).running = false);
+    IntStream.range(0, 6).forEach(set -> cluster.brokers.get(3 * set).setAlive(false));
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getTopic().getSealLog().getRecoveryCount()).isGreaterThanOrEqualTo(6);
+    assertThat(cluster.getTopic().getOpenStreams())
+        .filteredOn(stream -> stream.getBrokerIds().stream().allMatch(id -> id % 3 != 0))
+        .hasSizeGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  void recoveryKeepsThreeRacksWhileOtherBrokersHaveBeenDownForLong() {
+    cluster.createTopic(30 * 16);
+    IntStream.range(0, 4).forEach(set -> cluster.brokers.get(3 * set).setAlive(false));
+    cluster.runForSeconds(60);
+
+    cluster.brokers.get(12).setAlive(false);
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getTopic().getOpenStreams())
+        .allMatch(stream -> stream.getBrokerIds().stream().anyMatch(id -> id % 3 == 0));
+  }
+
+  @Test
   void streamsMigrateToTheirSetsOnlyAfterTheFinalizationAndAFewAtATime() {
     cluster.featureVersion = FeatureVersion.V0_4;
     cluster.createTopic(30 * 16);

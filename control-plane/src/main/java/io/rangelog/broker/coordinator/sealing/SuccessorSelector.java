@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -34,10 +36,14 @@ record SuccessorSelector(
   Change.RecoverStream.Builder selectSuccessors(Collection<Reply> replies, boolean timedOut) {
     List<Reply> survivors = rankSurvivors(replies);
     List<Integer> survivorIds = survivors.stream().map(Reply::getBrokerId).toList();
-    List<Integer> failedIds =
-        stream.getBrokerIds().stream()
-            .filter(id -> !survivorIds.contains(id) && (timedOut || id == stream.getLeaderId()))
-            .toList();
+    Set<Integer> avoidedIds = new HashSet<>();
+    stream.getBrokerIds().stream()
+        .filter(id -> !survivorIds.contains(id) && (timedOut || id == stream.getLeaderId()))
+        .forEach(avoidedIds::add);
+    if (avoidedIds.contains(stream.getLeaderId())) {
+      // The rack spread would give all successors the few brokers there that still seem alive.
+      avoidedIds.addAll(services.brokers().listBrokersOfFailingRack(stream.getLeaderId()));
+    }
     List<Integer> brokerIds =
         services
             .brokers()
@@ -45,7 +51,7 @@ record SuccessorSelector(
             .selectReplicas(
                 survivorIds.stream().limit(stream.getMajorityCount()).toList(),
                 stream.getBrokerIds(),
-                failedIds);
+                avoidedIds);
     Change.RecoverStream.Builder change =
         Change.RecoverStream.newBuilder().setSuccessor(createMembers(brokerIds, survivors.get(0)));
     if (shouldDivide(survivors)) {
